@@ -1,0 +1,1 @@
+//! Rust client with an idempotent producer and a resuming reader.

@@ -1,0 +1,1 @@
+//! Cluster descriptor and replica placement.

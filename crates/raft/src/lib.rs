@@ -1,0 +1,1 @@
+//! Sans-I/O Raft core for one replica.

@@ -1,0 +1,1 @@
+//! Checkpoints, hot files and snapshots of a node's replicas.

@@ -1,0 +1,1 @@
+//! Sans-I/O shard that runs many Raft groups over one write-ahead log.

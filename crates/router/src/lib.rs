@@ -1,0 +1,1 @@
+//! Sans-I/O request routing, retries and tail subscriptions.

@@ -1,0 +1,1 @@
+//! Compressed, checksummed block format of hot fragments and objects.

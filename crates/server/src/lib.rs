@@ -1,0 +1,1 @@
+//! Threads, sockets, settings and metrics of a node process.

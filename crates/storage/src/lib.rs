@@ -1,0 +1,1 @@
+//! Disk abstraction, write-ahead log, freshness marker and row store.

@@ -1,0 +1,1 @@
+//! The deterministic stream state machine and its row layout.

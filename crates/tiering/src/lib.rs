@@ -1,0 +1,1 @@
+//! Upload to, and reads from, object storage.

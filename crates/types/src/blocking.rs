@@ -1,0 +1,46 @@
+//! Runs disk and CPU work off the worker threads.
+
+use futures::channel::oneshot;
+
+/// Selects the threads that run a blocking task.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Priority {
+    /// A client is waiting: row loads and reads.
+    Foreground,
+    /// Checkpoints. They have their own thread, so that other background work cannot delay them.
+    Checkpoint,
+    /// Uploads, snapshots and compaction.
+    Background,
+}
+
+/// A thread pool in production; a seeded scheduler in simulation.
+pub trait BlockingExecutor: Send + Sync {
+    /// Queues `task`. A node that is shutting down may drop it.
+    fn spawn(&self, priority: Priority, task: Box<dyn FnOnce() + Send>);
+}
+
+impl dyn BlockingExecutor {
+    /// Runs `task` and returns its result. Never completes if the executor drops the task.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        task: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.spawn(priority, Box::new(move || drop(sender.send(task()))));
+        match receiver.await {
+            Ok(result) => result,
+            Err(oneshot::Canceled) => std::future::pending().await,
+        }
+    }
+}
+
+/// Runs each task at once on the calling thread, for tests.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct InlineExecutor;
+
+impl BlockingExecutor for InlineExecutor {
+    fn spawn(&self, _priority: Priority, task: Box<dyn FnOnce() + Send>) {
+        task();
+    }
+}

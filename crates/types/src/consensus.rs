@@ -1,0 +1,163 @@
+//! Raft log entries, memberships and messages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{NodeId, RunId};
+
+/// A Raft term.
+pub type Term = u64;
+/// Index of a Raft log entry. The first entry has index 1.
+pub type LogIndex = u64;
+/// The nodes of one group.
+pub type NodeList = SmallVec<[NodeId; 6]>;
+
+/// Identifies a log entry. The ordering is Raft's "more up to date".
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    /// The term of the leader that created the entry.
+    pub term: Term,
+    /// The entry's index.
+    pub index: LogIndex,
+}
+
+/// The members of a group. A membership takes effect when its entry is appended.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Membership {
+    /// The voters.
+    pub voters: NodeList,
+    /// During joint consensus, the previous voters, which must also form a quorum. Otherwise empty.
+    pub outgoing_voters: NodeList,
+    /// Replicas that receive the log and do not vote.
+    pub learners: NodeList,
+}
+
+/// The content of a log entry.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Payload {
+    /// An encoded state machine command.
+    Command(Bytes),
+    /// Starts a term, or proves leadership to a rejoining replica.
+    Empty,
+    /// Changes the membership.
+    Membership(Box<Membership>),
+}
+
+/// A log entry. Its index follows from its position in a log or message.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    /// The term of the leader that created the entry.
+    pub term: Term,
+    /// The content.
+    pub payload: Payload,
+}
+
+/// Whether a replica's disk is known to hold everything that the replica ever promised.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Trust {
+    /// The disk is current. Only such a replica counts toward a quorum.
+    Verified,
+    /// The disk may have been rolled back, as after any reboot.
+    Unverified,
+    /// The disk is known to be empty, damaged or rolled back.
+    Lost,
+}
+
+/// Identifies the process run of a replica that is not verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rejoin {
+    /// The replica's current run.
+    pub run_id: RunId,
+    /// Whether its trust is [`Trust::Lost`].
+    pub is_lost: bool,
+}
+
+/// The phase of an election.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum VotePhase {
+    /// Asks whether the vote would be granted, without changing any term.
+    PreVote,
+    /// Asks for the vote.
+    Vote,
+}
+
+/// A message between two replicas of one group.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RaftMessage {
+    /// The sender's term; in a pre-vote request or grant, the proposed term.
+    pub term: Term,
+    /// The content.
+    pub body: RaftBody,
+}
+
+/// The content of a [`RaftMessage`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RaftBody {
+    /// Replicates entries. Without entries, it is the group's heartbeat.
+    Append {
+        /// The entry before `entries`.
+        previous: LogPosition,
+        /// Consecutive entries.
+        entries: SmallVec<[Entry; 1]>,
+        /// The leader's commit index.
+        commit_index: LogIndex,
+        /// Every member holds the log through this index.
+        replicated_index: LogIndex,
+        /// Echoed in the response, to confirm leadership for reads.
+        round: u64,
+    },
+    /// Answers an append.
+    AppendResponse {
+        /// If accepted, the log is durable and equal to the leader's through this index.
+        /// Otherwise the leader should continue after this index.
+        index: LogIndex,
+        /// The `previous.index` of the append, if it was rejected.
+        rejected_index: Option<LogIndex>,
+        /// The append's `round`.
+        round: u64,
+        /// Present if the sender is not verified.
+        rejoin: Option<Rejoin>,
+    },
+    /// Asks for a vote.
+    VoteRequest {
+        /// The phase.
+        phase: VotePhase,
+        /// The candidate's last entry.
+        last: LogPosition,
+        /// The candidate's run, echoed so that a grant to an earlier run is never counted.
+        run_id: RunId,
+    },
+    /// Answers a vote request.
+    VoteResponse {
+        /// The request's phase.
+        phase: VotePhase,
+        /// Whether the vote is granted.
+        is_granted: bool,
+        /// The request's `run_id`.
+        run_id: RunId,
+        /// Present if the sender is not verified.
+        rejoin: Option<Rejoin>,
+    },
+    /// The receiver is verified once it holds the sender's entry at `index`.
+    Verify {
+        /// The receiver's run that asked to rejoin.
+        run_id: RunId,
+        /// An entry of the sender's term.
+        index: LogIndex,
+    },
+    /// The leader's log no longer has the entries that the receiver needs.
+    SnapshotRequired {
+        /// The snapshot must include this index.
+        index: LogIndex,
+    },
+    /// Transfers leadership: the receiver starts an election at once.
+    Campaign,
+    /// The leader has stepped down, so the receiver need not wait for a timeout.
+    Resign,
+    /// The committed membership at `index` does not include the receiver.
+    Removed {
+        /// The index of that membership's entry.
+        index: LogIndex,
+    },
+}

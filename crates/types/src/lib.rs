@@ -1,0 +1,29 @@
+//! Identifiers, limits, commands and peer messages shared by all Tailwater crates.
+//!
+//! Every serializable type here is part of the wire or log format (see [`codec`]): enum variants
+//! and struct fields are encoded by position, so reordering them requires a new format version.
+
+pub mod codec;
+pub mod limits;
+
+mod blocking;
+mod consensus;
+mod ids;
+mod message;
+mod operation;
+mod outcome;
+mod read;
+mod segment;
+mod stream;
+
+pub use blocking::*;
+pub use bytes::Bytes;
+pub use bytestring::ByteString;
+pub use consensus::*;
+pub use ids::*;
+pub use message::*;
+pub use operation::*;
+pub use outcome::*;
+pub use read::*;
+pub use segment::*;
+pub use stream::*;

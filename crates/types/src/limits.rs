@@ -1,0 +1,18 @@
+//! Limits on input and on internal messages.
+
+/// Longest stream name, in UTF-8 bytes.
+pub const MAX_NAME_BYTES: usize = 1024;
+/// Largest request body of a create or an append.
+pub const MAX_APPEND_BYTES: usize = 8 << 20;
+/// Longest `Producer-Id`, `Stream-Seq` or `Content-Type` value.
+pub const MAX_HEADER_VALUE_BYTES: usize = 256;
+/// Largest producer epoch or sequence number: the largest integer that JavaScript represents exactly.
+pub const MAX_PRODUCER_NUMBER: u64 = (1 << 53) - 1;
+/// Largest stream ID or byte position: an offset token has 16 decimal digits for each.
+pub const MAX_TOKEN_NUMBER: u64 = 9_999_999_999_999_999;
+/// Most bytes in one read reply between nodes. A client's read spans many replies.
+pub const MAX_READ_PAGE_BYTES: usize = 1 << 20;
+/// Largest encoded peer message.
+pub const MAX_MESSAGE_BYTES: usize = MAX_APPEND_BYTES + (2 << 20);
+/// Most worker threads in one node: a [`crate::WorkerSet`] has one bit for each.
+pub const MAX_WORKER_COUNT: usize = 64;

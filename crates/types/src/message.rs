@@ -1,0 +1,167 @@
+//! Messages between workers, on the same node or on different nodes.
+//!
+//! Messages from one worker to one worker arrive in order. Whenever some may have been lost, the
+//! transport reports a link reset for the sending node to every worker of the receiving node.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GroupId, LogIndex, NodeId, NodeList, Outcome, RaftMessage, ReadRequest, ReadResult, RunId, StreamCommand,
+    StreamId, TailEvent, Term, UnixMillis, WorkerIndex, WorkerSet,
+};
+
+/// A router's request to a group's leader.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Changes a stream.
+    Write(StreamCommand),
+    /// Reads a stream.
+    Read(ReadRequest),
+}
+
+/// Why a leader did not execute an attempt. The attempt has had no effect and never will.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The hot-storage budget is exhausted.
+    HotBudgetExhausted,
+    /// A memory or queue limit of the node or the group is reached.
+    Overloaded,
+    /// The bytes or the receipt are in storage that cannot be read now.
+    StorageUnavailable,
+    /// The stored bytes failed verification.
+    StorageCorrupt,
+}
+
+/// The answer to one attempt of a [`Request`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The write was committed and applied.
+    Applied {
+        /// What it did.
+        outcome: Outcome,
+        /// Its log index.
+        index: LogIndex,
+    },
+    /// The read's result.
+    Read(ReadResult),
+    /// The attempt has had no effect and never will, because this node does not lead the group.
+    NotLeader {
+        /// The leader that this node follows.
+        leader: Option<NodeId>,
+        /// This node's term in the group; zero without a replica.
+        term: Term,
+        /// The group's voters as this node knows them; empty without a replica.
+        voters: NodeList,
+    },
+    /// The leader lost leadership after it had proposed the write, which may still commit.
+    Unknown,
+    /// See [`Refusal`].
+    Refused(Refusal),
+}
+
+/// A shard's periodic report to each node that it shares a group with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's process run.
+    pub run_id: RunId,
+    /// The sending worker.
+    pub worker: WorkerIndex,
+    /// The sender's number of workers.
+    pub worker_count: u8,
+    /// The sender's wall clock.
+    pub wall_time: UnixMillis,
+    /// Whether a WAL sync is overdue.
+    pub is_disk_stalled: bool,
+    /// Whether the hot-storage budget is exhausted.
+    pub is_full: bool,
+    /// Whether the sender declines leadership, as during shutdown.
+    pub declines_leadership: bool,
+}
+
+/// A message between workers.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// To the shard that owns `group`.
+    Raft {
+        /// The group.
+        group: GroupId,
+        /// The content.
+        message: RaftMessage,
+    },
+    /// To the shard that owns `group`.
+    Request {
+        /// The group.
+        group: GroupId,
+        /// The sending worker.
+        worker: WorkerIndex,
+        /// Identifies the attempt. Never reused by the worker, also across restarts.
+        request_id: u64,
+        /// The content.
+        request: Request,
+    },
+    /// To the router of `worker`.
+    Reply {
+        /// The request's `worker`.
+        worker: WorkerIndex,
+        /// The request's `request_id`.
+        request_id: u64,
+        /// The content.
+        reply: Reply,
+    },
+    /// To the routers of `workers`: one message for each subscribed node.
+    Push {
+        /// The subscribed workers.
+        workers: WorkerSet,
+        /// The stream's group.
+        group: GroupId,
+        /// The stream.
+        stream_id: StreamId,
+        /// The change.
+        event: TailEvent,
+    },
+    /// To the shard that owns `group`.
+    Unsubscribe {
+        /// The stream's group.
+        group: GroupId,
+        /// The sending worker.
+        worker: WorkerIndex,
+        /// The stream.
+        stream_id: StreamId,
+    },
+    /// To every router: the sender has dropped all of the receiving node's subscriptions in `group`.
+    SubscriptionsLost {
+        /// The group.
+        group: GroupId,
+    },
+    /// To the shard with the same index if both nodes have the same worker count; else to every shard.
+    Heartbeat(Heartbeat),
+    /// A router's liveness probe. Whichever worker receives it answers.
+    Ping {
+        /// The sending worker.
+        worker: WorkerIndex,
+    },
+    /// To the router of `worker`.
+    Pong {
+        /// The ping's `worker`.
+        worker: WorkerIndex,
+        /// The answering node's process run.
+        run_id: RunId,
+    },
+    /// To the node's snapshot service, which defines the encoding.
+    Snapshot(Bytes),
+    /// To the node's control service, which defines the encoding.
+    Control(Bytes),
+}
+
+/// Accepts outgoing messages without blocking. `destination` may be the sender's own node.
+pub trait Outbox {
+    /// Queues `message` for `destination`.
+    fn send(&mut self, destination: NodeId, message: Message);
+}
+
+impl Outbox for Vec<(NodeId, Message)> {
+    fn send(&mut self, destination: NodeId, message: Message) {
+        self.push((destination, message));
+    }
+}

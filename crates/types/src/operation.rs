@@ -1,0 +1,124 @@
+//! Operations that change a stream.
+
+use bytes::Bytes;
+use bytestring::ByteString;
+use serde::{Deserialize, Serialize};
+
+use crate::{CloseReason, Expiry, LogIndex, MediaType, OffsetToken, StreamName, UnixMillis};
+
+/// An idempotent producer's identity for one append.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerTuple {
+    /// `Producer-Id`.
+    pub id: ByteString,
+    /// `Producer-Epoch`.
+    pub epoch: u64,
+    /// `Producer-Seq`.
+    pub sequence: u64,
+}
+
+/// Creates a stream, or confirms that it exists with this configuration.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Create {
+    /// The `Content-Type`, with its parameters.
+    pub content_type: ByteString,
+    /// When the stream expires.
+    pub expiry: Expiry,
+    /// The first bytes, in stored form.
+    pub data: Bytes,
+    /// Creates the stream closed.
+    pub close: Option<CloseReason>,
+}
+
+/// Appends bytes, closes the stream, or does both atomically.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Append {
+    /// Must match the stream's. Absent if `data` is empty.
+    pub media_type: Option<MediaType>,
+    /// The bytes, in stored form.
+    pub data: Bytes,
+    /// Deduplicates retries.
+    pub producer: Option<ProducerTuple>,
+    /// `Stream-Seq`: must be greater, bytewise, than the stream's previous one.
+    pub stream_sequence: Option<Bytes>,
+    /// Closes the stream after `data`.
+    pub close: Option<CloseReason>,
+}
+
+/// A change to one stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// See [`Create`].
+    Create(Create),
+    /// See [`Append`].
+    Append(Append),
+    /// Deletes the stream.
+    Delete,
+    /// Discards the bytes before this position.
+    Trim(OffsetToken),
+}
+
+impl Operation {
+    /// Returns the number of stream bytes that the operation stores.
+    pub fn get_byte_count(&self) -> usize {
+        match self {
+            Self::Create(create) => create.data.len(),
+            Self::Append(append) => append.data.len(),
+            Self::Delete | Self::Trim(_) => 0,
+        }
+    }
+
+    /// Returns the producer tuple of an idempotent append.
+    pub fn get_producer(&self) -> Option<&ProducerTuple> {
+        match self {
+            Self::Append(append) => append.producer.as_ref(),
+            _ => None,
+        }
+    }
+}
+
+/// Deduplicates a router's own retries of an operation that has no producer tuple.
+///
+/// A group stores each session's outcomes at or above `low_water`, and evicts idle sessions. It
+/// accepts a request that it has no outcome for only if `known_index` is at or above the last log
+/// index used by any evicted session, so eviction cannot cause a second execution.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionTag {
+    /// Random identifier of one router in one process run.
+    pub session_id: u64,
+    /// Increases with each request of the session. Equal in all attempts of one request.
+    pub sequence: u64,
+    /// The session's requests to this group below this sequence number are finished or abandoned.
+    pub low_water: u64,
+    /// An applied index of the group that the router saw before the first attempt, or zero.
+    pub known_index: LogIndex,
+}
+
+/// An operation addressed to a stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamCommand {
+    /// The stream.
+    pub name: StreamName,
+    /// Present unless the operation has a producer tuple.
+    pub session: Option<SessionTag>,
+    /// The change.
+    pub operation: Operation,
+}
+
+/// Bounds on the wall-clock time that hold even if one node's clock is wrong.
+///
+/// Deadlines count from `latest` and are compared with `earliest`, so nothing expires early.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuorumTime {
+    /// Lower bound.
+    pub earliest: UnixMillis,
+    /// Upper bound minus lower bound.
+    pub spread_ms: u64,
+}
+
+impl QuorumTime {
+    /// Returns the upper bound.
+    pub fn get_latest(self) -> UnixMillis {
+        self.earliest.saturating_add(self.spread_ms)
+    }
+}
