@@ -1,0 +1,84 @@
+//! The records inside a decompressed block.
+//!
+//! A run is any number of `Data` records, then any number of `Receipts` records, then one `End`.
+//! A `Stream` record starts each block, and precedes each change of stream.
+
+use serde::{Deserialize, Serialize, Serializer};
+use tailwater_types::{StreamId, StreamOffset, codec};
+
+use crate::SegmentError;
+
+/// One element of a block.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Record<'a> {
+    /// Selects the stream of the following records, relative to the block's previous stream or zero.
+    Stream { id_delta: u64 },
+    /// Stream bytes.
+    Data {
+        offset: StreamOffset,
+        #[serde(serialize_with = "serialize_bytes")]
+        data: &'a [u8],
+    },
+    /// Receipts of consecutive sequence numbers. `deltas` is read with [`decode_end_offsets`].
+    Receipts {
+        producer_id: &'a str,
+        epoch: u64,
+        first_sequence: u64,
+        #[serde(serialize_with = "serialize_bytes")]
+        deltas: &'a [u8],
+    },
+    /// Completes a run.
+    End {
+        start_offset: StreamOffset,
+        byte_count: u64,
+        name: &'a str,
+        #[serde(serialize_with = "serialize_bytes")]
+        descriptor: &'a [u8],
+    },
+}
+
+/// Writes a slice with one copy; serde's default writes it one byte at a time.
+fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+/// Appends each end offset as a varint difference from the previous one, starting from zero.
+pub(crate) fn encode_end_offsets(end_offsets: &[StreamOffset], deltas: &mut Vec<u8>) {
+    let mut previous = 0;
+    for &end_offset in end_offsets {
+        let delta = end_offset.checked_sub(previous).expect("end_offsets must be in ascending order");
+        codec::encode_into(&delta, deltas);
+        previous = end_offset;
+    }
+}
+
+/// Reverses [`encode_end_offsets`].
+pub(crate) fn decode_end_offsets(mut deltas: &[u8]) -> Result<Vec<StreamOffset>, SegmentError> {
+    let mut end_offsets = Vec::new();
+    let mut end_offset = 0;
+    while !deltas.is_empty() {
+        end_offset = add_checked(end_offset, codec::decode_next(&mut deltas)?)?;
+        end_offsets.push(end_offset);
+    }
+    Ok(end_offsets)
+}
+
+/// Calls `visitor` with each record of a block, other than `Stream`, and its stream.
+pub(crate) fn visit_records(
+    mut records: &[u8],
+    visitor: &mut impl FnMut(StreamId, Record<'_>) -> Result<(), SegmentError>,
+) -> Result<(), SegmentError> {
+    let mut stream_id = StreamId(0);
+    while !records.is_empty() {
+        match codec::decode_next(&mut records)? {
+            Record::Stream { id_delta } => stream_id = StreamId(add_checked(stream_id.0, id_delta)?),
+            record => visitor(stream_id, record)?,
+        }
+    }
+    Ok(())
+}
+
+/// Adds two numbers that came from the input.
+pub(crate) fn add_checked(left: u64, right: u64) -> Result<u64, SegmentError> {
+    left.checked_add(right).ok_or(SegmentError::Malformed("offset or stream ID exceeds 64 bits"))
+}

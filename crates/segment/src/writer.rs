@@ -1,0 +1,195 @@
+//! Encodes runs into blocks and a footer.
+
+use bytes::Bytes;
+use tailwater_types::{StreamId, StreamOffset, StreamRun, codec};
+
+use crate::SegmentIdentity;
+use crate::block::{MAX_BLOCK_BYTES, compress_block, compute_checksum};
+use crate::footer::{BlockEntry, Position, encode_footer};
+use crate::record::{Record, encode_end_offsets};
+
+/// Bounds the size of a `Receipts` record, so that a long list spans blocks.
+const MAX_RECEIPTS_PER_RECORD: usize = 2048;
+
+/// Encoding parameters. A reader does not need to know them.
+#[derive(Debug, Clone, Copy)]
+pub struct WriterOptions {
+    /// A block ends once it has this many bytes before compression. At most 512 KiB.
+    pub block_bytes: usize,
+    /// The zstd level.
+    pub compression_level: i32,
+}
+
+impl Default for WriterOptions {
+    /// See journal/segment-format.md for the measurements behind these values.
+    fn default() -> Self {
+        Self { block_bytes: 64 << 10, compression_level: 1 }
+    }
+}
+
+/// The result of [`SegmentWriter::finish`].
+#[derive(Debug, Clone)]
+pub struct EncodedSegment {
+    /// The encoded segment, without any prefix that [`SegmentWriter::take_output`] returned.
+    pub bytes: Bytes,
+    /// Size of the whole encoded segment.
+    pub byte_count: u64,
+    /// Size of the footer at its end, including the trailer.
+    pub footer_byte_count: u32,
+    /// CRC32C of the footer up to its checksum field.
+    pub footer_checksum: u32,
+}
+
+/// Encodes `runs`, which must be in the order that [`SegmentWriter::add_run`] requires.
+pub fn encode_segment(identity: SegmentIdentity, runs: &[StreamRun]) -> EncodedSegment {
+    let mut writer = SegmentWriter::new(identity);
+    runs.iter().for_each(|run| writer.add_run(run));
+    writer.finish()
+}
+
+/// Encodes one segment incrementally. It buffers one uncompressed block.
+#[derive(Debug)]
+pub struct SegmentWriter {
+    identity: SegmentIdentity,
+    options: WriterOptions,
+    output: Vec<u8>,
+    taken_byte_count: u64,
+    blocks: Vec<BlockEntry>,
+    /// The open block's records and index entry.
+    records: Vec<u8>,
+    entry: BlockEntry,
+    /// The end of the last record.
+    position: Position,
+}
+
+impl SegmentWriter {
+    /// Creates a writer with the default options.
+    pub fn new(identity: SegmentIdentity) -> Self {
+        Self::with_options(identity, WriterOptions::default())
+    }
+
+    /// Creates a writer.
+    pub fn with_options(identity: SegmentIdentity, options: WriterOptions) -> Self {
+        assert!(
+            (1..=MAX_BLOCK_BYTES / 2).contains(&options.block_bytes),
+            "block_bytes {} is out of range",
+            options.block_bytes
+        );
+        Self {
+            identity,
+            options,
+            output: Vec::new(),
+            taken_byte_count: 0,
+            blocks: Vec::new(),
+            records: Vec::new(),
+            entry: BlockEntry::default(),
+            position: Position::default(),
+        }
+    }
+
+    /// Adds a run. Panics unless runs ascend by stream ID and then by offset, without overlap.
+    pub fn add_run(&mut self, run: &StreamRun) {
+        let start = (run.stream_id, run.start_offset);
+        assert!(self.position <= start, "run at {start:?} precedes position {:?}", self.position);
+        let end_offset = self.add_data(run);
+        self.add_receipts(run, end_offset);
+        self.begin_record((run.stream_id, end_offset));
+        let record = Record::End {
+            start_offset: run.start_offset,
+            byte_count: run.data.len() as u64,
+            name: run.name.as_str(),
+            descriptor: &run.descriptor,
+        };
+        codec::encode_into(&record, &mut self.records);
+    }
+
+    /// Returns the size of the finished blocks, including those already taken.
+    pub fn get_byte_count(&self) -> u64 {
+        self.taken_byte_count + self.output.len() as u64
+    }
+
+    /// Removes and returns the finished blocks, for a caller that writes the segment in parts.
+    pub fn take_output(&mut self) -> Bytes {
+        self.taken_byte_count = self.get_byte_count();
+        std::mem::take(&mut self.output).into()
+    }
+
+    /// Ends the last block and appends the footer.
+    pub fn finish(mut self) -> EncodedSegment {
+        if !self.records.is_empty() {
+            self.finish_block();
+        }
+        let (footer_byte_count, footer_checksum) =
+            encode_footer(self.identity, &self.blocks, &mut self.output);
+        let byte_count = self.get_byte_count();
+        self.output.shrink_to_fit();
+        EncodedSegment { bytes: self.output.into(), byte_count, footer_byte_count, footer_checksum }
+    }
+
+    fn add_data(&mut self, run: &StreamRun) -> StreamOffset {
+        let mut offset = run.start_offset;
+        let mut remainder = &run.data[..];
+        while !remainder.is_empty() {
+            self.begin_record((run.stream_id, offset));
+            let free_bytes = self.options.block_bytes.saturating_sub(self.records.len()).max(1);
+            let data;
+            (data, remainder) = remainder.split_at(free_bytes.min(remainder.len()));
+            codec::encode_into(&Record::Data { offset, data }, &mut self.records);
+            offset = offset.checked_add(data.len() as u64).expect("run end offset exceeds 64 bits");
+            self.position.1 = offset;
+        }
+        offset
+    }
+
+    fn add_receipts(&mut self, run: &StreamRun, end_offset: StreamOffset) {
+        let mut deltas = Vec::new();
+        for receipts in &run.receipts {
+            for (index, end_offsets) in receipts.end_offsets.chunks(MAX_RECEIPTS_PER_RECORD).enumerate() {
+                deltas.clear();
+                encode_end_offsets(end_offsets, &mut deltas);
+                self.begin_record((run.stream_id, end_offset));
+                self.entry.has_receipts = true;
+                let record = Record::Receipts {
+                    producer_id: &receipts.producer_id,
+                    epoch: receipts.epoch,
+                    first_sequence: receipts.first_sequence + (index * MAX_RECEIPTS_PER_RECORD) as u64,
+                    deltas: &deltas,
+                };
+                codec::encode_into(&record, &mut self.records);
+            }
+        }
+    }
+
+    /// Starts a new block if the open one is full, and selects the stream of the next record.
+    fn begin_record(&mut self, position: Position) {
+        if self.records.len() >= self.options.block_bytes {
+            self.finish_block();
+        }
+        let mut previous_stream = self.position.0;
+        if self.records.is_empty() {
+            self.entry = BlockEntry { start: position, ..BlockEntry::default() };
+            previous_stream = StreamId(0);
+        }
+        if position.0 != previous_stream {
+            let id_delta = position.0.0 - previous_stream.0;
+            codec::encode_into(&Record::Stream { id_delta }, &mut self.records);
+        }
+        self.position = position;
+    }
+
+    fn finish_block(&mut self) {
+        let decoded_byte_count = self.records.len();
+        assert!(decoded_byte_count <= MAX_BLOCK_BYTES, "block has {decoded_byte_count} bytes");
+        let start = self.output.len();
+        compress_block(&self.records, self.options.compression_level, &mut self.output);
+        let frame = &self.output[start..];
+        self.blocks.push(BlockEntry {
+            end: self.position,
+            byte_count: frame.len() as u32,
+            decoded_byte_count: decoded_byte_count as u32,
+            checksum: compute_checksum(frame),
+            ..self.entry
+        });
+        self.records.clear();
+    }
+}
