@@ -133,7 +133,7 @@ mod tests {
                     leader_counts[nodes[0].0 as usize * worker_count + worker] += 1;
                 }
                 let expected_count = 3072 / leader_counts.len();
-                let tolerance = if worker_count == 1 { 0 } else { (expected_count / 10).max(5) };
+                let tolerance = if worker_count == 1 { 0 } else { 8 };
                 assert!(
                     leader_counts.iter().all(|count| count.abs_diff(expected_count) <= tolerance),
                     "{node_count} nodes, {worker_count} workers: {leader_counts:?}"
