@@ -1,1 +1,17 @@
-//! Disk abstraction, write-ahead log, freshness marker and row store.
+//! Durable local state of a node: a disk abstraction, the write-ahead log, the freshness marker
+//! and the row store.
+//!
+//! All methods block and this crate starts no threads. Each trait has a production implementation
+//! and a deterministic in-memory one for tests and simulation.
+
+mod disk;
+mod error;
+mod marker;
+mod rows;
+mod wal;
+
+pub use disk::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation, LocalDisk, MemoryDisk};
+pub use error::{CorruptionError, is_corruption};
+pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker, WalPosition};
+pub use rows::{LsmConfig, LsmRowStore, MAX_ROW_KEY_BYTES, MemoryRowStore, RowChange, RowSnapshot, RowStore};
+pub use wal::{MAX_WAL_BATCH_BYTES, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};

@@ -1,0 +1,203 @@
+//! The pool of WAL files. Files keep their names when recycled; frames define their order.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
+
+pub const DIRECTORY: &str = "wal";
+const TEMPORARY_SUFFIX: &str = ".tmp";
+/// Zeroing uses small writes so that a concurrent commit does not queue behind a large one.
+const ZEROING_CHUNK_BYTES: usize = 256 << 10;
+/// Spare files that stay unused for this many maintenance calls are removed.
+const SURPLUS_WINDOW_CALLS: u32 = 300;
+const MAX_SPARE_TARGET: usize = 16;
+
+/// A file name. It includes the length, which makes truncation detectable.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileName {
+    pub number: u64,
+    pub length: usize,
+}
+
+impl FileName {
+    pub fn get_path(&self) -> String {
+        format!("{DIRECTORY}/{:08}-{}.log", self.number, self.length)
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let (number, length) = name.strip_suffix(".log")?.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, length: length.parse().ok()? })
+    }
+}
+
+/// Creates the WAL directory if necessary, removes incomplete files and lists the others.
+pub fn prepare_directory(disk: &dyn Disk) -> io::Result<Vec<FileName>> {
+    disk.create_directory(DIRECTORY)?;
+    let names = disk.list_files(DIRECTORY)?;
+    for name in names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX)) {
+        disk.remove_file(&format!("{DIRECTORY}/{name}"))?;
+    }
+    disk.sync_directory(DIRECTORY)?;
+    Ok(names.iter().filter_map(|name| FileName::parse_name(name)).collect())
+}
+
+/// The files of a log by role.
+#[derive(Default)]
+pub struct FileSets {
+    /// Files with frames of the log, oldest first, each with the last sequence number in it.
+    /// The newest is never released: the next frame and the marker refer to its last frame.
+    pub live: VecDeque<(FileName, u64)>,
+    /// Files that may be overwritten.
+    pub spare: Vec<FileName>,
+    /// Files that may hold evidence of damage. They stay untouched until a new frame is durable.
+    pub quarantined: Vec<FileName>,
+    pub next_number: u64,
+}
+
+#[derive(Default)]
+struct PoolState {
+    files: FileSets,
+    release_sequence: u64,
+    has_committed: bool,
+    /// Files acquired by the writer since the last maintenance call.
+    acquired_count: usize,
+    window_call_count: u32,
+    window_minimum_spare_count: usize,
+}
+
+impl PoolState {
+    fn release_files(&mut self) {
+        while self.files.live.len() > 1 && self.files.live[0].1 < self.release_sequence {
+            self.files.spare.extend(self.files.live.pop_front().map(|(name, _)| name));
+        }
+    }
+
+    fn take_removable_files(&mut self) -> Vec<FileName> {
+        let mut removable = Vec::new();
+        if self.has_committed {
+            removable.append(&mut self.files.quarantined);
+        }
+        let spare = &mut self.files.spare;
+        self.window_minimum_spare_count = self.window_minimum_spare_count.min(spare.len());
+        self.window_call_count += 1;
+        if self.window_call_count == SURPLUS_WINDOW_CALLS {
+            spare.sort_unstable_by_key(|name| name.length);
+            removable.extend(spare.drain(spare.len() - self.window_minimum_spare_count.saturating_sub(1)..));
+            self.window_call_count = 0;
+            self.window_minimum_spare_count = spare.len();
+        }
+        removable
+    }
+}
+
+/// No I/O happens while `state` is locked, so maintenance never blocks the writer.
+pub struct FilePool {
+    disk: Arc<dyn Disk>,
+    file_bytes: usize,
+    state: Mutex<PoolState>,
+}
+
+impl FilePool {
+    pub fn new(disk: Arc<dyn Disk>, file_bytes: usize, files: FileSets) -> Self {
+        let window_minimum_spare_count = files.spare.len();
+        Self {
+            disk,
+            file_bytes: file_bytes.max(1).next_multiple_of(DIRECT_IO_ALIGNMENT),
+            state: Mutex::new(PoolState { files, window_minimum_spare_count, ..PoolState::default() }),
+        }
+    }
+
+    /// Opens a file of at least `frame_bytes`. Without a spare, it creates one and skips zeroing.
+    pub fn acquire_file(&self, frame_bytes: usize) -> io::Result<(FileName, Arc<dyn DiskFile>)> {
+        let mut state = self.state.lock();
+        state.acquired_count += 1;
+        let spare = &mut state.files.spare;
+        let spare_name =
+            spare.iter().rposition(|name| name.length >= frame_bytes).map(|index| spare.remove(index));
+        drop(state);
+        let name = match spare_name {
+            Some(name) => name,
+            None if frame_bytes <= self.file_bytes => self.create_file(self.file_bytes, false)?,
+            None => self.create_file(frame_bytes.next_power_of_two(), false)?,
+        };
+        Ok((name, self.disk.open_direct_file(&name.get_path())?))
+    }
+
+    /// Records that `name` durably holds the batches up to `last_sequence`.
+    pub fn record_commit(&self, name: FileName, last_sequence: u64) {
+        let mut state = self.state.lock();
+        state.has_committed = true;
+        state.files.live.pop_back_if(|(newest, _)| *newest == name);
+        state.files.live.push_back((name, last_sequence));
+        state.release_files();
+    }
+
+    pub fn release_before(&self, sequence: u64) {
+        let mut state = self.state.lock();
+        state.release_sequence = state.release_sequence.max(sequence);
+        state.release_files();
+    }
+
+    pub fn get_live_bytes(&self) -> u64 {
+        self.state.lock().files.live.iter().map(|(name, _)| name.length as u64).sum()
+    }
+
+    pub fn maintain_files(&self) -> io::Result<()> {
+        let mut state = self.state.lock();
+        let removable = state.take_removable_files();
+        let spare_target = (2 * std::mem::take(&mut state.acquired_count)).clamp(1, MAX_SPARE_TARGET);
+        let missing_count = spare_target.saturating_sub(state.files.spare.len());
+        drop(state);
+        for name in &removable {
+            self.disk.remove_file(&name.get_path())?;
+        }
+        if !removable.is_empty() {
+            self.disk.sync_directory(DIRECTORY)?;
+        }
+        for _ in 0..missing_count {
+            match self.create_file(self.file_bytes, true) {
+                Ok(name) => self.state.lock().files.spare.push(name),
+                // Spare files are an optimization; a checkpoint may release a file in time.
+                Err(error) if error.kind() == io::ErrorKind::StorageFull => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Creates a file that has its full length before it has its name.
+    fn create_file(&self, length: usize, should_zero: bool) -> io::Result<FileName> {
+        let mut state = self.state.lock();
+        let name = FileName { number: state.files.next_number, length };
+        state.files.next_number += 1;
+        drop(state);
+        let temporary_path = name.get_path() + TEMPORARY_SUFFIX;
+        let file = self.disk.create_file(&temporary_path)?;
+        let result = file.set_length(length as u64).and_then(|()| match should_zero {
+            true => write_zeros(&*self.disk.open_direct_file(&temporary_path)?, length),
+            false => Ok(()),
+        });
+        if let Err(error) = result {
+            self.disk.remove_file(&temporary_path)?;
+            return Err(error);
+        }
+        file.sync()?;
+        self.disk.rename_file(&temporary_path, &name.get_path())?;
+        self.disk.sync_directory(DIRECTORY)?;
+        Ok(name)
+    }
+}
+
+/// Allocates the blocks of `file`, so that later commits change no filesystem metadata.
+fn write_zeros(file: &dyn DiskFile, length: usize) -> io::Result<()> {
+    let mut buffer = AlignedBuffer::default();
+    let zeros = buffer.get_slice(length.min(ZEROING_CHUNK_BYTES));
+    for offset in (0..length).step_by(zeros.len()) {
+        file.write_all_at(&zeros[..zeros.len().min(length - offset)], offset as u64)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,119 @@
+//! The submission side of the WAL.
+
+use std::io;
+use std::sync::Arc;
+
+use parking_lot::{Condvar, Mutex};
+
+use super::MAX_WAL_BATCH_BYTES;
+use super::files::FilePool;
+use super::frame::FrameBody;
+
+struct Pending {
+    body: FrameBody,
+    /// `body` holds the batches `first_sequence..next_sequence`.
+    first_sequence: u64,
+    next_sequence: u64,
+    is_closed: bool,
+}
+
+struct Shared {
+    pending: Mutex<Pending>,
+    work_available: Condvar,
+    files: FilePool,
+}
+
+/// A handle for submitting batches and releasing checkpointed ones.
+#[derive(Clone)]
+pub struct WalQueue {
+    shared: Arc<Shared>,
+}
+
+impl WalQueue {
+    pub(super) fn new(next_sequence: u64, files: FilePool) -> Self {
+        let pending = Pending {
+            body: FrameBody::default(),
+            first_sequence: next_sequence,
+            next_sequence,
+            is_closed: false,
+        };
+        Self {
+            shared: Arc::new(Shared { pending: Mutex::new(pending), work_available: Condvar::new(), files }),
+        }
+    }
+
+    /// Queues a copy of `batch`, wakes the writer and returns the batch's sequence number.
+    ///
+    /// It never blocks on I/O, so callers must bound the bytes that they have not seen synced.
+    /// Panics if `batch` is longer than [`MAX_WAL_BATCH_BYTES`].
+    pub fn submit(&self, batch: &[u8]) -> u64 {
+        assert!(
+            batch.len() <= MAX_WAL_BATCH_BYTES,
+            "batch of {} bytes exceeds MAX_WAL_BATCH_BYTES",
+            batch.len()
+        );
+        let mut pending = self.shared.pending.lock();
+        pending.body.push_batch(batch);
+        let sequence = pending.next_sequence;
+        pending.next_sequence += 1;
+        drop(pending);
+        self.shared.work_available.notify_one();
+        sequence
+    }
+
+    /// Returns the sequence number that the next submitted batch will have.
+    pub fn get_next_sequence(&self) -> u64 {
+        self.shared.pending.lock().next_sequence
+    }
+
+    /// Returns the size of the batches that the writer has not yet taken.
+    pub fn get_pending_bytes(&self) -> usize {
+        self.shared.pending.lock().body.get_batch_bytes()
+    }
+
+    /// Returns the size of the files that cannot be recycled yet, including the current one.
+    pub fn get_live_bytes(&self) -> u64 {
+        self.shared.files.get_live_bytes()
+    }
+
+    /// Allows overwriting the batches before `sequence`, which a durable checkpoint must cover.
+    /// Performs no I/O.
+    pub fn release_before(&self, sequence: u64) {
+        self.shared.files.release_before(sequence);
+    }
+
+    /// Zeroes spare files and removes surplus ones. Call it every 100 ms, off the writer's thread.
+    ///
+    /// Without it the WAL stays correct, but commits are slower while it grows, and it never shrinks.
+    pub fn maintain_files(&self) -> io::Result<()> {
+        self.shared.files.maintain_files()
+    }
+
+    /// Makes [`super::WalWriter::wait_for_work`] return `false` once no batch is pending.
+    pub fn close(&self) {
+        self.shared.pending.lock().is_closed = true;
+        self.shared.work_available.notify_one();
+    }
+
+    pub(super) fn get_files(&self) -> &FilePool {
+        &self.shared.files
+    }
+
+    pub(super) fn wait_for_work(&self) -> bool {
+        let mut pending = self.shared.pending.lock();
+        self.shared.work_available.wait_while(&mut pending, |pending| {
+            pending.first_sequence == pending.next_sequence && !pending.is_closed
+        });
+        pending.first_sequence != pending.next_sequence
+    }
+
+    /// Swaps the pending batches into the empty `body`. Returns their first and last sequence numbers.
+    pub(super) fn take_pending(&self, body: &mut FrameBody) -> Option<(u64, u64)> {
+        let pending = &mut *self.shared.pending.lock();
+        (pending.first_sequence != pending.next_sequence).then(|| {
+            std::mem::swap(&mut pending.body, body);
+            let first_sequence = std::mem::replace(&mut pending.first_sequence, pending.next_sequence);
+            (first_sequence, pending.next_sequence - 1)
+        })
+    }
+}

@@ -1,0 +1,110 @@
+//! Finds the frames in the WAL files, without deciding which of them form the log.
+
+use std::cmp::Reverse;
+use std::io;
+
+use super::files::FileName;
+use super::frame::{self, FrameHeader, SECTOR_BYTES, Sector};
+use crate::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk};
+
+/// A frame whose first sector is valid.
+#[derive(Debug, Clone, Copy)]
+pub struct StoredFrame {
+    pub header: FrameHeader,
+    pub file: FileName,
+    pub offset: usize,
+    pub is_complete: bool,
+}
+
+/// Syncs a file and reads up to `limit` bytes. Returns fewer whole blocks if it was truncated.
+pub fn read_file<'a>(
+    disk: &dyn Disk,
+    name: FileName,
+    limit: usize,
+    buffer: &'a mut AlignedBuffer,
+) -> io::Result<&'a [u8]> {
+    let file = disk.open_direct_file(&name.get_path())?;
+    let length = file.get_length()?.min(limit.min(name.length) as u64) as usize;
+    let content = buffer.get_slice(length - length % DIRECT_IO_ALIGNMENT);
+    file.read_exact_at(content, 0)?;
+    Ok(content)
+}
+
+/// What a scan found.
+#[derive(Default)]
+pub struct Scan {
+    /// Ordered by first sequence number. Includes stale frames of recycled files.
+    pub frames: Vec<StoredFrame>,
+    /// Scanned files that are truncated or have a damaged sector.
+    pub damaged_files: Vec<FileName>,
+}
+
+/// Scans files from the newest to the one that holds `replay_from_sequence`.
+pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64) -> io::Result<Scan> {
+    let mut buffer = AlignedBuffer::default();
+    let mut ordered_files = Vec::new();
+    for &name in names {
+        let header = frame::decode_header(read_file(disk, name, DIRECT_IO_ALIGNMENT, &mut buffer)?)?;
+        // A file without a readable first frame has an unknown age and is always scanned.
+        ordered_files.push((Reverse(header.map_or(u64::MAX, |header| header.id.first_sequence)), name));
+    }
+    ordered_files.sort_unstable();
+    let mut scan = Scan::default();
+    for (_, name) in ordered_files {
+        let content = read_file(disk, name, name.length, &mut buffer)?;
+        let (frames, is_damaged) = scan_content(name, content)?;
+        scan.damaged_files.extend(is_damaged.then_some(name));
+        scan.frames.extend(&frames);
+        // Files are filled one at a time, so all remaining files precede this one's first frame.
+        if frames.first().is_some_and(|first| {
+            first.offset == 0 && first.is_complete && first.header.previous.sequence < replay_from_sequence
+        }) {
+            break;
+        }
+    }
+    scan.frames.sort_by_key(|frame| frame.header.id.first_sequence);
+    Ok(scan)
+}
+
+fn scan_content(file: FileName, content: &[u8]) -> io::Result<(Vec<StoredFrame>, bool)> {
+    let mut frames = Vec::new();
+    let mut is_damaged = content.len() < file.length;
+    let mut offset = 0;
+    while offset < content.len() {
+        let remainder = &content[offset..];
+        if let Some(header) = frame::decode_header(remainder)? {
+            let is_complete = frame::is_frame_complete(&header, remainder);
+            frames.push(StoredFrame { header, file, offset, is_complete });
+            if is_complete {
+                offset += header.get_stored_bytes();
+                continue;
+            }
+        }
+        let mut sectors = remainder[..DIRECT_IO_ALIGNMENT].chunks_exact(SECTOR_BYTES);
+        is_damaged |= sectors.any(|sector| frame::classify_sector(sector) == Sector::Damaged);
+        offset += DIRECT_IO_ALIGNMENT;
+    }
+    Ok((frames, is_damaged))
+}
+
+/// Returns whether a frame newer than `last_sequence` may start at `offset` and be damaged.
+///
+/// A torn write leaves only valid new, valid stale and unused sectors. Reaching a stale or unused
+/// sector before a damaged or missing one proves that no complete frame was written here.
+pub fn is_successor_damaged(
+    disk: &dyn Disk,
+    name: FileName,
+    offset: usize,
+    last_sequence: u64,
+) -> io::Result<bool> {
+    let mut buffer = AlignedBuffer::default();
+    let content = read_file(disk, name, name.length, &mut buffer)?;
+    for sector in content.get(offset..).unwrap_or_default().chunks_exact(SECTOR_BYTES) {
+        match frame::classify_sector(sector) {
+            Sector::Damaged => return Ok(true),
+            Sector::Valid { id, .. } if id.first_sequence > last_sequence => {}
+            Sector::Valid { .. } | Sector::Unused => return Ok(false),
+        }
+    }
+    Ok(content.len() < name.length)
+}
