@@ -1,0 +1,39 @@
+//! Settings and limits of one worker's gateway.
+
+use std::time::Duration;
+
+/// Settings of one worker's gateway.
+#[derive(Debug, Clone)]
+pub struct GatewayConfig {
+    /// How long a long-poll waits for bytes before it is answered with 204.
+    pub long_poll_timeout: Duration,
+    /// Age at which an SSE response is ended so that the client reconnects. `None` never ends it.
+    pub sse_rotation_interval: Option<Duration>,
+    /// Interval between the comment lines that keep an SSE response alive in proxies.
+    pub sse_heartbeat_interval: Duration,
+    /// Time without progress after which a request head, request body or response is abandoned.
+    pub client_timeout: Duration,
+    /// Time without a request after which a connection is closed.
+    pub idle_timeout: Duration,
+    /// Most open connections on this worker. Further ones are answered with 503.
+    pub max_connection_count: usize,
+    /// Most SSE responses and waiting long-polls on this worker. Further ones are answered with 503.
+    pub max_tail_count: usize,
+    /// Most bytes that this worker holds for request bodies, and again for catch-up responses.
+    pub max_buffered_body_bytes: usize,
+}
+
+impl Default for GatewayConfig {
+    fn default() -> Self {
+        Self {
+            long_poll_timeout: Duration::from_secs(20),
+            sse_rotation_interval: Some(Duration::from_secs(60)),
+            sse_heartbeat_interval: Duration::from_secs(15),
+            client_timeout: Duration::from_secs(30),
+            idle_timeout: Duration::from_secs(300),
+            max_connection_count: 100_000,
+            max_tail_count: 200_000,
+            max_buffered_body_bytes: 128 << 20,
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Counters of one worker's gateway.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// A value that one thread writes and any thread reads. Updates use no locked instruction.
+#[derive(Debug, Default)]
+pub struct Metric(AtomicU64);
+
+impl Metric {
+    /// Returns the current value.
+    pub fn get_value(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn add(&self, amount: usize) {
+        self.0.store(self.get_value() + amount as u64, Ordering::Relaxed);
+    }
+
+    pub(crate) fn subtract(&self, amount: usize) {
+        self.0.store(self.get_value() - amount as u64, Ordering::Relaxed);
+    }
+}
+
+/// Counters and gauges of one worker's gateway. A node reports the sum over its workers.
+#[derive(Debug, Default)]
+pub struct GatewayMetrics {
+    /// Gauge: open client connections.
+    pub open_connections: Metric,
+    /// Gauge: open SSE responses and waiting long-polls.
+    pub open_tails: Metric,
+    /// Gauge: bytes held for request bodies.
+    pub buffered_request_bytes: Metric,
+    /// Gauge: bytes held for catch-up responses.
+    pub buffered_response_bytes: Metric,
+    /// Connections refused at `max_connection_count`.
+    pub refused_connections: Metric,
+    /// Connections closed at `client_timeout`.
+    pub timed_out_connections: Metric,
+    /// Requests received.
+    pub requests: Metric,
+    /// Appends acknowledged, without duplicates.
+    pub appends: Metric,
+    /// Bytes in those appends.
+    pub appended_bytes: Metric,
+    /// Appends answered as duplicates.
+    pub duplicate_appends: Metric,
+    /// Catch-up and long-poll responses.
+    pub reads: Metric,
+    /// SSE control events, each with its data event if there is one.
+    pub sse_events: Metric,
+    /// Stream bytes sent to readers.
+    pub delivered_bytes: Metric,
+    /// Responses with a 4xx status.
+    pub client_errors: Metric,
+    /// Responses with a 5xx status.
+    pub server_errors: Metric,
+}

@@ -1,0 +1,9 @@
+//! Request parsing, response heads and body framing: no I/O and no types of an HTTP library.
+
+pub mod cursor;
+pub mod json;
+pub mod problem;
+pub mod request;
+pub mod request_headers;
+pub mod response;
+pub mod sse;

@@ -1,0 +1,195 @@
+//! Errors and their `application/problem+json` bodies.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_types::{ByteString, Rejection};
+
+use super::response::{CachePolicy, ResponseHead};
+
+macro_rules! define_error_codes {
+    ($($variant:ident = $status:literal $code:literal,)*) => {
+        /// The stable `code` of an error body.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum ErrorCode {
+            $($variant,)*
+        }
+
+        impl ErrorCode {
+            #[cfg(test)]
+            const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            fn get_status_and_code(self) -> (u16, &'static str) {
+                match self {
+                    $(Self::$variant => ($status, $code),)*
+                }
+            }
+        }
+    };
+}
+
+define_error_codes! {
+    InvalidName = 400 "invalid_name",
+    InvalidHeader = 400 "invalid_header",
+    InvalidQuery = 400 "invalid_query",
+    InvalidOffset = 400 "invalid_offset",
+    InvalidJson = 400 "invalid_json",
+    EmptyAppend = 400 "empty_append",
+    IncompleteBody = 400 "incomplete_body",
+    OffsetBeyondTail = 400 "offset_beyond_tail",
+    OffsetInsideMessage = 400 "offset_inside_message",
+    EpochMustStartAtZero = 400 "epoch_must_start_at_zero",
+    StaleEpoch = 403 "stale_epoch",
+    StreamNotFound = 404 "stream_not_found",
+    PathNotFound = 404 "path_not_found",
+    MethodNotAllowed = 405 "method_not_allowed",
+    BodyTimeout = 408 "body_timeout",
+    ConfigurationMismatch = 409 "configuration_mismatch",
+    ContentTypeMismatch = 409 "content_type_mismatch",
+    StreamClosed = 409 "stream_closed",
+    StreamSequenceRegression = 409 "stream_seq_regression",
+    SequenceGap = 409 "producer_seq_gap",
+    StreamRecreated = 410 "stream_recreated",
+    OffsetTrimmed = 410 "offset_trimmed",
+    BodyTooLarge = 413 "body_too_large",
+    StreamFull = 413 "stream_full",
+    StorageCorrupt = 500 "storage_corrupt",
+    NotImplemented = 501 "not_implemented",
+    NotInitialized = 503 "not_initialized",
+    NoLeader = 503 "no_leader",
+    HotBudgetExhausted = 503 "hot_budget_exhausted",
+    Overloaded = 503 "overloaded",
+    StorageUnavailable = 503 "storage_unavailable",
+    ShuttingDown = 503 "shutting_down",
+    OutcomeUnknown = 504 "outcome_unknown",
+}
+
+/// An error response. Boxed, so that results on the success path stay small.
+#[derive(Debug)]
+pub struct Problem(Box<ProblemFields>);
+
+#[derive(Debug)]
+struct ProblemFields {
+    code: ErrorCode,
+    detail: Cow<'static, str>,
+    head: ResponseHead,
+}
+
+impl Problem {
+    #[cold]
+    pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
+        let head = ResponseHead {
+            content_type: Some(ByteString::from_static("application/problem+json")),
+            cache_policy: Some(CachePolicy::NoStore),
+            ..ResponseHead::new(code.get_status_and_code().0)
+        };
+        Self(Box::new(ProblemFields { code, detail: detail.into(), head }))
+    }
+
+    /// Describes a rejected append. `sequence` is the request's `Producer-Seq`.
+    pub fn from_append_rejection(rejection: Rejection, sequence: Option<u64>) -> Self {
+        let mut problem = Self::from(rejection);
+        let head = &mut problem.0.head;
+        if head.status == 409 {
+            // The official producers resend after a 409 for as long as it could be a gap.
+            head.expected_sequence = head.expected_sequence.or(sequence);
+            head.received_sequence = sequence;
+        }
+        problem
+    }
+
+    #[cfg(test)]
+    pub fn get_code(&self) -> ErrorCode {
+        self.0.code
+    }
+
+    /// Returns the response head and body.
+    pub fn into_parts(self) -> (ResponseHead, Bytes) {
+        let ProblemFields { code, detail, head } = *self.0;
+        let (status, code) = code.get_status_and_code();
+        let body = serde_json::json!({ "status": status, "code": code, "detail": detail });
+        (head, format!("{body}\n").into())
+    }
+
+    fn update_head(mut self, update: impl FnOnce(&mut ResponseHead)) -> Self {
+        update(&mut self.0.head);
+        self
+    }
+}
+
+impl From<Rejection> for Problem {
+    fn from(rejection: Rejection) -> Self {
+        use ErrorCode as Code;
+        match rejection {
+            Rejection::NotFound => Self::new(Code::StreamNotFound, "the stream does not exist"),
+            Rejection::ConfigurationMismatch => Self::new(
+                Code::ConfigurationMismatch,
+                "the stream exists with another Content-Type, expiry or Stream-Closed value",
+            ),
+            Rejection::MediaTypeMismatch => {
+                Self::new(Code::ContentTypeMismatch, "Content-Type differs from the stream's content type")
+            }
+            Rejection::Closed { end, reason } => Self::new(Code::StreamClosed, "the stream is closed")
+                .update_head(|head| (head.next_offset, head.close_reason) = (Some(end), Some(reason))),
+            Rejection::StreamSequenceRegression => Self::new(
+                Code::StreamSequenceRegression,
+                "Stream-Seq is not bytewise greater than the stream's previous Stream-Seq",
+            ),
+            Rejection::StaleEpoch { current_epoch } => {
+                Self::new(Code::StaleEpoch, format!("Producer-Epoch is below the current {current_epoch}"))
+                    .update_head(|head| head.producer_epoch = Some(current_epoch))
+            }
+            Rejection::EpochMustStartAtZero => {
+                Self::new(Code::EpochMustStartAtZero, "a new Producer-Epoch must start at Producer-Seq 0")
+            }
+            Rejection::SequenceGap { expected_sequence } => {
+                Self::new(Code::SequenceGap, format!("expected Producer-Seq {expected_sequence}"))
+                    .update_head(|head| head.expected_sequence = Some(expected_sequence))
+            }
+            Rejection::IncarnationMismatch => {
+                Self::new(Code::StreamRecreated, "offset belongs to another incarnation of the stream")
+            }
+            Rejection::OffsetTrimmed(start) => {
+                Self::new(Code::OffsetTrimmed, format!("offset is before the first retained byte, {start}"))
+                    .update_head(|head| head.start_offset = Some(start))
+            }
+            Rejection::OffsetBeyondTail(tail) => {
+                Self::new(Code::OffsetBeyondTail, format!("offset is after the stream's tail, {tail}"))
+            }
+            Rejection::StreamFull => {
+                Self::new(Code::StreamFull, "the stream's byte positions would exceed 16 digits")
+            }
+            Rejection::SessionExpired => RouteError::Unknown.into(),
+        }
+    }
+}
+
+impl From<RouteError> for Problem {
+    fn from(error: RouteError) -> Self {
+        let code = match error {
+            RouteError::Unavailable(UnavailableCause::NotInitialized) => ErrorCode::NotInitialized,
+            RouteError::Unavailable(UnavailableCause::NoLeader) => ErrorCode::NoLeader,
+            RouteError::Unavailable(UnavailableCause::HotBudgetExhausted) => ErrorCode::HotBudgetExhausted,
+            RouteError::Unavailable(UnavailableCause::Overloaded) => ErrorCode::Overloaded,
+            RouteError::Unavailable(UnavailableCause::StorageUnavailable) => ErrorCode::StorageUnavailable,
+            RouteError::Unknown => ErrorCode::OutcomeUnknown,
+            RouteError::Corrupt => ErrorCode::StorageCorrupt,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn document_every_error_code() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/http-api.md");
+        let manual = std::fs::read_to_string(path).unwrap();
+        for (status, code) in ErrorCode::ALL.iter().map(|code| code.get_status_and_code()) {
+            assert!(manual.contains(&format!("| {status} | `{code}` |")), "{status} {code} is undocumented");
+        }
+    }
+}

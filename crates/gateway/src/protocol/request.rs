@@ -1,0 +1,250 @@
+//! Validates request heads, and combines them with their bodies into operations.
+
+use std::borrow::Cow;
+
+use bytes::Bytes;
+use percent_encoding::percent_decode_str;
+use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::{Append, ByteString, Create, MediaType, OffsetToken, ReadStart, StreamName};
+
+use super::json;
+use super::problem::{ErrorCode, Problem};
+use super::request_headers::{RequestHeaders, reject_header};
+
+/// The path prefix of all streams.
+pub const STREAM_PATH_PREFIX: &str = "/v1/stream/";
+/// The first name segment that the protocol reserves for its subscription API.
+const RESERVED_SEGMENT: &str = "__ds";
+
+/// The head of a request whose path starts with [`STREAM_PATH_PREFIX`].
+#[derive(Debug, Default)]
+pub struct RequestHead<'a> {
+    pub method: &'a str,
+    /// The path after [`STREAM_PATH_PREFIX`], still percent-encoded.
+    pub encoded_name: &'a str,
+    pub query: &'a str,
+    pub headers: RequestHeaders<'a>,
+}
+
+/// A valid request, without its body.
+#[derive(Debug)]
+pub enum StreamRequest {
+    Create { name: StreamName, create: Create, location: Option<String> },
+    Append(AppendHead),
+    Delete(StreamName),
+    Head(StreamName),
+    Read(ReadQuery),
+    Preflight,
+}
+
+/// An append without its body.
+#[derive(Debug)]
+pub struct AppendHead {
+    name: StreamName,
+    append: Append,
+    /// Reported only if there is a body: a close without bytes ignores `Content-Type`.
+    content_type_problem: Option<Problem>,
+}
+
+/// How a read waits for bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ReadMode {
+    CatchUp,
+    LongPoll,
+    Sse,
+}
+
+/// The parameters of a `GET`.
+#[derive(Debug)]
+pub struct ReadQuery {
+    pub name: StreamName,
+    pub start: ReadStart,
+    pub mode: ReadMode,
+    pub cursor: Option<u64>,
+    pub requests_base64: bool,
+    pub if_none_match: Option<Box<[u8]>>,
+}
+
+impl StreamRequest {
+    pub fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
+        match head.method {
+            "POST" => AppendHead::parse(head).map(Self::Append),
+            "GET" => ReadQuery::parse(head).map(Self::Read),
+            "PUT" => parse_create(head),
+            "HEAD" => parse_name(head.encoded_name).map(Self::Head),
+            "DELETE" => parse_name(head.encoded_name).map(Self::Delete),
+            "OPTIONS" => Ok(Self::Preflight),
+            method => Err(Problem::new(
+                ErrorCode::MethodNotAllowed,
+                format!("method {method} is not supported on streams"),
+            )),
+        }
+    }
+
+    pub fn uses_body(&self) -> bool {
+        matches!(self, Self::Create { .. } | Self::Append(_))
+    }
+}
+
+impl AppendHead {
+    fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
+        let headers = &head.headers;
+        let (media_type, content_type_problem) = match headers.parse_content_type() {
+            Ok(content_type) => (content_type.map(MediaType::parse), None),
+            Err(problem) => (None, Some(problem)),
+        };
+        let append = Append {
+            media_type,
+            data: Bytes::new(),
+            producer: headers.parse_producer()?,
+            stream_sequence: headers.parse_stream_sequence()?.map(Bytes::copy_from_slice),
+            close: headers.parse_close()?,
+        };
+        Ok(Self { name: parse_name(head.encoded_name)?, append, content_type_problem })
+    }
+
+    /// Completes the append with the request's `body`.
+    pub fn attach_body(self, body: Bytes) -> Result<(StreamName, Append), Problem> {
+        let Self { name, mut append, content_type_problem } = self;
+        if body.is_empty() {
+            if append.close.is_none() {
+                let detail = "the body is empty and Stream-Closed is not true";
+                return Err(Problem::new(ErrorCode::EmptyAppend, detail));
+            }
+            append.media_type = None;
+            return Ok((name, append));
+        }
+        let Some(media_type) = &append.media_type else {
+            return Err(content_type_problem
+                .unwrap_or_else(|| reject_header("Content-Type", "is required with a body")));
+        };
+        append.data = convert_to_stored_form(media_type, body)?;
+        if append.data.is_empty() {
+            return Err(Problem::new(ErrorCode::EmptyAppend, "the body is an empty JSON array"));
+        }
+        Ok((name, append))
+    }
+}
+
+/// Returns the bytes that a stream of `media_type` stores for a request `body`.
+pub fn convert_to_stored_form(media_type: &MediaType, body: Bytes) -> Result<Bytes, Problem> {
+    if *media_type != MediaType::Json || body.is_empty() {
+        return Ok(body);
+    }
+    let stored = json::encode_messages(&body)?;
+    if stored.len() > MAX_APPEND_BYTES {
+        return Err(reject_body_size(MAX_APPEND_BYTES - 1));
+    }
+    Ok(stored)
+}
+
+pub fn reject_body_size(limit_bytes: usize) -> Problem {
+    Problem::new(ErrorCode::BodyTooLarge, format!("the body exceeds the limit of {limit_bytes} bytes"))
+}
+
+fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
+    let headers = &head.headers;
+    let name = parse_name(head.encoded_name)?;
+    if headers.has_fork_header {
+        return Err(Problem::new(ErrorCode::NotImplemented, "forks are not supported"));
+    }
+    let default_type = ByteString::from_static("application/octet-stream");
+    let create = Create {
+        content_type: headers.parse_content_type()?.map_or(default_type, ByteString::from),
+        expiry: headers.parse_expiry()?,
+        data: Bytes::new(),
+        close: headers.parse_close()?,
+    };
+    let is_https = headers.forwarded_protocol.is_some_and(|value| value.eq_ignore_ascii_case(b"https"));
+    let scheme = if is_https { "https://" } else { "http://" };
+    let host = headers.host.and_then(|host| str::from_utf8(host).ok());
+    let location = host.map(|host| [scheme, host, STREAM_PATH_PREFIX, head.encoded_name].concat());
+    Ok(StreamRequest::Create { name, create, location })
+}
+
+fn parse_name(encoded_name: &str) -> Result<StreamName, Problem> {
+    let encoded_name = encoded_name.strip_suffix('/').unwrap_or(encoded_name);
+    let name = if encoded_name.contains('%') {
+        percent_decode_str(encoded_name)
+            .decode_utf8()
+            .map_err(|_| Problem::new(ErrorCode::InvalidName, "the decoded stream name is not UTF-8"))?
+    } else {
+        Cow::Borrowed(encoded_name)
+    };
+    if name.strip_prefix(RESERVED_SEGMENT).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
+        let detail = "names under __ds are reserved for the subscription API, which is not supported";
+        return Err(Problem::new(ErrorCode::NotImplemented, detail));
+    }
+    StreamName::parse(&name).map_err(|error| Problem::new(ErrorCode::InvalidName, error.to_string()))
+}
+
+impl ReadQuery {
+    fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
+        let name = parse_name(head.encoded_name)?;
+        let [offset, live, cursor, encoding] =
+            find_parameters(head.query, ["offset", "live", "cursor", "encoding"])?;
+        let mode = match live.as_deref() {
+            None | Some("false") => ReadMode::CatchUp,
+            Some("long-poll") => ReadMode::LongPoll,
+            Some("sse") => ReadMode::Sse,
+            Some(_) => return Err(reject_query("live must be long-poll or sse")),
+        };
+        if encoding.as_deref().is_some_and(|encoding| encoding != "base64") {
+            return Err(reject_query("encoding must be base64"));
+        }
+        // An EventSource reconnects to its original URL, so the header takes precedence.
+        let last_event_id = head.headers.last_event_id.filter(|id| mode == ReadMode::Sse && !id.is_empty());
+        let start = match (last_event_id, offset) {
+            (Some(id), _) => parse_start("Last-Event-ID", &String::from_utf8_lossy(id))?,
+            (None, Some(offset)) => parse_start("offset", &offset)?,
+            (None, None) if mode == ReadMode::CatchUp => ReadStart::Beginning,
+            (None, None) => return Err(reject_query("a live read requires offset; use -1 or now")),
+        };
+        Ok(Self {
+            name,
+            start,
+            mode,
+            cursor: cursor.and_then(|cursor| cursor.parse().ok()),
+            requests_base64: encoding.is_some(),
+            if_none_match: head.headers.if_none_match.map(Box::from),
+        })
+    }
+
+    /// Returns whether `If-None-Match` lists `entity_tag`, by weak comparison.
+    pub fn matches_entity_tag(&self, entity_tag: &str) -> bool {
+        self.if_none_match.iter().flat_map(|list| list.split(|&byte| byte == b',')).any(|candidate| {
+            let candidate = candidate.trim_ascii();
+            candidate == b"*" || candidate.strip_prefix(b"W/").unwrap_or(candidate) == entity_tag.as_bytes()
+        })
+    }
+}
+
+/// Returns the decoded value of each of `keys`. Other parameters are ignored.
+fn find_parameters<'a, const N: usize>(
+    query: &'a str,
+    keys: [&str; N],
+) -> Result<[Option<Cow<'a, str>>; N], Problem> {
+    let mut values = [const { None }; N];
+    for (key, value) in form_urlencoded::parse(query.as_bytes()) {
+        let Some(index) = keys.iter().position(|&known| known == key) else { continue };
+        if values[index].replace(value).is_some() {
+            return Err(reject_query(format!("{key} is repeated")));
+        }
+    }
+    Ok(values)
+}
+
+fn parse_start(parameter: &str, text: &str) -> Result<ReadStart, Problem> {
+    match text {
+        "-1" => Ok(ReadStart::Beginning),
+        "now" => Ok(ReadStart::Tail),
+        _ => OffsetToken::parse(text).map(ReadStart::At).ok_or_else(|| {
+            let detail = format!("{parameter} must be -1, now, an offset token or a decimal byte position");
+            Problem::new(ErrorCode::InvalidOffset, detail)
+        }),
+    }
+}
+
+fn reject_query(detail: impl Into<Cow<'static, str>>) -> Problem {
+    Problem::new(ErrorCode::InvalidQuery, detail)
+}

@@ -1,0 +1,147 @@
+//! The request headers that the protocol reads.
+
+use chrono::DateTime;
+use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER};
+use tailwater_types::{CloseReason, Expiry, ProducerTuple};
+
+use super::problem::{ErrorCode, Problem};
+use super::response::get_close_reason_name;
+
+/// 100 years. It keeps deadline arithmetic far from overflow.
+const MAX_TTL_SECONDS: u64 = 100 * 365 * 86_400;
+
+/// Raw header values, borrowed from the request.
+#[derive(Debug, Default)]
+pub struct RequestHeaders<'a> {
+    pub host: Option<&'a [u8]>,
+    pub forwarded_protocol: Option<&'a [u8]>,
+    pub if_none_match: Option<&'a [u8]>,
+    pub last_event_id: Option<&'a [u8]>,
+    pub has_fork_header: bool,
+    content_type: Option<&'a [u8]>,
+    closed: Option<&'a [u8]>,
+    close_reason: Option<&'a [u8]>,
+    expires_at: Option<&'a [u8]>,
+    ttl: Option<&'a [u8]>,
+    stream_sequence: Option<&'a [u8]>,
+    producer_id: Option<&'a [u8]>,
+    producer_epoch: Option<&'a [u8]>,
+    producer_sequence: Option<&'a [u8]>,
+}
+
+impl<'a> RequestHeaders<'a> {
+    /// Records one header. `name` is in lower case; headers outside the protocol are ignored.
+    pub fn add_header(&mut self, name: &str, value: &'a [u8]) -> Result<(), Problem> {
+        let (field, may_repeat) = match name {
+            "content-type" => (&mut self.content_type, false),
+            "producer-id" => (&mut self.producer_id, false),
+            "producer-epoch" => (&mut self.producer_epoch, false),
+            "producer-seq" => (&mut self.producer_sequence, false),
+            "stream-seq" => (&mut self.stream_sequence, false),
+            "stream-closed" => (&mut self.closed, false),
+            "stream-close-reason" => (&mut self.close_reason, false),
+            "stream-ttl" => (&mut self.ttl, false),
+            "stream-expires-at" => (&mut self.expires_at, false),
+            "last-event-id" => (&mut self.last_event_id, false),
+            "host" => (&mut self.host, false),
+            "if-none-match" => (&mut self.if_none_match, true),
+            "x-forwarded-proto" => (&mut self.forwarded_protocol, true),
+            "stream-forked-from" | "stream-fork-offset" | "stream-fork-sub-offset" => {
+                self.has_fork_header = true;
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        let value = value.trim_ascii();
+        if *field.get_or_insert(value) != value && !may_repeat {
+            return Err(reject_header(name, "is repeated with different values"));
+        }
+        Ok(())
+    }
+
+    /// Returns `Content-Type` with its parameters. An empty value counts as absent.
+    pub fn parse_content_type(&self) -> Result<Option<&'a str>, Problem> {
+        let Some(value) = self.content_type.filter(|value| !value.is_empty()) else { return Ok(None) };
+        let text = parse_text("Content-Type", value)?;
+        let essence = text.split(';').next().unwrap_or_default().trim_ascii_end();
+        let is_token = |part: &str| {
+            !part.is_empty()
+                && part.bytes().all(|b| b.is_ascii_alphanumeric() || b"-+._!#$%&'*^`|~".contains(&b))
+        };
+        match essence.split_once('/') {
+            Some((main_type, subtype)) if is_token(main_type) && is_token(subtype) => Ok(Some(text)),
+            _ => Err(reject_header("Content-Type", "must have the form type/subtype")),
+        }
+    }
+
+    /// Returns the close reason if the request closes the stream.
+    pub fn parse_close(&self) -> Result<Option<CloseReason>, Problem> {
+        let is_closing = self.closed.is_some_and(|value| value.eq_ignore_ascii_case(b"true"));
+        let Some(name) = self.close_reason else { return Ok(is_closing.then(CloseReason::default)) };
+        if !is_closing {
+            return Err(reject_header("Stream-Close-Reason", "requires Stream-Closed: true"));
+        }
+        [CloseReason::Completed, CloseReason::Cancelled, CloseReason::Failed]
+            .into_iter()
+            .find(|&reason| name.eq_ignore_ascii_case(get_close_reason_name(reason).as_bytes()))
+            .map(Some)
+            .ok_or_else(|| reject_header("Stream-Close-Reason", "must be completed, cancelled or failed"))
+    }
+
+    pub fn parse_expiry(&self) -> Result<Expiry, Problem> {
+        match (self.ttl, self.expires_at) {
+            (None, None) => Ok(Expiry::Retention),
+            (Some(_), Some(_)) => {
+                Err(reject_header("Stream-TTL", "cannot be combined with Stream-Expires-At"))
+            }
+            (Some([b'0', _, ..]), None) => Err(reject_header("Stream-TTL", "must not have leading zeros")),
+            (Some(ttl), None) => parse_number("Stream-TTL", ttl, MAX_TTL_SECONDS).map(Expiry::IdleSeconds),
+            (None, Some(time)) => DateTime::parse_from_rfc3339(parse_text("Stream-Expires-At", time)?)
+                .map(|time| Expiry::At(time.timestamp_millis().try_into().unwrap_or(0)))
+                .map_err(|_| reject_header("Stream-Expires-At", "must be an RFC 3339 timestamp")),
+        }
+    }
+
+    pub fn parse_stream_sequence(&self) -> Result<Option<&'a [u8]>, Problem> {
+        self.stream_sequence.map(|value| check_length("Stream-Seq", value)).transpose()
+    }
+
+    pub fn parse_producer(&self) -> Result<Option<ProducerTuple>, Problem> {
+        match (self.producer_id, self.producer_epoch, self.producer_sequence) {
+            (None, None, None) => Ok(None),
+            (Some(id), Some(epoch), Some(sequence)) => Ok(Some(ProducerTuple {
+                epoch: parse_number("Producer-Epoch", epoch, MAX_PRODUCER_NUMBER)?,
+                sequence: parse_number("Producer-Seq", sequence, MAX_PRODUCER_NUMBER)?,
+                id: parse_text("Producer-Id", id)?.into(),
+            })),
+            _ => Err(reject_header("Producer-Id,", "Producer-Epoch and Producer-Seq must be sent together")),
+        }
+    }
+}
+
+#[cold]
+pub fn reject_header(name: &str, requirement: &str) -> Problem {
+    Problem::new(ErrorCode::InvalidHeader, format!("{name} {requirement}"))
+}
+
+fn check_length<'a>(name: &str, value: &'a [u8]) -> Result<&'a [u8], Problem> {
+    match value.len() {
+        1..=MAX_HEADER_VALUE_BYTES => Ok(value),
+        length => {
+            Err(reject_header(name, &format!("has {length} bytes; expected 1 to {MAX_HEADER_VALUE_BYTES}")))
+        }
+    }
+}
+
+fn parse_text<'a>(name: &str, value: &'a [u8]) -> Result<&'a str, Problem> {
+    str::from_utf8(check_length(name, value)?).map_err(|_| reject_header(name, "must be UTF-8"))
+}
+
+fn parse_number(name: &str, value: &[u8], maximum: u64) -> Result<u64, Problem> {
+    str::from_utf8(value)
+        .ok()
+        .filter(|text| !text.starts_with('+'))
+        .and_then(|text| text.parse().ok())
+        .filter(|&number| number <= maximum)
+        .ok_or_else(|| reject_header(name, &format!("must be a decimal integer from 0 to {maximum}")))
+}

@@ -1,0 +1,204 @@
+//! Response heads.
+
+use chrono::{DateTime, SecondsFormat};
+use tailwater_types::{ByteString, CloseReason, Expiry, OffsetToken, StreamInfo, StreamOffset};
+
+macro_rules! define_headers {
+    ($($variant:ident = $name:literal,)*) => {
+        /// A response header. `header as usize` indexes [`Header::NAMES`].
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum Header {
+            $($variant,)*
+        }
+
+        impl Header {
+            pub const NAMES: &[&str] = &[$($name,)*];
+        }
+    };
+}
+
+define_headers! {
+    AccelBuffering = "x-accel-buffering",
+    Allow = "allow",
+    AllowHeaders = "access-control-allow-headers",
+    AllowMethods = "access-control-allow-methods",
+    CacheControl = "cache-control",
+    CloseReason = "stream-close-reason",
+    Closed = "stream-closed",
+    ContentSecurityPolicy = "content-security-policy",
+    ContentType = "content-type",
+    ContentTypeOptions = "x-content-type-options",
+    Cursor = "stream-cursor",
+    DataEncoding = "stream-sse-data-encoding",
+    EntityTag = "etag",
+    ExpectedSequence = "producer-expected-seq",
+    ExpiresAt = "stream-expires-at",
+    Location = "location",
+    NextOffset = "stream-next-offset",
+    ProducerEpoch = "producer-epoch",
+    ProducerSequence = "producer-seq",
+    ReceivedSequence = "producer-received-seq",
+    ResourcePolicy = "cross-origin-resource-policy",
+    RetryAfter = "retry-after",
+    StartOffset = "stream-start-offset",
+    Ttl = "stream-ttl",
+    UpToDate = "stream-up-to-date",
+}
+
+const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
+
+/// Headers of the answer to `OPTIONS`. It allows no origin, so browsers refuse cross-origin calls.
+pub const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
+    (Header::Allow, ALLOWED_METHODS),
+    (Header::AllowMethods, ALLOWED_METHODS),
+    (
+        Header::AllowHeaders,
+        "Authorization, Content-Type, If-None-Match, Last-Event-ID, Producer-Id, Producer-Epoch, \
+         Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
+         Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset",
+    ),
+];
+
+/// Receives a response's headers. Values contain no control characters other than tabs.
+pub trait HeaderSink {
+    fn add_static(&mut self, header: Header, value: &'static str);
+    fn add_bytes(&mut self, header: Header, value: &[u8]);
+}
+
+/// The `Cache-Control` value.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CachePolicy {
+    NoStore,
+    Revalidate,
+    EventStream,
+}
+
+/// The status and headers of a response.
+#[derive(Debug, Default)]
+pub struct ResponseHead {
+    pub status: u16,
+    pub content_type: Option<ByteString>,
+    pub cache_policy: Option<CachePolicy>,
+    pub entity_tag: Option<String>,
+    pub location: Option<String>,
+    pub next_offset: Option<OffsetToken>,
+    pub start_offset: Option<OffsetToken>,
+    pub is_up_to_date: bool,
+    pub close_reason: Option<CloseReason>,
+    pub expiry: Expiry,
+    pub cursor: Option<u64>,
+    pub producer_epoch: Option<u64>,
+    pub producer_sequence: Option<u64>,
+    pub expected_sequence: Option<u64>,
+    pub received_sequence: Option<u64>,
+    pub static_headers: &'static [(Header, &'static str)],
+}
+
+impl ResponseHead {
+    pub fn new(status: u16) -> Self {
+        Self { status, ..Self::default() }
+    }
+
+    /// Describes a stream's metadata, as the answer to `PUT` or `HEAD`.
+    pub fn from_info(status: u16, info: StreamInfo) -> Self {
+        Self {
+            cache_policy: Some(CachePolicy::NoStore),
+            next_offset: Some(build_token(&info, info.tail_offset)),
+            start_offset: Some(build_token(&info, info.start_offset)),
+            close_reason: info.close_reason,
+            expiry: info.expiry,
+            content_type: Some(info.content_type),
+            ..Self::new(status)
+        }
+    }
+
+    /// Passes every header to `sink`, except the framing headers that depend on the HTTP version.
+    pub fn write_headers(&self, sink: &mut impl HeaderSink) {
+        sink.add_static(Header::ContentTypeOptions, "nosniff");
+        self.write_representation_headers(sink);
+        self.write_stream_headers(sink);
+        for &(header, value) in self.static_headers {
+            sink.add_static(header, value);
+        }
+        match self.status {
+            405 => sink.add_static(Header::Allow, ALLOWED_METHODS),
+            503 => sink.add_static(Header::RetryAfter, "1"),
+            _ => {}
+        }
+    }
+
+    fn write_representation_headers(&self, sink: &mut impl HeaderSink) {
+        if let Some(content_type) = &self.content_type {
+            sink.add_bytes(Header::ContentType, content_type.as_bytes());
+            // Stream content must neither run as a page on this origin nor be embedded by another.
+            sink.add_static(Header::ContentSecurityPolicy, "default-src 'none'; sandbox");
+            sink.add_static(Header::ResourcePolicy, "same-origin");
+        }
+        if let Some(policy) = self.cache_policy {
+            let value = match policy {
+                CachePolicy::NoStore => "no-store",
+                CachePolicy::Revalidate => "private, no-cache",
+                CachePolicy::EventStream => "private, no-cache, no-transform",
+            };
+            sink.add_static(Header::CacheControl, value);
+        }
+        for (header, value) in [(Header::EntityTag, &self.entity_tag), (Header::Location, &self.location)] {
+            if let Some(value) = value {
+                sink.add_bytes(header, value.as_bytes());
+            }
+        }
+    }
+
+    fn write_stream_headers(&self, sink: &mut impl HeaderSink) {
+        write_token(sink, Header::NextOffset, self.next_offset);
+        write_token(sink, Header::StartOffset, self.start_offset);
+        write_number(sink, Header::Cursor, self.cursor);
+        write_number(sink, Header::ProducerEpoch, self.producer_epoch);
+        write_number(sink, Header::ProducerSequence, self.producer_sequence);
+        write_number(sink, Header::ExpectedSequence, self.expected_sequence);
+        write_number(sink, Header::ReceivedSequence, self.received_sequence);
+        if self.is_up_to_date {
+            sink.add_static(Header::UpToDate, "true");
+        }
+        if let Some(reason) = self.close_reason {
+            sink.add_static(Header::Closed, "true");
+            sink.add_static(Header::CloseReason, get_close_reason_name(reason));
+        }
+        match self.expiry {
+            Expiry::Retention => {}
+            Expiry::IdleSeconds(seconds) => write_number(sink, Header::Ttl, Some(seconds)),
+            Expiry::At(millis) => {
+                if let Some(time) = i64::try_from(millis).ok().and_then(DateTime::from_timestamp_millis) {
+                    let text = time.to_rfc3339_opts(SecondsFormat::AutoSi, true);
+                    sink.add_bytes(Header::ExpiresAt, text.as_bytes());
+                }
+            }
+        }
+    }
+}
+
+fn write_token(sink: &mut impl HeaderSink, header: Header, token: Option<OffsetToken>) {
+    if let Some(token) = token {
+        sink.add_bytes(header, &token.to_ascii());
+    }
+}
+
+fn write_number(sink: &mut impl HeaderSink, header: Header, number: Option<u64>) {
+    if let Some(number) = number {
+        sink.add_bytes(header, itoa::Buffer::new().format(number).as_bytes());
+    }
+}
+
+/// Returns the token of byte position `offset` in the stream that `info` describes.
+pub fn build_token(info: &StreamInfo, offset: StreamOffset) -> OffsetToken {
+    OffsetToken { stream_id: info.stream_id, offset }
+}
+
+/// Returns the value of `Stream-Close-Reason`.
+pub fn get_close_reason_name(reason: CloseReason) -> &'static str {
+    match reason {
+        CloseReason::Completed => "completed",
+        CloseReason::Cancelled => "cancelled",
+        CloseReason::Failed => "failed",
+    }
+}

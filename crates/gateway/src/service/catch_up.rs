@@ -1,0 +1,120 @@
+//! `HEAD`, and reads of bytes that already exist.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset};
+
+use super::page_stream::{PART_BYTES, PageSource, PageStream};
+use super::{Response, ResponseBody, StreamService};
+use crate::protocol::json;
+use crate::protocol::problem::Problem;
+use crate::protocol::request::ReadQuery;
+use crate::protocol::response::{CachePolicy, ResponseHead, build_token};
+use crate::protocol::sse::{MAX_CHARACTER_BYTES, is_text_type};
+
+/// A response ends at the first character or message boundary at or after this many bytes.
+const RESPONSE_TARGET_BYTES: u64 = 16 << 20;
+
+impl StreamService {
+    pub(super) async fn read_metadata(&self, name: StreamName) -> Result<Response, Problem> {
+        let request =
+            ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
+        let page = self.router.read(request).await??;
+        Ok(ResponseHead::from_info(200, page.info).into())
+    }
+
+    /// Answers with the bytes from `start`. The first of them are read before the head is sent.
+    pub(super) async fn read_range(&self, query: &ReadQuery, start: ReadStart) -> Result<Response, Problem> {
+        let request = ReadRequest {
+            name: query.name.clone(),
+            start,
+            max_bytes: MAX_READ_PAGE_BYTES as u32,
+            renews_ttl: true,
+            subscribes: false,
+        };
+        let page = self.router.read(request).await??;
+        self.respond_with_page(query, page).await
+    }
+
+    /// Answers with `page` and the bytes that follow it, up to `page.info.tail_offset`.
+    pub(super) async fn respond_with_page(
+        &self,
+        query: &ReadQuery,
+        page: ReadPage,
+    ) -> Result<Response, Problem> {
+        let ReadPage { info, offset, data } = page;
+        let media_type = MediaType::parse(&info.content_type);
+        let is_json = media_type == MediaType::Json;
+        if is_json {
+            json::check_message_start(&data)?;
+        }
+        let source =
+            PageSource { router: self.router.clone(), name: query.name.clone(), stream_id: info.stream_id };
+        let range = offset..find_response_end(&source, &media_type, offset..info.tail_offset).await?;
+        let head = build_read_head(query, info, &range);
+        self.metrics.reads.add(1);
+        if head.entity_tag.as_deref().is_some_and(|tag| query.matches_entity_tag(tag)) {
+            return Ok(ResponseHead { status: 304, ..head }.into());
+        }
+        let body = if data.len() <= PART_BYTES && offset + data.len() as u64 == range.end {
+            self.metrics.delivered_bytes.add(data.len());
+            ResponseBody::Complete(if is_json {
+                json::build_array_part(&data, true, true).into()
+            } else {
+                data
+            })
+        } else {
+            ResponseBody::Pages(PageStream::spawn(self, source, range, data, is_json)?)
+        };
+        Ok(Response { head, body })
+    }
+}
+
+/// Returns where a response for the `available` bytes ends. Clients decode each response separately.
+async fn find_response_end(
+    source: &PageSource,
+    media_type: &MediaType,
+    available: Range<StreamOffset>,
+) -> Result<StreamOffset, Problem> {
+    let mut end = available.start + RESPONSE_TARGET_BYTES;
+    let (search_end, find_boundary): (_, fn(&Bytes) -> Option<usize>) = match media_type {
+        MediaType::Json => (available.end, |data| memchr::memchr(json::SEPARATOR, data)),
+        _ if is_text_type(media_type) => {
+            (end + MAX_CHARACTER_BYTES as u64 - 1, |data| data.iter().position(|byte| byte & 0xc0 != 0x80))
+        }
+        _ => (end, |_| None),
+    };
+    let search_end = search_end.min(available.end);
+    while end < search_end {
+        let data = source.read_page(end..search_end.min(end + 4 * PART_BYTES as u64)).await?;
+        match find_boundary(&data) {
+            Some(index) => return Ok(end + index as u64),
+            None => end += data.len() as u64,
+        }
+    }
+    Ok(search_end)
+}
+
+fn build_read_head(query: &ReadQuery, info: StreamInfo, range: &Range<StreamOffset>) -> ResponseHead {
+    let is_up_to_date = range.end == info.tail_offset;
+    let close_reason = info.close_reason.filter(|_| is_up_to_date);
+    let is_cacheable = query.start != ReadStart::Tail;
+    let state = match (close_reason, is_up_to_date) {
+        (Some(_), _) => ":c",
+        (None, true) => "",
+        (None, false) => ":p",
+    };
+    ResponseHead {
+        cache_policy: Some(if is_cacheable { CachePolicy::Revalidate } else { CachePolicy::NoStore }),
+        entity_tag: is_cacheable
+            .then(|| format!("\"{}:{}:{}{state}\"", info.stream_id, range.start, range.end)),
+        next_offset: Some(build_token(&info, range.end)),
+        start_offset: (query.start == ReadStart::Beginning).then(|| build_token(&info, range.start)),
+        is_up_to_date,
+        close_reason,
+        content_type: Some(info.content_type),
+        ..ResponseHead::new(200)
+    }
+}

@@ -1,0 +1,147 @@
+//! The body of an SSE response.
+
+use std::pin::Pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tailwater_router::{Chunk, Tail, TailItem};
+use tokio::time::{Instant, Sleep};
+
+use crate::GatewayConfig;
+use crate::budget::Permit;
+use crate::protocol::cursor::CursorGenerator;
+use crate::protocol::sse::{EventEncoder, HEARTBEAT};
+
+/// The official TypeScript client stops after three responses that each end within one second.
+const MIN_RESPONSE_DURATION: Duration = Duration::from_millis(1100);
+/// Rotation is delayed by up to this fraction, so that readers do not reconnect at the same time.
+const ROTATION_JITTER: f64 = 0.2;
+
+enum Phase {
+    /// Nothing is sent yet. Holds the first chunk, unless the reader starts at the tail.
+    Starting(Option<Rc<Chunk>>),
+    Streaming,
+    /// Waiting for `earliest_end`. The client is expected to reconnect.
+    Ending,
+    Ended,
+}
+
+/// Yields whole frames and heartbeats, so the response never ends between two paired events.
+pub struct EventStream {
+    phase: Phase,
+    tail: Tail,
+    encoder: EventEncoder,
+    cursors: CursorGenerator,
+    /// Fires for heartbeats and for the end. Events never reset it.
+    timer: Pin<Box<Sleep>>,
+    heartbeat_interval: Duration,
+    earliest_end: Instant,
+    rotation_time: Option<Instant>,
+    permit: Permit,
+}
+
+impl EventStream {
+    pub(super) fn new(
+        config: &GatewayConfig,
+        tail: Tail,
+        permit: Permit,
+        encoder: EventEncoder,
+        cursors: CursorGenerator,
+        first_chunk: Option<Rc<Chunk>>,
+    ) -> Self {
+        let now = Instant::now();
+        let add_jitter =
+            |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
+        let mut stream = Self {
+            phase: Phase::Starting(first_chunk),
+            tail,
+            encoder,
+            cursors,
+            timer: Box::pin(tokio::time::sleep_until(now)),
+            heartbeat_interval: config.sse_heartbeat_interval,
+            earliest_end: now + MIN_RESPONSE_DURATION,
+            rotation_time: config.sse_rotation_interval.map(|interval| now + add_jitter(interval)),
+            permit,
+        };
+        stream.schedule_timer(now);
+        stream
+    }
+
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        loop {
+            let output = match &mut self.phase {
+                Phase::Starting(first_chunk) => {
+                    let first_chunk = first_chunk.take();
+                    self.start_response(first_chunk)
+                }
+                Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
+                Phase::Streaming => match self.tail.poll_next(context) {
+                    Poll::Ready(item) => self.handle_item(item),
+                    Poll::Pending => {
+                        ready!(self.timer.as_mut().poll(context));
+                        self.handle_timer()
+                    }
+                },
+                Phase::Ending => return self.timer.as_mut().poll(context).map(|()| None),
+                Phase::Ended => return Poll::Ready(None),
+            };
+            if output.is_some() {
+                return Poll::Ready(output);
+            }
+        }
+    }
+
+    fn start_response(&mut self, first_chunk: Option<Rc<Chunk>>) -> Option<Bytes> {
+        self.phase = Phase::Streaming;
+        match first_chunk {
+            Some(chunk) => self.encode_chunk(&chunk),
+            None => {
+                Some(self.encoder.encode_tail_position(self.tail.get_offset(), self.cursors.get_cursor()))
+            }
+        }
+    }
+
+    fn handle_item(&mut self, item: TailItem) -> Option<Bytes> {
+        match item {
+            TailItem::Chunk(chunk) => return self.encode_chunk(&chunk),
+            TailItem::Deleted | TailItem::Trimmed => self.phase = Phase::Ended,
+            TailItem::Draining | TailItem::Failed(_) => self.begin_ending(),
+        }
+        None
+    }
+
+    fn encode_chunk(&mut self, chunk: &Chunk) -> Option<Bytes> {
+        let encoded = self.encoder.encode_chunk(chunk, self.cursors.get_cursor());
+        if encoded.needs_base64 {
+            self.begin_ending();
+        } else if chunk.close_reason.is_some() {
+            self.phase = Phase::Ended;
+        }
+        let metrics = self.permit.get_metrics();
+        metrics.sse_events.add(usize::from(encoded.frame.is_some()));
+        metrics.delivered_bytes.add(chunk.data.len());
+        encoded.frame
+    }
+
+    fn handle_timer(&mut self) -> Option<Bytes> {
+        let now = Instant::now();
+        if self.rotation_time.is_some_and(|time| now >= time) {
+            self.begin_ending();
+            return None;
+        }
+        self.schedule_timer(now);
+        Some(Bytes::from_static(HEARTBEAT))
+    }
+
+    fn schedule_timer(&mut self, now: Instant) {
+        let heartbeat_time = now + self.heartbeat_interval;
+        self.timer.as_mut().reset(self.rotation_time.map_or(heartbeat_time, |time| time.min(heartbeat_time)));
+    }
+
+    fn begin_ending(&mut self) {
+        self.phase = Phase::Ending;
+        self.timer.as_mut().reset(self.earliest_end);
+    }
+}

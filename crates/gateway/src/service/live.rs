@@ -1,0 +1,138 @@
+//! Long-poll, and the start of an SSE response.
+
+use std::future::poll_fn;
+use std::rc::Rc;
+
+use tailwater_router::{Chunk, Tail, TailItem};
+use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, Rejection, StreamInfo, StreamOffset};
+
+use super::event_stream::EventStream;
+use super::page_stream::PART_BYTES;
+use super::{Response, ResponseBody, StreamService};
+use crate::budget::Permit;
+use crate::protocol::cursor::CursorGenerator;
+use crate::protocol::json;
+use crate::protocol::problem::{ErrorCode, Problem};
+use crate::protocol::request::ReadQuery;
+use crate::protocol::response::{CachePolicy, Header, ResponseHead, build_token};
+use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
+
+const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
+const BASE64_EVENT_HEADERS: &[(Header, &str)] =
+    &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
+
+impl StreamService {
+    async fn open_tail(&self, query: &ReadQuery) -> Result<(Tail, Permit), Problem> {
+        let permit = self.tail_budget.try_reserve(1).ok_or_else(|| {
+            let detail =
+                format!("the limit of {} live reads per worker is reached", self.config.max_tail_count);
+            Problem::new(ErrorCode::Overloaded, detail)
+        })?;
+        Ok((self.router.open_tail(query.name.clone(), query.start).await??, permit))
+    }
+
+    pub(super) async fn serve_long_poll(&self, query: &ReadQuery) -> Result<Response, Problem> {
+        let mut response = self.wait_for_bytes(query).await?;
+        if response.head.close_reason.is_none() {
+            response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
+        }
+        Ok(response)
+    }
+
+    async fn wait_for_bytes(&self, query: &ReadQuery) -> Result<Response, Problem> {
+        let (mut tail, _permit) = self.open_tail(query).await?;
+        let (info, offset) = (tail.get_info(), tail.get_offset());
+        let item = match info.tail_offset.saturating_sub(offset) as usize {
+            0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
+            0 => match tokio::time::timeout(self.config.long_poll_timeout, wait_for_item(&mut tail)).await {
+                Err(_) | Ok(TailItem::Draining) => return Ok(build_empty_poll_response(info, offset)),
+                Ok(item) => item,
+            },
+            // Readers that are slightly behind share a chunk, instead of reading from the leader.
+            1..=PART_BYTES => wait_for_item(&mut tail).await,
+            _ => return self.read_range(query, ReadStart::At(build_token(&info, offset))).await,
+        };
+        let chunk = extract_chunk(item, &tail)?;
+        let info = if chunk.is_up_to_date || chunk.close_reason.is_some() {
+            StreamInfo { tail_offset: chunk.get_end_offset(), close_reason: chunk.close_reason, ..info }
+        } else {
+            tail.get_info()
+        };
+        if chunk.data.is_empty() {
+            return Ok(build_empty_poll_response(info, offset));
+        }
+        self.respond_with_page(query, ReadPage { info, offset, data: chunk.data.clone() }).await
+    }
+
+    pub(super) async fn open_event_stream(&self, query: &ReadQuery) -> Result<Response, Problem> {
+        let (mut tail, permit) = self.open_tail(query).await?;
+        let info = tail.get_info();
+        let media_type = MediaType::parse(&info.content_type);
+        let first_chunk = if has_backlog(&tail) { Some(read_first_chunk(&mut tail).await?) } else { None };
+        if let (MediaType::Json, Some(chunk)) = (&media_type, &first_chunk) {
+            json::check_message_start(&chunk.data)?;
+        }
+        let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
+        let encoder = EventEncoder::new(info.stream_id, framing);
+        let cursors = CursorGenerator::new(query.cursor);
+        let events = EventStream::new(&self.config, tail, permit, encoder, cursors, first_chunk);
+        let head = ResponseHead {
+            content_type: Some(ByteString::from_static("text/event-stream")),
+            cache_policy: Some(CachePolicy::EventStream),
+            static_headers: if framing.is_base64() { BASE64_EVENT_HEADERS } else { TEXT_EVENT_HEADERS },
+            ..ResponseHead::new(200)
+        };
+        Ok(Response { head, body: ResponseBody::Events(Box::new(events)) })
+    }
+}
+
+/// Builds the 204 for a long-poll that has no bytes after `offset`.
+fn build_empty_poll_response(info: StreamInfo, offset: StreamOffset) -> Response {
+    let head = ResponseHead {
+        cache_policy: Some(CachePolicy::NoStore),
+        next_offset: Some(build_token(&info, offset)),
+        is_up_to_date: true,
+        close_reason: info.close_reason,
+        ..ResponseHead::new(204)
+    };
+    head.into()
+}
+
+/// Reads the start of a backlog: enough bytes to show whether its first character is valid.
+async fn read_first_chunk(tail: &mut Tail) -> Result<Rc<Chunk>, Problem> {
+    let mut chunk = extract_chunk(wait_for_item(tail).await, tail)?;
+    while chunk.data.len() < MAX_CHARACTER_BYTES && chunk.close_reason.is_none() && has_backlog(tail) {
+        let next = extract_chunk(wait_for_item(tail).await, tail)?;
+        chunk = Rc::new(Chunk {
+            offset: chunk.offset,
+            data: [&chunk.data[..], &next.data].concat().into(),
+            is_up_to_date: next.is_up_to_date,
+            close_reason: next.close_reason,
+            encodings: Default::default(),
+        });
+    }
+    Ok(chunk)
+}
+
+/// Returns whether `tail` has bytes or a closure to deliver without a further append.
+fn has_backlog(tail: &Tail) -> bool {
+    let info = tail.get_info();
+    tail.get_offset() < info.tail_offset || info.close_reason.is_some()
+}
+
+async fn wait_for_item(tail: &mut Tail) -> TailItem {
+    poll_fn(|context| tail.poll_next(context)).await
+}
+
+fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {
+    match item {
+        TailItem::Chunk(chunk) => Ok(chunk),
+        TailItem::Deleted => Err(Rejection::NotFound.into()),
+        TailItem::Trimmed => {
+            let info = tail.get_info();
+            Err(Rejection::OffsetTrimmed(build_token(&info, info.start_offset)).into())
+        }
+        TailItem::Draining => Err(Problem::new(ErrorCode::ShuttingDown, "the node is shutting down")),
+        TailItem::Failed(error) => Err(error.into()),
+    }
+}

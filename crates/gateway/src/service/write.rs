@@ -1,0 +1,65 @@
+//! Create, append, close and delete.
+
+use bytes::Bytes;
+use tailwater_types::{Create, MediaType, Operation, Outcome, StreamName};
+
+use super::{Response, StreamService};
+use crate::protocol::problem::Problem;
+use crate::protocol::request::{AppendHead, convert_to_stored_form};
+use crate::protocol::response::ResponseHead;
+
+impl StreamService {
+    pub(super) async fn append_bytes(&self, head: AppendHead, body: Bytes) -> Result<Response, Problem> {
+        let (name, append) = head.attach_body(body)?;
+        let byte_count = append.data.len();
+        let sequence = append.producer.as_ref().map(|producer| producer.sequence);
+        let (status, acknowledgement) = match self.router.write(name, Operation::Append(append)).await? {
+            Outcome::Appended(acknowledgement) => {
+                self.metrics.appends.add(1);
+                self.metrics.appended_bytes.add(byte_count);
+                // For a producer, 200 distinguishes new bytes from a duplicate.
+                (if sequence.is_some() && byte_count > 0 { 200 } else { 204 }, acknowledgement)
+            }
+            Outcome::Duplicate(acknowledgement) => {
+                self.metrics.duplicate_appends.add(1);
+                (204, acknowledgement)
+            }
+            Outcome::Rejected(rejection) => return Err(Problem::from_append_rejection(rejection, sequence)),
+            outcome => unreachable!("an append had outcome {outcome:?}"),
+        };
+        let head = ResponseHead {
+            next_offset: Some(acknowledgement.end),
+            close_reason: acknowledgement.close_reason,
+            producer_epoch: acknowledgement.producer.map(|producer| producer.epoch),
+            producer_sequence: acknowledgement.producer.map(|producer| producer.sequence),
+            ..ResponseHead::new(status)
+        };
+        Ok(head.into())
+    }
+
+    pub(super) async fn create_stream(
+        &self,
+        name: StreamName,
+        mut create: Create,
+        location: Option<String>,
+        body: Bytes,
+    ) -> Result<Response, Problem> {
+        create.data = convert_to_stored_form(&MediaType::parse(&create.content_type), body)?;
+        match self.router.write(name, Operation::Create(create)).await? {
+            Outcome::Created(info) => {
+                Ok(ResponseHead { location, ..ResponseHead::from_info(201, info) }.into())
+            }
+            Outcome::Exists(info) => Ok(ResponseHead::from_info(200, info).into()),
+            Outcome::Rejected(rejection) => Err(rejection.into()),
+            outcome => unreachable!("a create had outcome {outcome:?}"),
+        }
+    }
+
+    pub(super) async fn delete_stream(&self, name: StreamName) -> Result<Response, Problem> {
+        match self.router.write(name, Operation::Delete).await? {
+            Outcome::Deleted => Ok(ResponseHead::new(204).into()),
+            Outcome::Rejected(rejection) => Err(rejection.into()),
+            outcome => unreachable!("a delete had outcome {outcome:?}"),
+        }
+    }
+}
