@@ -1,0 +1,39 @@
+//! Settings of the store.
+
+use std::time::Duration;
+
+/// Settings of a [`crate::ReplicaStore`]. All may change between restarts.
+#[derive(Debug, Clone)]
+pub struct StoreConfig {
+    /// How long fragments stay local after a checkpoint has saved the commit of their object.
+    pub hot_retention: Duration,
+    /// Uploaded fragments are trimmed early while all local fragments together exceed this size.
+    pub hot_budget_bytes: u64,
+    /// Below this much free disk space, uploaded fragments are trimmed early and snapshots are refused.
+    pub min_available_bytes: u64,
+    /// The size at which the next hot file is started.
+    pub hot_file_bytes: u64,
+    /// A mostly trimmed hot file is rewritten once nothing in it was trimmed for this long.
+    pub straggler_delay: Duration,
+    /// Any hot file is rewritten this long after its first fragment was trimmed.
+    pub max_trimmed_age: Duration,
+    /// Staged snapshot rows are committed ahead of the next checkpoint when they exceed this size.
+    pub staging_buffer_bytes: usize,
+    /// How many rows one checkpoint visits to trim, purge and copy, before it defers the rest.
+    pub maintenance_row_count: usize,
+}
+
+impl Default for StoreConfig {
+    fn default() -> Self {
+        Self {
+            hot_retention: Duration::from_secs(600),
+            hot_budget_bytes: u64::MAX,
+            min_available_bytes: 256 << 20,
+            hot_file_bytes: 64 << 20,
+            straggler_delay: Duration::from_secs(120),
+            max_trimmed_age: Duration::from_secs(3600),
+            staging_buffer_bytes: 16 << 20,
+            maintenance_row_count: 50_000,
+        }
+    }
+}

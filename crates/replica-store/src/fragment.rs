@@ -1,0 +1,138 @@
+//! Encodes fragments in bounded pieces, each with an index of the stream ranges that it holds.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tailwater_segment::{SegmentIdentity, SegmentWriter};
+use tailwater_types::{Bytes, Fragment, GroupId, ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
+
+use crate::StoreError;
+use crate::hot_files::{HotFiles, get_file_path};
+use crate::layout::FragmentRecord;
+
+/// A stored fragment ends once it has this much content, and holds at most about twice as much.
+/// It is the unit of disk reads, copies and snapshot transfers.
+const FRAGMENT_BYTES: usize = 128 << 10;
+/// Most runs in a stored fragment, which bounds the size of its row.
+const MAX_RUN_COUNT: usize = 256;
+const RECEIPT_BYTES: usize = size_of::<StreamOffset>();
+
+/// What a fragment's row says about its content.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct FragmentSummary<'a> {
+    pub byte_count: u32,
+    /// CRC32C of the whole fragment. It ties the bytes in the hot file to this row.
+    pub checksum: u32,
+    /// For each run: stream ID minus that of the previous run, start offset and length, as varints.
+    #[serde(with = "serde_bytes")]
+    pub index: &'a [u8],
+}
+
+impl FragmentSummary<'_> {
+    /// Returns the range of `stream_id` in the fragment. It is empty if the run has no stream bytes.
+    pub(crate) fn find_range(&self, stream_id: StreamId) -> Result<Option<Range<StreamOffset>>, StoreError> {
+        let mut index = self.index;
+        let mut current_id = 0u64;
+        let mut range: Option<Range<StreamOffset>> = None;
+        while !index.is_empty() && current_id <= stream_id.0 {
+            let (id_delta, start, length): (u64, u64, u64) = codec::decode_next(&mut index)?;
+            let (Some(next_id), Some(end)) = (current_id.checked_add(id_delta), start.checked_add(length))
+            else {
+                return Err(StoreError::Corrupt("a number in a fragment index exceeds 64 bits".into()));
+            };
+            current_id = next_id;
+            if current_id == stream_id.0 {
+                range = Some(range.map_or(start, |earlier| earlier.start)..end);
+            }
+        }
+        Ok(range)
+    }
+}
+
+/// A fragment in the segment format, with the fields of its [`FragmentSummary`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct EncodedFragment {
+    pub data: Bytes,
+    pub checksum: u32,
+    pub index: Bytes,
+}
+
+impl EncodedFragment {
+    pub(crate) fn get_summary(&self) -> FragmentSummary<'_> {
+        let byte_count = u32::try_from(self.data.len()).expect("a fragment is smaller than 4 GiB");
+        FragmentSummary { byte_count, checksum: self.checksum, index: &self.index }
+    }
+}
+
+pub(crate) fn compute_checksum(data: &[u8]) -> u32 {
+    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32
+}
+
+/// Reads a fragment and verifies its checksum.
+pub(crate) fn read_fragment(hot_files: &HotFiles, fragment: &FragmentRecord) -> Result<Vec<u8>, StoreError> {
+    let FragmentRecord { file_id, offset, summary } = *fragment;
+    let data = hot_files.read(file_id, offset, summary.byte_count as usize)?;
+    if compute_checksum(&data) != summary.checksum {
+        let path = get_file_path(file_id);
+        return Err(StoreError::Corrupt(format!(
+            "the fragment at offset {offset} of {path} has a wrong checksum"
+        )));
+    }
+    Ok(data)
+}
+
+/// Lazily encodes `fragment` as any number of stored fragments, in order.
+pub(crate) fn encode_fragment(group: GroupId, fragment: Fragment) -> impl Iterator<Item = EncodedFragment> {
+    let identity = SegmentIdentity::for_fragment(group, fragment.segment_id);
+    let mut runs = fragment.runs.into_iter().flat_map(split_run).peekable();
+    std::iter::from_fn(move || {
+        runs.peek()?;
+        let mut writer = SegmentWriter::new(identity);
+        let mut index = Vec::new();
+        let (mut previous_id, mut content_bytes) = (0, 0);
+        for run in runs.by_ref().take(MAX_RUN_COUNT) {
+            writer.add_run(&run);
+            let entry = (run.stream_id.0 - previous_id, run.start_offset, run.data.len() as u64);
+            codec::encode_into(&entry, &mut index);
+            previous_id = run.stream_id.0;
+            content_bytes += get_content_bytes(&run);
+            if content_bytes >= FRAGMENT_BYTES {
+                break;
+            }
+        }
+        let data = writer.finish().bytes;
+        Some(EncodedFragment { checksum: compute_checksum(&data), data, index: index.into() })
+    })
+}
+
+fn get_content_bytes(run: &StreamRun) -> usize {
+    let get_receipt_bytes = |run: &ReceiptRun| run.producer_id.len() + run.end_offsets.len() * RECEIPT_BYTES;
+    let receipt_bytes: usize = run.receipts.iter().map(get_receipt_bytes).sum();
+    run.name.as_str().len() + run.descriptor.len() + run.data.len() + receipt_bytes
+}
+
+/// Splits a large run into contiguous runs with its stream bytes, followed by runs with its receipts.
+fn split_run(mut run: StreamRun) -> impl Iterator<Item = StreamRun> {
+    let mut parts = Vec::new();
+    if get_content_bytes(&run) > FRAGMENT_BYTES {
+        let mut data = std::mem::take(&mut run.data);
+        let all_receipts = std::mem::take(&mut run.receipts);
+        while !data.is_empty() {
+            let part = StreamRun { data: data.split_to(data.len().min(FRAGMENT_BYTES)), ..run.clone() };
+            run.start_offset += part.data.len() as u64;
+            parts.push(part);
+        }
+        for receipts in all_receipts {
+            let mut first_sequence = receipts.first_sequence;
+            for end_offsets in receipts.end_offsets.chunks(FRAGMENT_BYTES / RECEIPT_BYTES) {
+                let (producer_id, epoch) = (receipts.producer_id.clone(), receipts.epoch);
+                let part =
+                    ReceiptRun { producer_id, epoch, first_sequence, end_offsets: end_offsets.to_vec() };
+                first_sequence += end_offsets.len() as u64;
+                parts.push(StreamRun { receipts: vec![part], ..run.clone() });
+            }
+        }
+    }
+    let unsplit_run = parts.is_empty().then_some(run);
+    parts.into_iter().chain(unsplit_run)
+}

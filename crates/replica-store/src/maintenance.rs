@@ -1,0 +1,232 @@
+//! Frees space: trims uploaded segments, purges old generations and copies stragglers.
+//!
+//! All of it joins a checkpoint's transaction. A trim is therefore never durable before the object
+//! commit that permits it, and maintenance costs no commit of its own.
+
+use std::time::Duration;
+
+use tailwater_types::{Bytes, UnixMillis, codec};
+
+use crate::StoreError;
+use crate::fragment::read_fragment;
+use crate::layout::{
+    FileId, FileRecord, FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, GroupRecord, Table, TrimEntry,
+    TrimTarget, build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range,
+    get_successor,
+};
+use crate::writer::{Garbage, Writer, subtract_bytes};
+
+/// Copying this many bytes counts as visiting one row.
+const COPIED_BYTES_PER_ROW: usize = 512;
+
+/// A timer on the wall clock. It also expires when the clock is set back by more than its duration.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Timer {
+    start: UnixMillis,
+    duration: Duration,
+}
+
+impl Timer {
+    const EXPIRED: Self = Self { start: 0, duration: Duration::ZERO };
+
+    pub(crate) fn is_expired(self, now: UnixMillis) -> bool {
+        Duration::from_millis(now.abs_diff(self.start)) >= self.duration
+    }
+
+    fn get_deadline(&self) -> Duration {
+        Duration::from_millis(self.start).saturating_add(self.duration)
+    }
+}
+
+impl Writer {
+    /// Adds a bounded amount of due maintenance to the transaction.
+    pub(crate) fn run_maintenance(&mut self, now: UnixMillis) -> Result<(), StoreError> {
+        let is_disk_low = self.is_disk_low()?;
+        self.trim_segments(now, is_disk_low)?;
+        self.purge_garbage(now)?;
+        self.copy_stragglers(now, is_disk_low)
+    }
+
+    /// Returns when [`Self::run_maintenance`] next has work.
+    pub(crate) fn get_maintenance_timer(&self) -> Result<Option<Timer>, StoreError> {
+        if !self.garbage.is_empty() || !self.retired_files.is_empty() {
+            return Ok(Some(Timer::EXPIRED));
+        }
+        let is_disk_low = self.is_disk_low()?;
+        let trim_timer = self.get_first_trim_entry()?.map(|entry| self.get_trim_timer(&entry, is_disk_low));
+        let copy_timers = self.files.values().flat_map(|file| self.get_copy_timer(&file.record, is_disk_low));
+        Ok(copy_timers.chain(trim_timer).min_by_key(Timer::get_deadline))
+    }
+
+    fn is_disk_low(&self) -> Result<bool, StoreError> {
+        Ok(self.hot_files.disk.get_available_bytes()? < self.config.min_available_bytes)
+    }
+
+    fn get_first_trim_entry(&self) -> Result<Option<TrimEntry>, StoreError> {
+        let queue = &self.metadata.trim_queue;
+        if queue.is_empty() {
+            return Ok(None);
+        }
+        match self.transaction.get(&build_trim_key(queue.start))? {
+            Some(value) => Ok(Some(codec::decode(&value)?)),
+            None => Err(StoreError::Corrupt(format!("trim queue entry {} is missing", queue.start))),
+        }
+    }
+
+    fn get_trim_timer(&self, entry: &TrimEntry, is_disk_low: bool) -> Timer {
+        if is_disk_low || self.get_live_bytes() > self.config.hot_budget_bytes {
+            return Timer::EXPIRED;
+        }
+        Timer { start: entry.saved_at, duration: self.config.hot_retention }
+    }
+
+    fn trim_segments(&mut self, now: UnixMillis, is_disk_low: bool) -> Result<(), StoreError> {
+        let mut row_count = 0;
+        while row_count < self.config.maintenance_row_count
+            && let Some(mut entry) = self.get_first_trim_entry()?
+            && self.get_trim_timer(&entry, is_disk_low).is_expired(now)
+        {
+            while row_count < self.config.maintenance_row_count
+                && let Some(target) = entry.targets.pop()
+            {
+                row_count += 1 + self.trim_group(target, now)?;
+            }
+            let key = build_trim_key(self.metadata.trim_queue.start);
+            if entry.targets.is_empty() {
+                self.transaction.delete(key);
+                self.metadata.trim_queue.start += 1;
+            } else {
+                self.transaction.put(key, &entry);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of deleted fragments.
+    fn trim_group(&mut self, target: TrimTarget, now: UnixMillis) -> Result<usize, StoreError> {
+        let mut record =
+            self.groups.get(&target.group).map(|record| GroupRecord::clone(record)).unwrap_or_default();
+        let Some(machine) = record.machine.as_mut().filter(|machine| machine.generation == target.generation)
+        else {
+            return Ok(0);
+        };
+        let segments = machine.first_local_segment..target.end_segment;
+        assert!(
+            !segments.is_empty() && segments.end <= machine.header.first_uncommitted_segment,
+            "group {}: segments {segments:?} are not both local and uploaded",
+            target.group
+        );
+        machine.first_local_segment = segments.end;
+        self.put_group(target.group, record);
+        let fragments = self.transaction.scan(get_fragment_range(target.generation, segments))?;
+        let fragment_count = fragments.len();
+        for (key, value) in fragments {
+            self.delete_fragment(key, &value, now)?;
+        }
+        Ok(fragment_count)
+    }
+
+    fn delete_fragment(&mut self, key: Bytes, value: &[u8], now: UnixMillis) -> Result<(), StoreError> {
+        let file = self.release_fragment(&codec::decode(value)?)?;
+        file.trim_times = Some((file.trim_times.map_or(now, |(first_time, _)| first_time), now));
+        self.transaction.delete(key);
+        Ok(())
+    }
+
+    fn release_fragment(&mut self, fragment: &FragmentRecord) -> Result<&mut FileRecord, StoreError> {
+        let file = self.change_file(fragment.file_id)?;
+        file.live_bytes = subtract_bytes(file.live_bytes, fragment.summary.byte_count)?;
+        Ok(file)
+    }
+
+    fn purge_garbage(&mut self, now: UnixMillis) -> Result<(), StoreError> {
+        let mut remaining_count = self.config.maintenance_row_count;
+        while let Some(mut garbage) = self.garbage.pop_front() {
+            for (key, value) in self.scan_garbage(&mut garbage, Table::Fragments, &mut remaining_count)? {
+                self.delete_fragment(key, &value, now)?;
+            }
+            let rows = self.scan_garbage(&mut garbage, Table::Replicated, &mut remaining_count)?;
+            let deletions = rows.into_iter().map(|(key, _)| (key.slice(GENERATION_PREFIX_BYTES..), None));
+            self.transaction.change_replicated_rows(garbage.generation, deletions.collect());
+            if remaining_count == 0 {
+                self.garbage.push_front(garbage);
+                break;
+            }
+            self.transaction.delete(build_detached_key(garbage.generation));
+        }
+        Ok(())
+    }
+
+    /// Returns the next rows of `garbage` in `table`, and subtracts their count from `remaining_count`.
+    fn scan_garbage(
+        &self,
+        garbage: &mut Garbage,
+        table: Table,
+        remaining_count: &mut usize,
+    ) -> Result<Vec<(Bytes, Bytes)>, StoreError> {
+        let range = table.get_generation_range(garbage.generation);
+        let start = range.start.max(garbage.resume_key.clone());
+        if start >= range.end || *remaining_count == 0 {
+            return Ok(Vec::new());
+        }
+        let rows = self.transaction.committed.scan(&start[..]..&range.end[..], *remaining_count)?;
+        *remaining_count -= rows.len();
+        if let Some((key, _)) = rows.last() {
+            garbage.resume_key = get_successor(key);
+        }
+        Ok(rows)
+    }
+
+    /// Returns when the live fragments of `file` are to be copied out.
+    ///
+    /// Groups seal at different times, so every file passes through a mostly trimmed state on its way
+    /// to empty. Copying is worthwhile only after that progress has stopped.
+    fn get_copy_timer(&self, file: &FileRecord, is_disk_low: bool) -> Option<Timer> {
+        let (first_time, last_time) = file.trim_times.filter(|_| file.live_bytes > 0)?;
+        let age_timer = Timer { start: first_time, duration: self.config.max_trimmed_age };
+        let idle_timer = Timer { start: last_time, duration: self.config.straggler_delay };
+        Some(match (file.live_bytes <= file.fragment_bytes / 2, is_disk_low) {
+            (true, true) => Timer::EXPIRED,
+            (true, false) => std::cmp::min_by_key(age_timer, idle_timer, Timer::get_deadline),
+            (false, _) => age_timer,
+        })
+    }
+
+    fn copy_stragglers(&mut self, now: UnixMillis, is_disk_low: bool) -> Result<(), StoreError> {
+        let is_due = |file| self.get_copy_timer(file, is_disk_low).is_some_and(|timer| timer.is_expired(now));
+        let mut due_files: Vec<_> = (self.files.iter().filter(|(_, file)| is_due(&file.record)))
+            .map(|(file_id, file)| (file.record.live_bytes, *file_id))
+            .collect();
+        due_files.sort_unstable();
+        // No due file may be the destination of a copy.
+        due_files.iter().try_for_each(|(_, file_id)| self.close_file(*file_id))?;
+        let mut row_count = 0;
+        for (_, file_id) in due_files {
+            for (key, value) in self.transaction.scan(get_file_contents_range(file_id))? {
+                let mut fragment_ids: Vec<FragmentId> = codec::decode(&value)?;
+                while let Some(fragment_id) = fragment_ids.pop() {
+                    row_count += 1 + self.copy_fragment(fragment_id, file_id)? / COPIED_BYTES_PER_ROW;
+                    if row_count >= self.config.maintenance_row_count {
+                        self.transaction.put(key, &fragment_ids);
+                        return Ok(());
+                    }
+                }
+                self.transaction.delete(key);
+            }
+        }
+        Ok(())
+    }
+
+    /// Moves a fragment to the active file if it is still in `file_id`. Returns the copied size.
+    fn copy_fragment(&mut self, fragment_id: FragmentId, file_id: FileId) -> Result<usize, StoreError> {
+        let Some(value) = self.transaction.get(&fragment_id.build_key())? else { return Ok(0) };
+        let fragment: FragmentRecord = codec::decode(&value)?;
+        if fragment.file_id != file_id {
+            return Ok(0);
+        }
+        let data = read_fragment(&self.hot_files, &fragment)?;
+        self.release_fragment(&fragment)?;
+        self.write_fragment(fragment_id, fragment.summary, &data)?;
+        Ok(data.len())
+    }
+}

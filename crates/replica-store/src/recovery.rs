@@ -1,0 +1,98 @@
+//! Loads the last checkpoint and reconciles the hot files with it.
+//!
+//! The cost depends on the numbers of groups and hot files, not on those of rows and fragments.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tailwater_storage::{Disk, RowStore};
+use tailwater_types::{Bytes, GroupId, codec};
+
+use crate::hot_files::{HOT_DIRECTORY, HotFiles, get_file_path, parse_file_name};
+use crate::layout::{FileId, Generation, Metadata, Table, parse_key_field};
+use crate::transaction::{Transaction, visit_rows};
+use crate::writer::{FileState, Garbage, Writer};
+use crate::{StoreConfig, StoreError};
+
+/// An empty file, created after the first commit. It distinguishes a lost row store from a new one.
+const INITIALIZED_FILE_NAME: &str = "initialized";
+
+pub(crate) fn recover_writer(
+    disk: Arc<dyn Disk>,
+    row_store: Arc<dyn RowStore>,
+    config: StoreConfig,
+) -> Result<Writer, StoreError> {
+    assert!(config.maintenance_row_count > 0, "maintenance_row_count must be positive");
+    disk.create_directory(HOT_DIRECTORY)?;
+    let names = disk.list_files(HOT_DIRECTORY)?;
+    let is_initialized = names.iter().any(|name| name == INITIALIZED_FILE_NAME);
+    let file_ids: BTreeSet<_> = names.iter().filter_map(|name| parse_file_name(name)).collect();
+    let mut writer = Writer {
+        config,
+        hot_files: Arc::new(HotFiles::new(disk.clone())),
+        transaction: Transaction::new(row_store.snapshot()),
+        row_store,
+        metadata: Metadata::default(),
+        groups: BTreeMap::new(),
+        files: BTreeMap::new(),
+        changed_files: BTreeSet::new(),
+        active_file: None,
+        retired_files: Vec::new(),
+        detached_generations: Vec::new(),
+        garbage: VecDeque::new(),
+    };
+    match writer.transaction.get(&Table::Metadata.build_key(&[]))? {
+        Some(value) => writer.metadata = Metadata::decode(&value)?,
+        None if is_initialized || !file_ids.is_empty() => {
+            return Err(StoreError::Corrupt("the row store is empty, but it held a checkpoint".into()));
+        }
+        None => writer.commit()?,
+    }
+    load_tables(&mut writer)?;
+    reconcile_hot_files(&writer, &file_ids)?;
+    if !is_initialized {
+        disk.create_file(&format!("{HOT_DIRECTORY}/{INITIALIZED_FILE_NAME}"))?.sync()?;
+    }
+    disk.sync_directory(HOT_DIRECTORY)?;
+    Ok(writer)
+}
+
+fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {
+    let rows = &*writer.transaction.committed;
+    visit_rows(rows, Table::Groups.get_range(), |key, value| {
+        let group = GroupId(u32::from_be_bytes(parse_key_field(&key, 1)?));
+        writer.groups.insert(group, Arc::new(codec::decode(&value)?));
+        Ok(())
+    })?;
+    visit_rows(rows, Table::Files.get_range(), |key, value| {
+        let file_id = FileId::from_be_bytes(parse_key_field(&key, 1)?);
+        writer.files.insert(file_id, FileState { record: codec::decode(&value)?, pin: Arc::new(file_id) });
+        Ok(())
+    })?;
+    visit_rows(rows, Table::Detached.get_range(), |key, _| {
+        let generation = Generation::from_be_bytes(parse_key_field(&key, 1)?);
+        writer.garbage.push_back(Garbage { generation, resume_key: Bytes::new() });
+        Ok(())
+    })
+}
+
+/// Verifies every referenced file, and only then removes the others: a corrupt store stays as found.
+fn reconcile_hot_files(writer: &Writer, file_ids: &BTreeSet<FileId>) -> Result<(), StoreError> {
+    for (file_id, file) in &writer.files {
+        let path = get_file_path(*file_id);
+        if !file_ids.contains(file_id) {
+            return Err(StoreError::Corrupt(format!("{path} is missing")));
+        }
+        let byte_count = writer.hot_files.disk.open_file(&path)?.get_length()?;
+        let expected_count = file.record.byte_count;
+        if byte_count < expected_count {
+            return Err(StoreError::Corrupt(format!(
+                "{path} has {byte_count} bytes; expected {expected_count}"
+            )));
+        }
+    }
+    for file_id in file_ids.iter().filter(|file_id| !writer.files.contains_key(file_id)) {
+        writer.hot_files.remove_file(*file_id)?;
+    }
+    Ok(())
+}

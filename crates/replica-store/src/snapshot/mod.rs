@@ -1,0 +1,80 @@
+//! Copies a group's last checkpoint from another node.
+//!
+//! The receiver pulls pages, one at a time. The first request makes the source open a view, which
+//! it keeps until the last page, a cancellation or an idle timeout. Each later request carries the
+//! cursor of the previous page, so that it can be repeated when a message is lost.
+
+mod page;
+mod protocol;
+mod server;
+mod service;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_types::{Message, NodeId};
+
+pub(crate) use page::Page;
+pub use server::SnapshotServer;
+pub use service::SnapshotService;
+
+use crate::StoreError;
+
+/// Queues a message for a node without blocking. The message may be lost.
+pub type MessageSender = Arc<dyn Fn(NodeId, Message) + Send + Sync>;
+
+/// Limits of a [`SnapshotService`].
+#[derive(Debug, Clone)]
+pub struct SnapshotConfig {
+    /// A page ends once it has this many bytes. Raft messages to the same node can queue behind it.
+    pub page_bytes: usize,
+    /// Most snapshots that this node receives at once. Further fetches wait.
+    pub max_fetch_count: usize,
+    /// Most snapshots that this node sends at once. Further requests are refused as busy.
+    pub max_session_count: usize,
+    /// Most bytes that this node receives each second, over all snapshots.
+    pub max_bytes_per_second: u64,
+    /// How long a fetch waits for one page, and for a busy source.
+    pub request_timeout: Duration,
+    /// How long a source keeps the view of a transfer that requests nothing.
+    pub session_timeout: Duration,
+}
+
+impl Default for SnapshotConfig {
+    fn default() -> Self {
+        Self {
+            page_bytes: 256 << 10,
+            max_fetch_count: 16,
+            max_session_count: 64,
+            max_bytes_per_second: 100 << 20,
+            request_timeout: Duration::from_secs(5),
+            session_timeout: Duration::from_secs(30),
+        }
+    }
+}
+
+/// Why a fetch failed. Except after [`FetchError::Store`], a later fetch can succeed.
+#[derive(Debug, thiserror::Error)]
+pub enum FetchError {
+    /// The source did not answer, or the link to it was reset.
+    #[error("the snapshot source did not answer")]
+    Unreachable,
+    /// The source is sending its maximum number of snapshots.
+    #[error("the snapshot source is busy")]
+    Busy,
+    /// The source has never checkpointed the group.
+    #[error("the snapshot source has no checkpoint of the group")]
+    NoCheckpoint,
+    /// The source has restarted, or has closed the transfer after its `session_timeout`.
+    #[error("the snapshot source no longer has the transfer")]
+    Expired,
+    /// The source cannot read its checkpoint.
+    #[error("the snapshot source failed: {0}")]
+    Source(String),
+    /// The source's answer violates the protocol.
+    #[error("invalid snapshot page: {0}")]
+    InvalidPage(&'static str),
+    /// The local store cannot stage the snapshot.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

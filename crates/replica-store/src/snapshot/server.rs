@@ -1,0 +1,148 @@
+//! The sending side of snapshot transfers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use tailwater_types::{GroupId, Message, NodeId, Priority};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use super::page::{Cursor, Page};
+use super::protocol::{Request, Response, SnapshotMessage, TransferId};
+use super::service::Context;
+use crate::GroupView;
+
+type SessionKey = (NodeId, TransferId);
+
+/// A request and its origin.
+pub(super) struct IncomingRequest {
+    pub key: SessionKey,
+    pub page_index: u64,
+    pub request: Request,
+}
+
+struct Session {
+    view: GroupView,
+    deadline: Instant,
+}
+
+/// An encoded response.
+struct FinishedRead {
+    key: SessionKey,
+    message: Message,
+    ends_session: bool,
+}
+
+/// Answers the requests that its [`super::SnapshotService`] receives.
+pub struct SnapshotServer {
+    context: Arc<Context>,
+    requests: mpsc::Receiver<IncomingRequest>,
+    sessions: BTreeMap<SessionKey, Session>,
+    reads: FuturesUnordered<BoxFuture<'static, FinishedRead>>,
+}
+
+impl SnapshotServer {
+    pub(super) fn new(context: Arc<Context>, requests: mpsc::Receiver<IncomingRequest>) -> Self {
+        Self { context, requests, sessions: BTreeMap::new(), reads: FuturesUnordered::new() }
+    }
+
+    /// Serves snapshots until every clone of the service is dropped.
+    pub async fn run(mut self) {
+        loop {
+            let deadline = self.sessions.values().map(|session| session.deadline).min();
+            let can_read = self.reads.len() < self.context.config.max_session_count;
+            tokio::select! {
+                biased;
+                Some(read) = self.reads.next() => {
+                    if read.ends_session {
+                        self.sessions.remove(&read.key);
+                    }
+                    (self.context.send)(read.key.0, read.message);
+                }
+                () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
+                    self.sessions.retain(|_, session| Some(session.deadline) > deadline);
+                }
+                request = self.requests.recv(), if can_read => match request {
+                    Some(request) => self.handle_request(request),
+                    None => return,
+                },
+            }
+        }
+    }
+
+    fn handle_request(&mut self, IncomingRequest { key, page_index, request }: IncomingRequest) {
+        let result = match request {
+            Request::OpenFull { group } => self.open_session(key, group).map(|view| (view, None)),
+            Request::Continue { cursor } => self.renew_session(key).map(|view| (view, Some(cursor))),
+            Request::Close => return drop(self.sessions.remove(&key)),
+        };
+        let encode =
+            move |response| SnapshotMessage::Response { transfer_id: key.1, page_index, response }.encode();
+        let (view, cursor) = match result {
+            Ok(start) => start,
+            Err(refusal) => return (self.context.send)(key.0, encode(refusal.into())),
+        };
+        let (executor, page_bytes) = (self.context.executor.clone(), self.context.config.page_bytes);
+        let read = move || {
+            let response = read_response(&view, cursor, page_bytes);
+            // A longer transfer stays open until `Close`, because its last page may be requested again.
+            let ends_session = match &response {
+                Response::Opened { page, .. } => page.next_cursor.is_none(),
+                Response::Continued { .. } => false,
+                _ => true,
+            };
+            FinishedRead { key, message: encode(response), ends_session }
+        };
+        self.reads.push(Box::pin(async move { executor.run(Priority::Background, read).await }));
+    }
+
+    fn open_session(&mut self, key: SessionKey, group: GroupId) -> Result<GroupView, Refusal> {
+        if self.sessions.len() >= self.context.config.max_session_count {
+            return Err(Refusal::Busy);
+        }
+        let open_session = || Session { view: self.context.store.open_view(group), deadline: Instant::now() };
+        self.sessions.entry(key).or_insert_with(open_session);
+        self.renew_session(key)
+    }
+
+    fn renew_session(&mut self, key: SessionKey) -> Result<GroupView, Refusal> {
+        let session = self.sessions.get_mut(&key).ok_or(Refusal::Expired)?;
+        session.deadline = Instant::now() + self.context.config.session_timeout;
+        Ok(session.view.clone())
+    }
+}
+
+/// A response that needs no read.
+enum Refusal {
+    Busy,
+    Expired,
+}
+
+impl From<Refusal> for Response {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Busy => Self::Busy,
+            Refusal::Expired => Self::Expired,
+        }
+    }
+}
+
+/// Reads the page at `cursor`, or the first page.
+fn read_response(view: &GroupView, cursor: Option<Cursor>, page_bytes: usize) -> Response {
+    let Some(record) = view.get_record() else { return Response::NoCheckpoint };
+    match Page::read(view, &cursor.clone().unwrap_or_default(), page_bytes) {
+        Ok(page) if cursor.is_some() => Response::Continued { page },
+        Ok(page) => Response::Opened {
+            raft_state: record.raft_state.clone(),
+            header: view.get_header().cloned(),
+            page,
+        },
+        Err(error) => {
+            tracing::error!(%error, "cannot read a snapshot page");
+            Response::Failed { message: error.to_string() }
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Dispatches snapshot messages, and is the receiving side of transfers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use parking_lot::Mutex;
+use tailwater_types::limits::MAX_MESSAGE_BYTES;
+use tailwater_types::{BlockingExecutor, Bytes, GroupId, NodeId, Priority, RunId};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::page::{Cursor, Page};
+use super::protocol::{Request, Response, SnapshotMessage, TransferId};
+use super::server::IncomingRequest;
+use super::{FetchError, MessageSender, SnapshotConfig, SnapshotServer};
+use crate::{ReplicaStore, StagedSnapshot};
+
+/// Requests have a few dozen bytes and a row key. Those beyond this count are dropped.
+const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
+/// How often a page after the first is requested before the fetch fails.
+const PAGE_ATTEMPT_COUNT: usize = 3;
+const BUSY_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How far reception may run ahead of `max_bytes_per_second`.
+const BURST_DURATION: Duration = Duration::from_millis(10);
+
+/// State shared by a service and its server.
+pub(super) struct Context {
+    pub store: Arc<ReplicaStore>,
+    pub executor: Arc<dyn BlockingExecutor>,
+    pub config: SnapshotConfig,
+    pub send: MessageSender,
+    run_id: RunId,
+    next_sequence: AtomicU64,
+    fetch_permits: Semaphore,
+    /// The page index that each transfer waits for.
+    waiters: Mutex<BTreeMap<(NodeId, TransferId), Waiter>>,
+    /// When the bytes received so far are within `max_bytes_per_second`.
+    pacing_deadline: Mutex<Option<Instant>>,
+}
+
+struct Waiter {
+    page_index: u64,
+    sender: oneshot::Sender<Response>,
+}
+
+/// A node's endpoint for [`tailwater_types::Message::Snapshot`]. Any worker may use a clone.
+#[derive(Clone)]
+pub struct SnapshotService {
+    context: Arc<Context>,
+    requests: mpsc::Sender<IncomingRequest>,
+}
+
+impl SnapshotService {
+    /// Creates the service, and the server whose [`SnapshotServer::run`] the node must poll.
+    pub fn new(
+        store: Arc<ReplicaStore>,
+        executor: Arc<dyn BlockingExecutor>,
+        config: SnapshotConfig,
+        run_id: RunId,
+        send: MessageSender,
+    ) -> (Self, SnapshotServer) {
+        assert!(
+            config.max_fetch_count > 0 && config.max_session_count > 0 && config.max_bytes_per_second > 0,
+            "snapshot limits must be positive: {config:?}"
+        );
+        let context = Arc::new(Context {
+            store,
+            executor,
+            fetch_permits: Semaphore::new(config.max_fetch_count),
+            config,
+            send,
+            run_id,
+            next_sequence: AtomicU64::new(0),
+            waiters: Mutex::default(),
+            pacing_deadline: Mutex::default(),
+        });
+        let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
+        (Self { context: context.clone(), requests }, SnapshotServer::new(context, receiver))
+    }
+
+    /// Handles the payload of a snapshot message. Does not block.
+    pub fn receive(&self, from: NodeId, payload: Bytes) {
+        match SnapshotMessage::decode(&payload) {
+            Ok(SnapshotMessage::Request { transfer_id, page_index, request }) => {
+                let request = IncomingRequest { key: (from, transfer_id), page_index, request };
+                if self.requests.try_send(request).is_err() {
+                    tracing::debug!(%from, "dropped a snapshot request: the queue is full or closed");
+                }
+            }
+            Ok(SnapshotMessage::Response { transfer_id, page_index, response }) => {
+                let key = (from, transfer_id);
+                let mut waiters = self.context.waiters.lock();
+                if let Some((_, waiter)) =
+                    waiters.extract_if(key..=key, |_, w| w.page_index == page_index).next()
+                {
+                    // The fetch may have been cancelled just now.
+                    let _ = waiter.sender.send(response);
+                }
+            }
+            Err(error) => tracing::warn!(%from, %error, "ignored an invalid snapshot message"),
+        }
+    }
+
+    /// Ends the waits for responses from `node`, which may have been lost.
+    pub fn handle_link_reset(&self, node: NodeId) {
+        self.context.waiters.lock().retain(|(source, _), _| *source != node);
+    }
+
+    /// Copies the checkpoint of `group` that is the last one on `source` when the transfer starts.
+    ///
+    /// Dropping the future cancels the transfer and discards what it staged.
+    pub async fn fetch(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
+        let context = &*self.context;
+        let _permit = context.fetch_permits.acquire().await.expect("fetch_permits is never closed");
+        let deadline = Instant::now() + context.config.request_timeout;
+        loop {
+            match Transfer::new(context, source).run(group).await {
+                Err(FetchError::Busy) if Instant::now() < deadline => sleep(BUSY_RETRY_DELAY).await,
+                result => return result,
+            }
+        }
+    }
+}
+
+/// One attempt of a fetch.
+struct Transfer<'a> {
+    context: &'a Context,
+    source: NodeId,
+    transfer_id: TransferId,
+    page_index: u64,
+    /// Whether the source may hold a view for this transfer.
+    is_open: bool,
+}
+
+impl<'a> Transfer<'a> {
+    fn new(context: &'a Context, source: NodeId) -> Self {
+        let sequence = context.next_sequence.fetch_add(1, Ordering::Relaxed);
+        let transfer_id = TransferId { run_id: context.run_id, sequence };
+        Self { context, source, transfer_id, page_index: 0, is_open: true }
+    }
+
+    async fn run(mut self, group: GroupId) -> Result<StagedSnapshot, FetchError> {
+        let (mut snapshot, mut page) = match self.request(Request::OpenFull { group }).await? {
+            Response::Opened { raft_state, header, page } => {
+                (self.context.store.start_snapshot(group, raft_state, header), page)
+            }
+            response => return Err(convert_refusal(response)),
+        };
+        self.is_open = page.next_cursor.is_some();
+        let mut last_key = None;
+        loop {
+            let next_cursor = page.next_cursor.take();
+            self.limit_rate(page.byte_count).await;
+            let store = self.context.store.clone();
+            let stage_page = move || {
+                page.verify(snapshot.header.as_ref(), &mut last_key)?;
+                store.stage_page(&mut snapshot, page)?;
+                Ok::<_, FetchError>((snapshot, last_key))
+            };
+            (snapshot, last_key) = self.context.executor.run(Priority::Background, stage_page).await?;
+            match next_cursor {
+                Some(cursor) => page = self.request_next_page(cursor).await?,
+                None => return Ok(snapshot),
+            }
+        }
+    }
+
+    async fn request_next_page(&mut self, cursor: Cursor) -> Result<Page, FetchError> {
+        self.page_index += 1;
+        for _ in 0..PAGE_ATTEMPT_COUNT {
+            match self.request(Request::Continue { cursor: cursor.clone() }).await {
+                Ok(Response::Continued { page }) => return Ok(page),
+                Ok(response) => return Err(convert_refusal(response)),
+                Err(_) => {}
+            }
+        }
+        Err(FetchError::Unreachable)
+    }
+
+    async fn request(&self, request: Request) -> Result<Response, FetchError> {
+        let (sender, receiver) = oneshot::channel();
+        let waiter = Waiter { page_index: self.page_index, sender };
+        self.context.waiters.lock().insert((self.source, self.transfer_id), waiter);
+        self.send_request(request);
+        match timeout(self.context.config.request_timeout, receiver).await {
+            Ok(Ok(response)) => Ok(response),
+            Ok(Err(oneshot::Canceled)) | Err(_) => Err(FetchError::Unreachable),
+        }
+    }
+
+    fn send_request(&self, request: Request) {
+        let Self { transfer_id, page_index, .. } = *self;
+        (self.context.send)(
+            self.source,
+            SnapshotMessage::Request { transfer_id, page_index, request }.encode(),
+        );
+    }
+
+    async fn limit_rate(&self, byte_count: usize) {
+        let now = Instant::now();
+        let start = {
+            let mut deadline = self.context.pacing_deadline.lock();
+            let start = deadline.map_or(now, |deadline| deadline.max(now));
+            let seconds =
+                byte_count.min(MAX_MESSAGE_BYTES) as f64 / self.context.config.max_bytes_per_second as f64;
+            *deadline = Some(start + Duration::from_secs_f64(seconds));
+            start
+        };
+        if start > now + BURST_DURATION {
+            sleep_until(start).await;
+        }
+    }
+}
+
+impl Drop for Transfer<'_> {
+    fn drop(&mut self) {
+        self.context.waiters.lock().remove(&(self.source, self.transfer_id));
+        if self.is_open {
+            self.send_request(Request::Close);
+        }
+    }
+}
+
+fn convert_refusal(response: Response) -> FetchError {
+    match response {
+        Response::Busy => FetchError::Busy,
+        Response::NoCheckpoint => FetchError::NoCheckpoint,
+        Response::Expired => FetchError::Expired,
+        Response::Failed { message } => FetchError::Source(message),
+        Response::Opened { .. } | Response::Continued { .. } => {
+            FetchError::InvalidPage("the response does not match the request")
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The store's thread-safe interface.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tailwater_storage::{Disk, RowSnapshot, RowStore};
+use tailwater_streams::RowLoad;
+use tailwater_types::{Bytes, GroupId, UnixMillis};
+
+use crate::hot_files::HotFiles;
+use crate::layout::{GroupRecord, build_replicated_key};
+use crate::maintenance::Timer;
+use crate::recovery::recover_writer;
+use crate::staging::AbandonedGenerations;
+use crate::writer::{FilePin, Writer};
+use crate::{Checkpoint, GroupView, Recovered, SavedGroup, StoreConfig, StoreError};
+
+/// Space usage as of the last commit. Fragment sizes are stored sizes, after compression.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct StoreStats {
+    /// Size of the fragments that are in no object. The hot budget limits it.
+    pub untiered_bytes: u64,
+    /// Size of all fragments that are not trimmed.
+    pub live_bytes: u64,
+    /// Size of the hot files that hold those fragments.
+    pub hot_file_bytes: u64,
+    /// Number of those files.
+    pub hot_file_count: usize,
+}
+
+/// The result of one commit. Immutable.
+pub(crate) struct CommittedState {
+    pub rows: Arc<dyn RowSnapshot>,
+    /// In ascending order of group.
+    pub groups: Vec<(GroupId, Arc<GroupRecord>)>,
+    pub _file_pins: Vec<FilePin>,
+    pub stats: StoreStats,
+}
+
+impl CommittedState {
+    pub(crate) fn get_group(&self, group: GroupId) -> Option<&GroupRecord> {
+        let index = self.groups.binary_search_by_key(&group, |(group, _)| *group).ok()?;
+        Some(&self.groups[index].1)
+    }
+
+    pub(crate) fn get_row(&self, group: GroupId, key: &[u8]) -> std::io::Result<Option<Bytes>> {
+        match self.get_group(group).and_then(|record| record.machine.as_ref()) {
+            Some(machine) => self.rows.get(&build_replicated_key(machine.generation, key)),
+            None => Ok(None),
+        }
+    }
+}
+
+/// The checkpointed state of all replicas of a node.
+///
+/// Methods block on disk unless they say otherwise. Readers never wait for a write.
+pub struct ReplicaStore {
+    /// The writer, or the message of the error that ended it.
+    writer: Mutex<Result<Writer, String>>,
+    committed: Mutex<Arc<CommittedState>>,
+    maintenance_timer: Mutex<Option<Timer>>,
+    pub(crate) config: StoreConfig,
+    pub(crate) hot_files: Arc<HotFiles>,
+    pub(crate) abandoned_generations: AbandonedGenerations,
+}
+
+impl ReplicaStore {
+    /// Opens or creates the store, and removes what an interrupted checkpoint left behind.
+    ///
+    /// Returns [`StoreError::Corrupt`] if a hot file is missing or truncated, or the row store is lost.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        rows: Arc<dyn RowStore>,
+        config: StoreConfig,
+    ) -> Result<(Arc<Self>, Recovered), StoreError> {
+        let writer = recover_writer(disk, rows, config.clone())?;
+        let groups = writer.groups.iter().map(|(group, record)| SavedGroup {
+            group: *group,
+            raft_state: record.raft_state.clone(),
+            header: record.machine.as_ref().map(|machine| machine.header.clone()),
+        });
+        let recovered = Recovered {
+            wal_replay_from: writer.metadata.wal_replay_from,
+            minimum_next_sequence: writer.metadata.minimum_next_sequence,
+            groups: groups.collect(),
+        };
+        let store = Self {
+            committed: Mutex::new(Arc::new(writer.build_committed_state())),
+            maintenance_timer: Mutex::new(writer.get_maintenance_timer()?),
+            config,
+            hot_files: writer.hot_files.clone(),
+            abandoned_generations: AbandonedGenerations::default(),
+            writer: Mutex::new(Ok(writer)),
+        };
+        Ok((Arc::new(store), recovered))
+    }
+
+    /// Saves `checkpoint` atomically and durably, and does a bounded amount of due maintenance.
+    ///
+    /// After an error the checkpoint may or may not be saved, and all further writes fail.
+    pub fn write_checkpoint(&self, checkpoint: Checkpoint, wall_time: UnixMillis) -> Result<(), StoreError> {
+        self.with_writer(|writer| {
+            writer.detached_generations.append(&mut self.abandoned_generations.lock());
+            writer.apply_checkpoint(checkpoint, wall_time)?;
+            writer.run_maintenance(wall_time)?;
+            self.commit_and_publish(writer)
+        })
+    }
+
+    /// Returns whether a checkpoint would free space, even if no group has changed. Does not block.
+    pub fn is_maintenance_due(&self, wall_time: UnixMillis) -> bool {
+        let timer = *self.maintenance_timer.lock();
+        timer.is_some_and(|timer| timer.is_expired(wall_time))
+            || !self.abandoned_generations.lock().is_empty()
+    }
+
+    /// Returns the checkpointed value of each row in `loads`.
+    pub fn load_rows(&self, loads: &[RowLoad]) -> Result<Vec<Option<Bytes>>, StoreError> {
+        let state = self.committed.lock().clone();
+        loads.iter().map(|load| Ok(state.get_row(load.group, &load.key)?)).collect()
+    }
+
+    /// Returns a view of the last checkpoint of `group`. Does not block.
+    pub fn open_view(&self, group: GroupId) -> GroupView {
+        GroupView::new(group, self.committed.lock().clone(), self.hot_files.clone())
+    }
+
+    /// Returns the space usage. Does not block.
+    pub fn get_stats(&self) -> StoreStats {
+        self.committed.lock().stats
+    }
+
+    /// Runs `operation` exclusively. An error ends the writer.
+    pub(crate) fn with_writer<T>(
+        &self,
+        operation: impl FnOnce(&mut Writer) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let mut guard = self.writer.lock();
+        let writer = guard.as_mut().map_err(|message| StoreError::Failed(message.clone()))?;
+        operation(writer).inspect_err(|error| *guard = Err(error.to_string()))
+    }
+
+    pub(crate) fn commit_and_publish(&self, writer: &mut Writer) -> Result<(), StoreError> {
+        writer.commit()?;
+        let state = Arc::new(writer.build_committed_state());
+        // The previous state is dropped outside the lock, and releases its pins unless a view holds it.
+        let previous_state = std::mem::replace(&mut *self.committed.lock(), state);
+        drop(previous_state);
+        writer.remove_retired_files()?;
+        let timer = writer.get_maintenance_timer()?;
+        *self.maintenance_timer.lock() = timer;
+        Ok(())
+    }
+}

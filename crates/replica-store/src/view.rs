@@ -1,0 +1,178 @@
+//! Consistent reads of one group's checkpointed state.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use tailwater_segment::{Footer, SegmentIdentity, merge_runs};
+use tailwater_streams::{GroupHeader, RowSource};
+use tailwater_types::{Bytes, GroupId, ProducerTuple, SegmentId, StreamId, StreamOffset, StreamRun, codec};
+
+use crate::StoreError;
+use crate::fragment::read_fragment;
+use crate::hot_files::HotFiles;
+use crate::layout::{
+    FragmentRecord, GENERATION_PREFIX_BYTES, Generation, GroupRecord, MachineRecord, build_replicated_key,
+    get_fragment_range,
+};
+use crate::store::CommittedState;
+use crate::transaction::visit_rows_until;
+
+/// The result of [`GroupView::find_hot_receipt`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum HotReceipt {
+    /// The stream position after the append.
+    Found(StreamOffset),
+    /// The segment is local and has no such receipt.
+    Absent,
+    /// The segment is trimmed on this node; it is in an object.
+    NotLocal,
+}
+
+/// One group as of one checkpoint. Later checkpoints do not affect it.
+///
+/// A view keeps that checkpoint's hot files on disk until it is dropped. Reads block on disk.
+#[derive(Clone)]
+pub struct GroupView {
+    group: GroupId,
+    pub(crate) state: Arc<CommittedState>,
+    pub(crate) hot_files: Arc<HotFiles>,
+}
+
+impl GroupView {
+    pub(crate) fn new(group: GroupId, state: Arc<CommittedState>, hot_files: Arc<HotFiles>) -> Self {
+        Self { group, state, hot_files }
+    }
+
+    /// Returns the header, or `None` if the state machine is empty or removed.
+    pub fn get_header(&self) -> Option<&GroupHeader> {
+        self.get_machine().map(|machine| &machine.header)
+    }
+
+    /// Returns whether this view holds everything that was checkpointed of `segment_id`.
+    pub fn is_segment_local(&self, segment_id: SegmentId) -> bool {
+        self.get_local_generation(segment_id).is_some()
+    }
+
+    /// Reads `range`, which this view's rows locate in `segment_id`.
+    ///
+    /// Returns `None` if the segment is not local, and [`StoreError::Corrupt`] if it lacks any byte.
+    pub fn read_hot_range(
+        &self,
+        segment_id: SegmentId,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+    ) -> Result<Option<Bytes>, StoreError> {
+        let Some(generation) = self.get_local_generation(segment_id) else { return Ok(None) };
+        let mut output = Vec::new();
+        let mut next_offset = range.start;
+        self.visit_fragments_until(generation, segment_id, |fragment| {
+            if fragment.summary.find_range(stream_id)?.is_some_and(|stored| stored.contains(&next_offset)) {
+                let (footer, data) = self.load_fragment(segment_id, fragment)?;
+                if let Some(span) = footer.find_blocks(stream_id, next_offset..range.end) {
+                    let blocks = get_slice(&data, &span.byte_range);
+                    next_offset =
+                        footer.copy_range(&span, blocks, stream_id, next_offset..range.end, &mut output)?;
+                }
+            }
+            Ok(next_offset >= range.end)
+        })?;
+        if next_offset < range.end {
+            let group = self.group;
+            return Err(StoreError::Corrupt(format!(
+                "segment {segment_id} of group {group} lacks offset {next_offset} of stream {stream_id}"
+            )));
+        }
+        Ok(Some(output.into()))
+    }
+
+    /// Looks for the receipt of the append with the tuple `producer` in `segment_id`.
+    pub fn find_hot_receipt(
+        &self,
+        segment_id: SegmentId,
+        stream_id: StreamId,
+        producer: &ProducerTuple,
+    ) -> Result<HotReceipt, StoreError> {
+        let Some(generation) = self.get_local_generation(segment_id) else { return Ok(HotReceipt::NotLocal) };
+        let mut end_offset = None;
+        self.visit_fragments_until(generation, segment_id, |fragment| {
+            if fragment.summary.find_range(stream_id)?.is_some() {
+                let (footer, data) = self.load_fragment(segment_id, fragment)?;
+                for span in footer.find_receipt_blocks(stream_id) {
+                    let blocks = get_slice(&data, &span.byte_range);
+                    end_offset = end_offset.or(footer.find_receipt(&span, blocks, stream_id, producer)?);
+                }
+            }
+            Ok(end_offset.is_some())
+        })?;
+        Ok(end_offset.map_or(HotReceipt::Absent, HotReceipt::Found))
+    }
+
+    /// Returns the merged runs of a segment, or `None` unless it is both sealed and local in this view.
+    pub fn read_segment(&self, segment_id: SegmentId) -> Result<Option<Vec<StreamRun>>, StoreError> {
+        let is_sealed = self.get_header().is_some_and(|header| segment_id < header.open_segment);
+        let Some(generation) = self.get_local_generation(segment_id).filter(|_| is_sealed) else {
+            return Ok(None);
+        };
+        let mut runs = Vec::new();
+        self.visit_fragments_until(generation, segment_id, |fragment| {
+            let (footer, data) = self.load_fragment(segment_id, fragment)?;
+            runs.extend(footer.decode_runs(&data, u64::MAX)?);
+            Ok(false)
+        })?;
+        Ok(Some(merge_runs(runs)?))
+    }
+
+    pub(crate) fn get_record(&self) -> Option<&GroupRecord> {
+        self.state.get_group(self.group)
+    }
+
+    pub(crate) fn get_machine(&self) -> Option<&MachineRecord> {
+        self.get_record()?.machine.as_ref()
+    }
+
+    fn get_local_generation(&self, segment_id: SegmentId) -> Option<Generation> {
+        let machine = self.get_machine()?;
+        let local_segments = machine.first_local_segment..=machine.header.open_segment;
+        local_segments.contains(&segment_id).then_some(machine.generation)
+    }
+
+    /// Calls `visit` with the segment's fragments, oldest first, until it returns true.
+    fn visit_fragments_until(
+        &self,
+        generation: Generation,
+        segment_id: SegmentId,
+        mut visit: impl FnMut(&FragmentRecord) -> Result<bool, StoreError>,
+    ) -> Result<(), StoreError> {
+        let range = get_fragment_range(generation, segment_id..SegmentId(segment_id.0 + 1));
+        visit_rows_until(&*self.state.rows, range, |_, value| visit(&codec::decode(&value)?))
+    }
+
+    fn load_fragment(
+        &self,
+        segment_id: SegmentId,
+        fragment: &FragmentRecord,
+    ) -> Result<(Footer, Vec<u8>), StoreError> {
+        let data = read_fragment(&self.hot_files, fragment)?;
+        Ok((Footer::decode_expected(&data, SegmentIdentity::for_fragment(self.group, segment_id))?, data))
+    }
+}
+
+/// Returns an empty slice if `range` is out of bounds, which the segment decoder then reports.
+fn get_slice<'a>(data: &'a [u8], range: &Range<u64>) -> &'a [u8] {
+    data.get(range.start as usize..range.end as usize).unwrap_or_default()
+}
+
+impl RowSource for GroupView {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        self.state.get_row(self.group, key)
+    }
+
+    fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
+        let Some(machine) = self.get_machine() else { return Ok(Vec::new()) };
+        let start = build_replicated_key(machine.generation, range.start);
+        let end = build_replicated_key(machine.generation, range.end);
+        let rows = self.state.rows.scan(&start[..]..&end[..], limit)?;
+        Ok(rows.into_iter().map(|(key, value)| (key.slice(GENERATION_PREFIX_BYTES..), value)).collect())
+    }
+}

@@ -1,0 +1,280 @@
+//! The single writer: applies checkpoints and commits them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use tailwater_storage::RowStore;
+use tailwater_streams::{GroupChanges, GroupHeader};
+use tailwater_types::{Bytes, GroupId, SegmentId, UnixMillis, codec};
+
+use crate::fragment::{FragmentSummary, encode_fragment};
+use crate::hot_files::{ActiveFile, HotFiles};
+use crate::layout::{
+    FileId, FileRecord, FragmentId, FragmentRecord, Generation, GroupRecord, MachineRecord, Metadata, Table,
+    TrimEntry, TrimTarget, build_detached_key, build_file_contents_key, build_file_key, build_group_key,
+    build_trim_key, get_file_contents_range, get_fragment_range,
+};
+use crate::store::CommittedState;
+use crate::transaction::Transaction;
+use crate::{Checkpoint, GroupAction, GroupCheckpoint, StoreConfig, StoreError, StoreStats};
+
+/// Keeps a hot file on disk. Every [`CommittedState`] that refers to the file holds a clone.
+pub(crate) type FilePin = Arc<FileId>;
+
+pub(crate) struct FileState {
+    pub record: FileRecord,
+    pub pin: FilePin,
+}
+
+/// A generation whose rows are all committed and belong to no group.
+pub(crate) struct Garbage {
+    pub generation: Generation,
+    /// The generation's keys below this one are deleted, so that scans can skip their tombstones.
+    pub resume_key: Bytes,
+}
+
+/// The state of the next commit. After an error it no longer matches the disk and must not be used.
+pub(crate) struct Writer {
+    pub config: StoreConfig,
+    pub hot_files: Arc<HotFiles>,
+    pub row_store: Arc<dyn RowStore>,
+    pub transaction: Transaction,
+    pub metadata: Metadata,
+    pub groups: BTreeMap<GroupId, Arc<GroupRecord>>,
+    pub files: BTreeMap<FileId, FileState>,
+    pub changed_files: BTreeSet<FileId>,
+    pub active_file: Option<ActiveFile>,
+    /// Files without a row, which views may still pin.
+    pub retired_files: Vec<FilePin>,
+    /// Generations that become [`Self::garbage`] with the next commit.
+    pub detached_generations: Vec<Generation>,
+    pub garbage: VecDeque<Garbage>,
+}
+
+impl Writer {
+    /// Adds `checkpoint` to the transaction.
+    pub(crate) fn apply_checkpoint(
+        &mut self,
+        checkpoint: Checkpoint,
+        now: UnixMillis,
+    ) -> Result<(), StoreError> {
+        self.metadata.wal_replay_from = checkpoint.wal_replay_from;
+        self.metadata.minimum_next_sequence = checkpoint.minimum_next_sequence;
+        let mut targets = Vec::new();
+        for GroupCheckpoint { group, raft_state, action } in checkpoint.groups {
+            let previous = self.groups.get(&group).and_then(|record| record.machine.clone());
+            let machine = match action {
+                GroupAction::Update(None) => previous,
+                GroupAction::Update(Some(changes)) => {
+                    Some(self.apply_changes(group, previous, changes, &mut targets)?)
+                }
+                GroupAction::Install(snapshot) => {
+                    assert_eq!(snapshot.group, group, "a snapshot must be installed in its own group");
+                    self.detach_machine(previous);
+                    let machine = snapshot.into_machine();
+                    machine.inspect(|machine| self.transaction.delete(build_detached_key(machine.generation)))
+                }
+                GroupAction::Remove => {
+                    self.detach_machine(previous);
+                    None
+                }
+            };
+            self.put_group(group, GroupRecord { raft_state, machine });
+        }
+        if !targets.is_empty() {
+            let key = build_trim_key(self.metadata.trim_queue.end);
+            self.transaction.put(key, &TrimEntry { saved_at: now, targets });
+            self.metadata.trim_queue.end += 1;
+        }
+        Ok(())
+    }
+
+    fn apply_changes(
+        &mut self,
+        group: GroupId,
+        previous: Option<MachineRecord>,
+        changes: GroupChanges,
+        targets: &mut Vec<TrimTarget>,
+    ) -> Result<MachineRecord, StoreError> {
+        let mut machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
+        let generation = machine.generation;
+        for fragment in changes.fragments {
+            let segment_id = fragment.segment_id;
+            assert!(
+                (machine.header.open_segment..=changes.header.open_segment).contains(&segment_id),
+                "group {group}: segment {segment_id} was not open since the last checkpoint"
+            );
+            for encoded in encode_fragment(group, fragment) {
+                machine.untiered_bytes += encoded.data.len() as u64;
+                self.add_fragment(generation, segment_id, encoded.get_summary(), &encoded.data)?;
+            }
+        }
+        let uploaded = machine.header.first_uncommitted_segment..changes.header.first_uncommitted_segment;
+        assert!(uploaded.start <= uploaded.end, "group {group}: first_uncommitted_segment decreased");
+        if !uploaded.is_empty() {
+            targets.push(TrimTarget { group, generation, end_segment: uploaded.end });
+            for value in self.transaction.scan(get_fragment_range(generation, uploaded))?.values() {
+                let byte_count = codec::decode::<FragmentRecord>(value)?.summary.byte_count;
+                machine.untiered_bytes = subtract_bytes(machine.untiered_bytes, byte_count)?;
+            }
+        }
+        self.transaction.change_replicated_rows(generation, changes.rows);
+        machine.header = changes.header;
+        Ok(machine)
+    }
+
+    /// Returns a machine in a new generation that has no uploaded segment locally.
+    pub(crate) fn create_machine(&mut self, header: GroupHeader) -> MachineRecord {
+        let generation = self.metadata.next_generation;
+        self.metadata.next_generation = generation.checked_add(1).expect("generations are exhausted");
+        let first_local_segment = header.first_uncommitted_segment;
+        MachineRecord { generation, header, first_local_segment, untiered_bytes: 0 }
+    }
+
+    fn detach_machine(&mut self, machine: Option<MachineRecord>) {
+        if let Some(machine) = machine {
+            self.transaction.put(build_detached_key(machine.generation), &());
+            self.detached_generations.push(machine.generation);
+        }
+    }
+
+    pub(crate) fn put_group(&mut self, group: GroupId, record: GroupRecord) {
+        self.transaction.put(build_group_key(group), &record);
+        self.groups.insert(group, Arc::new(record));
+    }
+
+    /// Adds a fragment after all earlier ones of its segment.
+    pub(crate) fn add_fragment(
+        &mut self,
+        generation: Generation,
+        segment_id: SegmentId,
+        summary: FragmentSummary,
+        data: &[u8],
+    ) -> Result<(), StoreError> {
+        let sequence = self.metadata.next_fragment_sequence;
+        self.metadata.next_fragment_sequence += 1;
+        self.write_fragment(FragmentId { generation, segment_id, sequence }, summary, data)
+    }
+
+    /// Appends `data` to the active file and points the row of `fragment_id` at it.
+    pub(crate) fn write_fragment(
+        &mut self,
+        fragment_id: FragmentId,
+        summary: FragmentSummary,
+        data: &[u8],
+    ) -> Result<(), StoreError> {
+        let active_file = match &mut self.active_file {
+            Some(active_file) => active_file,
+            None => {
+                let file_id = self.metadata.next_file_id;
+                self.metadata.next_file_id += 1;
+                self.files
+                    .insert(file_id, FileState { record: FileRecord::default(), pin: Arc::new(file_id) });
+                self.active_file.insert(ActiveFile::create(&*self.hot_files.disk, file_id)?)
+            }
+        };
+        let offset = active_file.append(fragment_id, data)?;
+        let (file_id, byte_count) = (active_file.file_id, active_file.get_byte_count());
+        self.transaction.put(fragment_id.build_key(), &FragmentRecord { file_id, offset, summary });
+        let record = self.change_file(file_id)?;
+        record.fragment_bytes += data.len() as u64;
+        record.live_bytes += data.len() as u64;
+        if byte_count >= self.config.hot_file_bytes {
+            self.close_file(file_id)?;
+        }
+        Ok(())
+    }
+
+    /// Returns a file's record, which the next commit saves.
+    pub(crate) fn change_file(&mut self, file_id: FileId) -> Result<&mut FileRecord, StoreError> {
+        self.changed_files.insert(file_id);
+        let file = self.files.get_mut(&file_id).map(|file| &mut file.record);
+        file.ok_or_else(|| StoreError::Corrupt(format!("a fragment refers to unknown hot file {file_id}")))
+    }
+
+    /// Ends the appends to `file_id` if it is the active file.
+    pub(crate) fn close_file(&mut self, file_id: FileId) -> Result<(), StoreError> {
+        if self.active_file.as_ref().is_some_and(|file| file.file_id == file_id) {
+            self.sync_active_file()?;
+            self.active_file = None;
+        }
+        Ok(())
+    }
+
+    fn sync_active_file(&mut self) -> Result<(), StoreError> {
+        let Some(file) = self.active_file.as_mut().filter(|file| !file.new_fragments.is_empty()) else {
+            return Ok(());
+        };
+        file.sync()?;
+        let (file_id, byte_count) = (file.file_id, file.get_byte_count());
+        let fragment_ids = std::mem::take(&mut file.new_fragments);
+        self.transaction.put(build_file_contents_key(file_id, byte_count), &fragment_ids);
+        self.change_file(file_id)?.byte_count = byte_count;
+        Ok(())
+    }
+
+    /// Syncs the fragments, then commits the rows.
+    pub(crate) fn commit(&mut self) -> Result<(), StoreError> {
+        self.sync_active_file()?;
+        for file_id in std::mem::take(&mut self.changed_files) {
+            let record = &self.files[&file_id].record;
+            if record.live_bytes > 0 {
+                self.transaction.put(build_file_key(file_id), record);
+            } else {
+                self.retire_file(file_id)?;
+            }
+        }
+        self.transaction.put_encoded(Table::Metadata.build_key(&[]), self.metadata.encode());
+        self.transaction.commit(&*self.row_store)?;
+        let garbage = self.detached_generations.drain(..);
+        self.garbage.extend(garbage.map(|generation| Garbage { generation, resume_key: Bytes::new() }));
+        Ok(())
+    }
+
+    fn retire_file(&mut self, file_id: FileId) -> Result<(), StoreError> {
+        self.close_file(file_id)?;
+        for key in self.transaction.scan(get_file_contents_range(file_id))?.into_keys() {
+            self.transaction.delete(key);
+        }
+        self.transaction.delete(build_file_key(file_id));
+        self.retired_files.extend(self.files.remove(&file_id).map(|file| file.pin));
+        Ok(())
+    }
+
+    /// Deletes the retired files that no view pins. Recovery repeats a deletion that was not durable.
+    pub(crate) fn remove_retired_files(&mut self) -> Result<(), StoreError> {
+        for pin in self.retired_files.extract_if(.., |pin| Arc::strong_count(pin) == 1) {
+            self.hot_files.remove_file(*pin)?;
+        }
+        Ok(())
+    }
+
+    /// Returns what readers see. Must be called directly after a commit or recovery.
+    pub(crate) fn build_committed_state(&self) -> CommittedState {
+        let machines = self.groups.values().filter_map(|record| record.machine.as_ref());
+        CommittedState {
+            rows: self.transaction.committed.clone(),
+            groups: self.groups.iter().map(|(group, record)| (*group, record.clone())).collect(),
+            _file_pins: self.files.values().map(|file| file.pin.clone()).collect(),
+            stats: StoreStats {
+                untiered_bytes: machines.map(|machine| machine.untiered_bytes).sum(),
+                live_bytes: self.get_live_bytes(),
+                hot_file_bytes: self.files.values().map(|file| file.record.byte_count).sum(),
+                hot_file_count: self.files.len(),
+            },
+        }
+    }
+
+    pub(crate) fn get_live_bytes(&self) -> u64 {
+        self.files.values().map(|file| file.record.live_bytes).sum()
+    }
+}
+
+/// Subtracts a fragment's size from a saved counter.
+pub(crate) fn subtract_bytes(total_bytes: u64, fragment_bytes: u32) -> Result<u64, StoreError> {
+    total_bytes.checked_sub(fragment_bytes.into()).ok_or_else(|| {
+        StoreError::Corrupt(format!(
+            "a fragment of {fragment_bytes} bytes exceeds its total of {total_bytes}"
+        ))
+    })
+}
