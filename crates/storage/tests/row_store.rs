@@ -1,0 +1,200 @@
+//! `LsmRowStore` against its in-memory model, under process crashes and file damage.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tailwater_storage::{
+    LsmConfig, LsmRowStore, MemoryRowStore, RowChange, RowSnapshot, RowStore, is_corruption,
+};
+
+const KEY_COUNT: u32 = 20_000;
+const COMMIT_COUNT_KEY: &[u8] = b"~commit_count";
+const CHILD_DIRECTORY_VARIABLE: &str = "TAILWATER_TEST_ROW_DIRECTORY";
+
+fn open_store(directory: &Path) -> io::Result<LsmRowStore> {
+    LsmRowStore::open(directory, LsmConfig { cache_bytes: 1 << 20 })
+}
+
+fn build_key(index: u32) -> Bytes {
+    format!("row/{index:06}").into()
+}
+
+/// Returns the changes of commit `commit_index`: writes, empty values, deletions and a counter.
+fn build_changes(commit_index: u64) -> Vec<RowChange> {
+    let mut random = StdRng::seed_from_u64(commit_index);
+    let mut changes = BTreeMap::new();
+    for _ in 0..random.random_range(1..1500) {
+        let value = (0..random.random_range(0..60)).map(|_| random.random::<u8>()).collect();
+        changes
+            .insert(build_key(random.random_range(0..KEY_COUNT)), random.random_bool(0.7).then_some(value));
+    }
+    changes.insert(COMMIT_COUNT_KEY.into(), Some((commit_index + 1).to_string().into()));
+    changes.into_iter().collect()
+}
+
+fn read_commit_count(store: &dyn RowStore) -> u64 {
+    let value = store.snapshot().get(COMMIT_COUNT_KEY).unwrap();
+    value.map_or(0, |value| str::from_utf8(&value).unwrap().parse().unwrap())
+}
+
+/// Panics on a wrong answer; returns any error from `actual`.
+fn compare_snapshots(actual: &dyn RowSnapshot, expected: &dyn RowSnapshot, seed: u64) -> io::Result<()> {
+    let mut random = StdRng::seed_from_u64(seed);
+    for _ in 0..200 {
+        let [start, end] = [(); 2].map(|()| build_key(random.random_range(0..KEY_COUNT)));
+        let limit = random.random_range(0..20);
+        assert_eq!(actual.get(&start)?, expected.get(&start)?, "seed {seed}");
+        assert_eq!(actual.scan(&start..&end, limit)?, expected.scan(&start..&end, limit)?, "seed {seed}");
+    }
+    let [actual_rows, expected_rows] = [actual, expected].map(|rows| rows.scan(b""..b"\xff", usize::MAX));
+    assert!(actual_rows? == expected_rows?, "seed {seed}: full scans differ");
+    Ok(())
+}
+
+#[test]
+fn match_model_across_compactions_snapshots_and_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let model = MemoryRowStore::new();
+    for first_index in [0, 20, 40] {
+        let store = open_store(directory.path()).unwrap();
+        let mut snapshots = vec![(store.snapshot(), model.snapshot())];
+        let mut compaction_count = 0;
+        for commit_index in first_index..first_index + 20 {
+            store.commit(build_changes(commit_index)).unwrap();
+            model.commit(build_changes(commit_index)).unwrap();
+            compaction_count += u32::from(store.compact().unwrap());
+            if commit_index % 3 == 0 {
+                snapshots.push((store.snapshot(), model.snapshot()));
+            }
+        }
+        assert!(compaction_count >= 2);
+        for (seed, (actual, expected)) in (0..).zip(snapshots) {
+            compare_snapshots(&*actual, &*expected, seed).unwrap();
+        }
+        assert!(list_files(directory.path()).len() < 20, "obsolete files were not removed");
+    }
+}
+
+#[test]
+fn bound_table_count_without_background_compaction() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = open_store(directory.path()).unwrap();
+    for commit_count in 1..=70 {
+        store.commit(vec![(COMMIT_COUNT_KEY.into(), Some(commit_count.to_string().into()))]).unwrap();
+    }
+    assert_eq!(read_commit_count(&store), 70);
+    assert!(list_files(directory.path()).len() < 64);
+}
+
+/// The child process of `retain_acknowledged_commits_when_killed`.
+#[test]
+#[ignore = "runs only as a child process"]
+fn commit_until_killed() {
+    let Some(directory) = std::env::var_os(CHILD_DIRECTORY_VARIABLE) else {
+        return;
+    };
+    let store = Arc::new(open_store(directory.as_ref()).unwrap());
+    let compacted_store = Arc::clone(&store);
+    std::thread::spawn(move || {
+        loop {
+            compacted_store.compact().unwrap();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    });
+    for commit_index in read_commit_count(&*store).. {
+        store.commit(build_changes(commit_index)).unwrap();
+        println!("\ncommit_count={}", commit_index + 1);
+    }
+}
+
+#[test]
+fn retain_acknowledged_commits_when_killed() {
+    let directory = tempfile::tempdir().unwrap();
+    let model = MemoryRowStore::new();
+    for seed in 0..25 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut child = Command::new(std::env::current_exe().unwrap())
+            .args(["--exact", "commit_until_killed", "--ignored", "--nocapture"])
+            .env(CHILD_DIRECTORY_VARIABLE, directory.path())
+            .stdout(Stdio::piped())
+            .spawn()
+            .unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+        let mut counts =
+            lines.filter_map(|line| line.unwrap().strip_prefix("commit_count=")?.parse::<u64>().ok());
+        let observed_count = counts.nth(random.random_range(0..5)).expect("the child exited early");
+        std::thread::sleep(Duration::from_micros(random.random_range(0..8000)));
+        child.kill().unwrap();
+        child.wait().unwrap();
+        let acknowledged_count = counts.last().unwrap_or(observed_count);
+
+        let store = open_store(directory.path()).unwrap();
+        let commit_count = read_commit_count(&store);
+        assert!((acknowledged_count..=acknowledged_count + 1).contains(&commit_count), "seed {seed}");
+        for commit_index in read_commit_count(&model)..commit_count {
+            model.commit(build_changes(commit_index)).unwrap();
+        }
+        compare_snapshots(&*store.snapshot(), &*model.snapshot(), seed).unwrap();
+    }
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    let entries = [directory, &directory.join("tables")].map(|path| fs::read_dir(path).unwrap());
+    let paths = entries.into_iter().flatten().map(|entry| entry.unwrap().path());
+    let mut files: Vec<_> = paths.filter(|path| path.is_file()).collect();
+    files.sort();
+    files
+}
+
+/// Returns `content` with a flipped bit or truncated, or `None` for a removed file.
+fn damage_content(mut content: Vec<u8>, seed: u64) -> Option<Vec<u8>> {
+    let mut random = StdRng::seed_from_u64(seed);
+    // Half of the faults hit the end of the file, which holds the index, filter and metadata.
+    let first_offset = if seed.is_multiple_of(2) { content.len().saturating_sub(2000) } else { 0 };
+    let offset = random.random_range(first_offset..content.len());
+    match seed {
+        0 => return None,
+        1..8 => content.truncate(offset),
+        _ => content[offset] ^= 1 << random.random_range(0..8),
+    }
+    Some(content)
+}
+
+#[test]
+fn report_damage_as_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    let model = MemoryRowStore::new();
+    for commit_index in 0..3 {
+        open_store(directory.path()).unwrap().commit(build_changes(commit_index)).unwrap();
+        model.commit(build_changes(commit_index)).unwrap();
+    }
+    // Opening removes superseded manifests.
+    open_store(directory.path()).unwrap();
+    for path in list_files(directory.path()) {
+        let original = fs::read(&path).unwrap();
+        let mut error_count = 0;
+        for seed in 0..150 {
+            match damage_content(original.clone(), seed) {
+                Some(content) => fs::write(&path, content).unwrap(),
+                None => fs::remove_file(&path).unwrap(),
+            }
+            let result = open_store(directory.path())
+                .and_then(|store| compare_snapshots(&*store.snapshot(), &*model.snapshot(), seed));
+            if let Err(error) = result {
+                assert!(is_corruption(&error), "{}, seed {seed}: {error}", path.display());
+                error_count += 1;
+            }
+        }
+        assert!(error_count > 100, "{}: only {error_count} faults were detected", path.display());
+        fs::write(&path, original).unwrap();
+    }
+    compare_snapshots(&*open_store(directory.path()).unwrap().snapshot(), &*model.snapshot(), 0).unwrap();
+}

@@ -1,0 +1,192 @@
+//! Specific sequences of failures.
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+
+use tailwater_storage::{Disk, DiskOperation, LocalDisk, MAX_WAL_BATCH_BYTES, MappedMarker, Wal, WalOptions};
+use tailwater_types::{RunId, Trust};
+
+use crate::harness::{FILE_BYTES, Machine};
+
+#[test]
+fn report_empty_disk_as_lost() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    assert_eq!((run.recovery.trust, run.recovery.is_new), (Trust::Lost, true));
+    assert_eq!(run.writer.write_pending().unwrap(), None);
+    assert_eq!(run.commit_batch(b"a").0, 1);
+
+    machine.disk = Arc::default();
+    let run = machine.start_run();
+    assert_eq!((run.recovery.trust, run.recovery.is_new), (Trust::Lost, false));
+}
+
+#[test]
+fn detect_rollback_until_a_new_batch_is_synced() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    let first_batch = run.commit_batch(b"a");
+    let backup = machine.disk.copy_contents();
+    run.commit_batch(b"b");
+    machine.disk = Arc::new(backup);
+
+    assert_eq!(machine.start_run().recovery.trust, Trust::Lost);
+    let mut run = machine.start_run();
+    assert_eq!(run.recovery.trust, Trust::Lost);
+    let new_batch = run.commit_batch(b"c");
+    assert_eq!(new_batch.0, 3);
+
+    let run = machine.start_run();
+    assert_eq!(run.recovery.trust, Trust::Verified);
+    assert_eq!(run.replayed, [first_batch, new_batch]);
+}
+
+#[test]
+fn detect_foreign_log_with_equal_sequence_numbers() {
+    let mut machine = Machine::default();
+    let mut other_machine = Machine { run_count: 100, ..Machine::default() };
+    machine.start_run().commit_batch(b"a");
+    other_machine.start_run().commit_batch(b"a");
+    machine.disk = other_machine.disk;
+    assert_eq!(machine.start_run().recovery.trust, Trust::Lost);
+}
+
+#[test]
+fn detect_rollback_of_a_batch_that_only_recovery_synced() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.commit_batch(b"a");
+    let backup = machine.disk.copy_contents();
+    machine.disk.inject_error(DiskOperation::Sync, 0);
+    run.queue.submit(b"b");
+    run.writer.write_pending().unwrap_err();
+    machine.disk.clear_errors();
+    assert_eq!(machine.start_run().replayed.len(), 2);
+
+    machine.disk = Arc::new(backup);
+    assert_eq!(machine.start_run().recovery.trust, Trust::Lost);
+}
+
+#[test]
+fn detect_checkpoint_older_than_the_retained_log() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    for _ in 0..40 {
+        let (sequence, _) = run.commit_batch(b"a");
+        run.queue.release_before(sequence);
+    }
+    let run = machine.start_run();
+    assert_eq!(run.recovery.trust, Trust::Lost);
+    assert_eq!(run.replayed, []);
+}
+
+#[test]
+fn detect_missing_file_in_the_middle() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    let batches: Vec<_> = (0..3).map(|_| run.commit_batch(&[7; FILE_BYTES / 2])).collect();
+    machine.disk.remove_file(&machine.list_paths()[1]).unwrap();
+    machine.marker.clear_position();
+    let run = machine.start_run();
+    assert_eq!(run.recovery.trust, Trust::Lost);
+    assert_eq!(run.replayed, batches[..1]);
+    assert_eq!(run.queue.get_next_sequence(), 4);
+}
+
+#[test]
+fn reject_commits_after_a_failed_sync() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.commit_batch(b"a");
+    machine.disk.inject_error(DiskOperation::Sync, 0);
+    run.queue.submit(b"b");
+    run.writer.write_pending().unwrap_err();
+    machine.disk.clear_errors();
+    run.queue.submit(b"c");
+    run.writer.write_pending().unwrap_err();
+    assert_eq!(machine.disk.get_injected_error_count(), 1);
+}
+
+#[test]
+fn recycle_files_on_a_full_disk() {
+    let mut machine = Machine::default();
+    machine.disk.set_capacity(2 * FILE_BYTES as u64);
+    let mut run = machine.start_run();
+    for _ in 0..100 {
+        let (sequence, _) = run.commit_batch(b"a");
+        machine.write_checkpoint(&run, sequence);
+        run.queue.maintain_files().unwrap();
+    }
+    run.queue.submit(&[0; FILE_BYTES]);
+    assert_eq!(run.writer.write_pending().unwrap_err().kind(), ErrorKind::StorageFull);
+    assert_eq!(machine.start_run().replayed, [(100, b"a".to_vec())]);
+}
+
+#[test]
+fn shrink_to_two_files_when_idle() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.commit_batch(&[1; 5 * FILE_BYTES]);
+    for _ in 0..100 {
+        run.commit_batch(b"a");
+    }
+    machine.write_checkpoint(&run, run.queue.get_next_sequence());
+    for _ in 0..600 {
+        run.queue.maintain_files().unwrap();
+    }
+    assert_eq!(run.queue.get_live_bytes(), FILE_BYTES as u64);
+    assert_eq!(machine.disk.get_used_bytes(), 2 * FILE_BYTES as u64);
+    assert_eq!(machine.start_run().recovery.trust, Trust::Verified);
+}
+
+#[test]
+fn reject_unknown_format_version() {
+    let mut machine = Machine::default();
+    machine.start_run().commit_batch(b"a");
+    let path = &machine.list_paths()[0];
+    let mut content = machine.disk.read_file(path).unwrap().unwrap();
+    content[24] = 2;
+    let checksum = crc_fast::crc32_iscsi(&content[4..512]);
+    content[..4].copy_from_slice(&checksum.to_le_bytes());
+    machine.disk.replace_file(path, &content).unwrap();
+    assert_eq!(machine.try_start_run().err().unwrap().kind(), ErrorKind::Unsupported);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn replay_concurrent_and_maximum_batches_from_local_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(LocalDisk::open(directory.path().join("data")).unwrap());
+    let open_wal = |run_id, replayed: &mut Vec<_>| {
+        let marker = Arc::new(MappedMarker::open(directory.path(), disk.get_root()).unwrap());
+        let options = WalOptions {
+            replay_from_sequence: 0,
+            minimum_next_sequence: 0,
+            run_id: RunId(run_id),
+            file_bytes: FILE_BYTES,
+        };
+        Wal::open(disk.clone(), options, marker, |sequence, batch| replayed.push((sequence, batch.to_vec())))
+            .unwrap()
+    };
+    let (queue, mut writer, _) = open_wal(1, &mut Vec::new());
+    let writer_thread = std::thread::spawn(move || {
+        while writer.wait_for_work() {
+            writer.write_pending().unwrap();
+        }
+    });
+    let submit_batch = |content: Vec<u8>| (queue.submit(&content), content);
+    let mut expected = std::thread::scope(|scope| {
+        let submit_batches =
+            |byte| (0..300).map(|length| submit_batch(vec![byte; length])).collect::<Vec<_>>();
+        let threads = [1, 2, 3].map(|byte| scope.spawn(move || submit_batches(byte)));
+        threads.map(|thread| thread.join().unwrap()).concat()
+    });
+    expected.push(submit_batch(vec![4; MAX_WAL_BATCH_BYTES]));
+    expected.sort_unstable();
+    queue.close();
+    writer_thread.join().unwrap();
+
+    let mut replayed = Vec::new();
+    assert_eq!(open_wal(2, &mut replayed).2.trust, Trust::Verified);
+    assert!(replayed == expected, "replayed batches differ from submitted batches");
+}
