@@ -1,0 +1,135 @@
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tailwater_replica_store::{
+    Checkpoint, GroupAction, GroupCheckpoint, HotReceipt, ReplicaStore, StoreError,
+};
+use tailwater_storage::{DiskOperation, LocalDisk, LsmConfig, LsmRowStore, RowStore};
+use tailwater_streams::RowLoad;
+use tailwater_types::{Bytes, GroupId, ProducerTuple, SegmentId, StreamId};
+
+use crate::harness::*;
+use crate::model::{GroupModel, build_payload};
+
+#[test]
+fn keep_rows_of_groups_separate() {
+    let store = Storage::default().open(build_config());
+    let groups = (0..2).map(|index| {
+        let mut model = GroupModel::default();
+        model.change_row("key", Some(index.to_string().into()));
+        model.take_checkpoint(GroupId(index))
+    });
+    write_groups(&store, groups.collect(), 0);
+    let raft_only =
+        GroupCheckpoint { group: GROUP, raft_state: "vote".into(), action: GroupAction::Update(None) };
+    write_groups(&store, vec![raft_only], 0);
+    let loads = [0, 1, 2].map(|index| RowLoad { group: GroupId(index), key: "key".into(), ticket: 0 });
+    assert_eq!(store.load_rows(&loads).unwrap(), [Some(Bytes::from("0")), Some(Bytes::from("1")), None]);
+}
+
+#[test]
+fn split_large_runs_and_large_fragments() {
+    let store = Storage::default().open(build_config());
+    let mut model = GroupModel::default();
+    model.append(7, 1_000_000);
+    (1..600).for_each(|stream| model.append(stream, stream % 3));
+    model.seal_segment();
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    let view = store.open_view(GROUP);
+    model.assert_matches(&view);
+    for range in [1..2, 131_071..131_073, 262_144..900_001] {
+        let data = view.read_hot_range(SegmentId(0), StreamId(7), range.clone()).unwrap();
+        assert_eq!(data, Some(build_payload(7, range)));
+    }
+}
+
+#[test]
+fn find_receipts_of_a_split_run() {
+    let store = Storage::default().open(build_config());
+    let mut model = GroupModel::default();
+    (0..40_000).for_each(|_| model.append(1, 1));
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    let find_receipt = |sequence| {
+        let producer = ProducerTuple { id: "p".into(), epoch: 0, sequence };
+        store.open_view(GROUP).find_hot_receipt(SegmentId(0), StreamId(1), &producer).unwrap()
+    };
+    for sequence in [0, 16_383, 16_384, 39_999] {
+        assert_eq!(find_receipt(sequence), HotReceipt::Found(sequence + 1));
+    }
+    assert_eq!(find_receipt(40_000), HotReceipt::Absent);
+}
+
+#[test]
+fn read_only_the_fragments_that_hold_the_range() {
+    let storage = Storage::default();
+    let store = storage.open(build_config());
+    let mut model = GroupModel::default();
+    for index in 0..600 {
+        model.append(1 + index % 3, 10);
+        write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    }
+    let view = store.open_view(GROUP);
+    let read_range = || view.read_hot_range(SegmentId(0), StreamId(2), 1985..2000);
+    read_range().unwrap();
+    storage.disk.inject_error(DiskOperation::Read, 2);
+    assert_eq!(read_range().unwrap(), Some(build_payload(2, 1985..2000)));
+    assert!(matches!(read_range(), Err(StoreError::Io(_))));
+}
+
+#[test]
+fn report_missing_bytes_of_a_local_segment_as_corruption() {
+    let store = Storage::default().open(build_config());
+    let mut model = GroupModel::default();
+    model.append(1, 10);
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    assert!(
+        store.open_view(GROUP).read_hot_range(SegmentId(0), StreamId(1), 5..11).unwrap_err().is_corruption()
+    );
+}
+
+#[test]
+fn refuse_writes_after_a_failed_sync() {
+    let storage = Storage::default();
+    let store = storage.open(build_config());
+    let mut model = GroupModel::default();
+    model.append(1, 10);
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    let saved_model = model.clone();
+    model.append(1, 10);
+    storage.disk.inject_error(DiskOperation::Sync, 0);
+    let checkpoint = Checkpoint { groups: vec![model.take_checkpoint(GROUP)], ..Checkpoint::default() };
+    assert!(matches!(store.write_checkpoint(checkpoint, 0), Err(StoreError::Io(_))));
+    storage.disk.clear_errors();
+    assert!(matches!(store.write_checkpoint(Checkpoint::default(), 0), Err(StoreError::Failed(_))));
+    saved_model.assert_matches(&store.open_view(GROUP));
+}
+
+#[test]
+fn reopen_on_real_disk_and_row_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || {
+        let disk = Arc::new(LocalDisk::open(directory.path())?);
+        let rows = Arc::new(LsmRowStore::open(directory.path().join("rows"), LsmConfig::default())?);
+        rows.compact()?;
+        ReplicaStore::open(disk, rows, build_config())
+    };
+    let mut random = StdRng::seed_from_u64(1);
+    let mut models = vec![GroupModel::default(); 8];
+    for round in 0..4 {
+        let (store, recovered) = open_store().unwrap();
+        assert_eq!((recovered.wal_replay_from, recovered.minimum_next_sequence), (round * 5, round * 10));
+        for step in round * 5 + 1..=round * 5 + 5 {
+            let mut groups = Vec::new();
+            for (index, model) in (0..).zip(&mut models) {
+                model.assert_matches(&store.open_view(GroupId(index)));
+                model.change_randomly(&mut random);
+                groups.push(model.take_checkpoint(GroupId(index)));
+            }
+            let checkpoint = Checkpoint { wal_replay_from: step, minimum_next_sequence: step * 2, groups };
+            store.write_checkpoint(checkpoint, step * 1000).unwrap();
+        }
+    }
+    std::fs::remove_dir_all(directory.path().join("rows")).unwrap();
+    assert!(open_store().is_err_and(|error| error.is_corruption()));
+}

@@ -1,0 +1,147 @@
+//! A store on simulated storage, and a network between snapshot services.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tailwater_replica_store::{
+    Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SnapshotConfig, SnapshotService,
+    StagedSnapshot, StoreConfig, StoreError,
+};
+use tailwater_storage::{Disk, MemoryDisk, MemoryRowStore, RowChange, RowSnapshot, RowStore};
+use tailwater_types::{Bytes, GroupId, InlineExecutor, Message, NodeId, RunId};
+use tokio::task::JoinSet;
+
+pub const GROUP: GroupId = GroupId(0);
+pub const SOURCE: NodeId = NodeId(0);
+pub const RECEIVER: NodeId = NodeId(1);
+
+/// Returns settings under which small tests fill files and exhaust each limit.
+pub fn build_config() -> StoreConfig {
+    StoreConfig {
+        hot_retention: Duration::ZERO,
+        min_available_bytes: 0,
+        hot_file_bytes: 16 << 10,
+        straggler_delay: Duration::from_secs(2),
+        max_trimmed_age: Duration::from_secs(5),
+        staging_buffer_bytes: 512,
+        maintenance_row_count: 8,
+        ..StoreConfig::default()
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Storage {
+    pub disk: Arc<MemoryDisk>,
+    pub rows: Arc<MemoryRowStore>,
+}
+
+/// Syncs the disk's root around each commit, so that injected errors strike before and after it too.
+impl RowStore for Storage {
+    fn commit(&self, changes: Vec<RowChange>) -> io::Result<()> {
+        self.disk.sync_directory("")?;
+        self.rows.commit(changes)?;
+        self.disk.sync_directory("")
+    }
+
+    fn snapshot(&self) -> Arc<dyn RowSnapshot> {
+        self.rows.snapshot()
+    }
+
+    fn compact(&self) -> io::Result<bool> {
+        self.rows.compact()
+    }
+}
+
+impl Storage {
+    pub fn try_open(&self, config: StoreConfig) -> Result<(Arc<ReplicaStore>, Recovered), StoreError> {
+        ReplicaStore::open(self.disk.clone(), Arc::new(self.clone()), config)
+    }
+
+    pub fn open(&self, config: StoreConfig) -> Arc<ReplicaStore> {
+        self.try_open(config).unwrap().0
+    }
+
+    pub fn list_hot_files(&self) -> Vec<String> {
+        let names = self.disk.list_files("hot").unwrap().into_iter();
+        names.filter(|name| name.ends_with(".hot")).map(|name| format!("hot/{name}")).collect()
+    }
+
+    pub fn count_rows(&self) -> usize {
+        self.rows.snapshot().scan(&[0][..]..&[0xff][..], usize::MAX).unwrap().len()
+    }
+}
+
+pub fn write_groups(store: &ReplicaStore, groups: Vec<GroupCheckpoint>, wall_time: u64) {
+    store.write_checkpoint(Checkpoint { groups, ..Checkpoint::default() }, wall_time).unwrap();
+}
+
+pub fn finish_maintenance(store: &ReplicaStore, wall_time: u64) {
+    for _ in 0..1000 {
+        if !store.is_maintenance_due(wall_time) {
+            return;
+        }
+        write_groups(store, Vec::new(), wall_time);
+    }
+    panic!("maintenance is still due after 1000 checkpoints");
+}
+
+pub fn build_install(snapshot: StagedSnapshot) -> GroupCheckpoint {
+    GroupCheckpoint {
+        group: snapshot.group,
+        raft_state: snapshot.raft_state.clone(),
+        action: GroupAction::Install(snapshot),
+    }
+}
+
+pub fn build_removal(group: GroupId) -> GroupCheckpoint {
+    GroupCheckpoint { group, raft_state: "removed".into(), action: GroupAction::Remove }
+}
+
+/// Connects [`SOURCE`] and [`RECEIVER`] until it is dropped.
+pub struct Network {
+    pub receiver: SnapshotService,
+    _tasks: JoinSet<()>,
+}
+
+impl Network {
+    /// `filter` gets the destination and the payload of each message, and returns what is delivered.
+    pub fn connect(
+        stores: [&Arc<ReplicaStore>; 2],
+        config: SnapshotConfig,
+        filter: impl FnMut(NodeId, Bytes) -> Option<Bytes> + Send + 'static,
+    ) -> Self {
+        let (sender, mut messages) = tokio::sync::mpsc::unbounded_channel();
+        let filter = Mutex::new(filter);
+        let send = Arc::new(move |destination, message| {
+            let Message::Snapshot(payload) = message else { panic!("unexpected message {message:?}") };
+            if let Some(payload) = filter.lock().unwrap()(destination, payload) {
+                let _ = sender.send((destination, payload));
+            }
+        });
+        let mut tasks = JoinSet::new();
+        let services = stores.map(|store| {
+            let (service, server) = SnapshotService::new(
+                store.clone(),
+                Arc::new(InlineExecutor),
+                config.clone(),
+                RunId(1),
+                send.clone(),
+            );
+            tasks.spawn(server.run());
+            service
+        });
+        let receiver = services[1].clone();
+        tasks.spawn(async move {
+            while let Some((destination, payload)) = messages.recv().await {
+                let from = if destination == SOURCE { RECEIVER } else { SOURCE };
+                services[destination.0 as usize].receive(from, payload);
+            }
+        });
+        Self { receiver, _tasks: tasks }
+    }
+}
+
+pub fn build_snapshot_config() -> SnapshotConfig {
+    SnapshotConfig { page_bytes: 256, ..SnapshotConfig::default() }
+}

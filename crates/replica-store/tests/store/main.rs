@@ -1,0 +1,8 @@
+//! Compares the store with an in-memory model, under faults.
+
+mod checkpoints;
+mod harness;
+mod maintenance;
+mod model;
+mod recovery;
+mod snapshots;

@@ -1,0 +1,121 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_replica_store::{ReplicaStore, StoreConfig, StoreStats};
+use tailwater_types::{GroupId, SegmentId};
+
+use crate::harness::*;
+use crate::model::GroupModel;
+
+/// Saves a segment of 8,000 bytes at time zero, and its object commit at time 1,000.
+fn upload_segment(storage: &Storage, config: StoreConfig) -> (Arc<ReplicaStore>, GroupModel) {
+    let store = storage.open(config);
+    let mut model = GroupModel::default();
+    model.append(1, 8000);
+    model.seal_segment();
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
+    assert!((8000..8200).contains(&store.get_stats().untiered_bytes));
+    assert!(!store.is_maintenance_due(u64::MAX), "a segment that is in no object must stay");
+    model.commit_sealed_segments();
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 1000);
+    assert_eq!(store.get_stats().untiered_bytes, 0);
+    (store, model)
+}
+
+fn build_retaining_config() -> StoreConfig {
+    StoreConfig { hot_retention: Duration::from_secs(60), ..build_config() }
+}
+
+#[test]
+fn trim_with_the_object_commit_at_zero_retention() {
+    let storage = Storage::default();
+    let (store, model) = upload_segment(&storage, build_config());
+    assert_eq!((store.get_stats(), storage.list_hot_files()), (StoreStats::default(), vec![]));
+    model.assert_matches(&store.open_view(GROUP));
+}
+
+#[test]
+fn trim_idle_group_after_retention_and_restart() {
+    let storage = Storage::default();
+    let (_, model) = upload_segment(&storage, build_retaining_config());
+    let store = storage.open(build_retaining_config());
+    assert!(!store.is_maintenance_due(60_999));
+    write_groups(&store, Vec::new(), 60_999);
+    assert!(store.open_view(GROUP).is_segment_local(SegmentId(0)));
+    model.assert_matches(&store.open_view(GROUP));
+    finish_maintenance(&store, 61_000);
+    assert!(!store.open_view(GROUP).is_segment_local(SegmentId(0)));
+    assert!(storage.list_hot_files().is_empty());
+}
+
+#[test]
+fn trim_early_under_disk_pressure() {
+    let over_budget = StoreConfig { hot_budget_bytes: 1000, ..build_retaining_config() };
+    let disk_low = StoreConfig { min_available_bytes: 1 << 20, ..build_retaining_config() };
+    for config in [over_budget, disk_low] {
+        let storage = Storage::default();
+        storage.disk.set_capacity(1 << 20);
+        upload_segment(&storage, config);
+        assert!(storage.list_hot_files().is_empty());
+    }
+}
+
+#[test]
+fn keep_files_until_their_views_are_dropped() {
+    let storage = Storage::default();
+    let (store, model) = upload_segment(&storage, build_retaining_config());
+    let view = store.open_view(GROUP);
+    write_groups(&store, Vec::new(), 61_000);
+    assert_eq!((store.get_stats().hot_file_count, storage.list_hot_files().len()), (0, 1));
+    assert!(view.is_segment_local(SegmentId(0)));
+    model.assert_matches(&view);
+    drop(view);
+    finish_maintenance(&store, 61_000);
+    assert!(storage.list_hot_files().is_empty());
+}
+
+#[test]
+fn copy_stragglers_after_the_delay() {
+    let storage = Storage::default();
+    let store = storage.open(build_config());
+    let (mut uploaded, mut straggler) = (GroupModel::default(), GroupModel::default());
+    for _ in 0..20 {
+        straggler.append(1, 20);
+        uploaded.append(1, 16_500);
+        write_groups(&store, vec![straggler.take_checkpoint(GroupId(1)), uploaded.take_checkpoint(GROUP)], 0);
+    }
+    uploaded.seal_segment();
+    uploaded.commit_sealed_segments();
+    write_groups(&store, vec![uploaded.take_checkpoint(GROUP)], 0);
+    finish_maintenance(&store, 1999);
+    let untiered_bytes = store.get_stats().untiered_bytes;
+    assert_eq!(storage.list_hot_files().len(), 20);
+    finish_maintenance(&store, 2000);
+    assert!(storage.list_hot_files().len() <= 3);
+    assert_eq!(
+        (store.get_stats().untiered_bytes, store.get_stats().live_bytes),
+        (untiered_bytes, untiered_bytes)
+    );
+    straggler.assert_matches(&store.open_view(GroupId(1)));
+}
+
+#[test]
+fn purge_removed_group_and_keep_its_raft_state() {
+    let storage = Storage::default();
+    let (store, mut model) = upload_segment(&storage, build_retaining_config());
+    (0..100u8).for_each(|key| model.change_row(vec![key], Some("value".into())));
+    write_groups(&store, vec![model.take_checkpoint(GROUP)], 1000);
+    write_groups(&store, vec![build_removal(GROUP)], 1000);
+    write_groups(&store, Vec::new(), 1000);
+    GroupModel::default().assert_matches(&store.open_view(GROUP));
+
+    let (store, recovered) = storage.try_open(build_retaining_config()).unwrap();
+    assert_eq!((&recovered.groups[0].raft_state[..], &recovered.groups[0].header), (&b"removed"[..], &None));
+    let mut new_model = GroupModel::default();
+    new_model.change_row("new", Some("value".into()));
+    write_groups(&store, vec![new_model.take_checkpoint(GROUP)], 1000);
+    finish_maintenance(&store, 61_000);
+    new_model.assert_matches(&store.open_view(GROUP));
+    // The metadata, the group and its new row.
+    assert_eq!((storage.count_rows(), storage.list_hot_files()), (3, vec![]));
+}

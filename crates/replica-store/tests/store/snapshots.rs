@@ -1,0 +1,169 @@
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tailwater_replica_store::{FetchError, ReplicaStore, SnapshotConfig, StoreConfig, StoreError};
+use tailwater_storage::DiskOperation;
+use tailwater_types::{Bytes, GroupId, NodeId};
+
+use crate::harness::*;
+use crate::model::GroupModel;
+
+/// A source whose group needs many pages, and an empty receiver.
+struct Scenario {
+    source_storage: Storage,
+    source: Arc<ReplicaStore>,
+    receiver_storage: Storage,
+    receiver: Arc<ReplicaStore>,
+    model: GroupModel,
+}
+
+impl Scenario {
+    fn new() -> Self {
+        let (source_storage, receiver_storage) = (Storage::default(), Storage::default());
+        let source = source_storage.open(build_config());
+        let mut model = GroupModel::default();
+        for index in 0..30u8 {
+            model.append(1, 200);
+            model.change_row(vec![index], Some(vec![index; 100].into()));
+            match index {
+                5 | 20 => model.seal_segment(),
+                10 => model.commit_sealed_segments(),
+                _ => {}
+            }
+            write_groups(&source, vec![model.take_checkpoint(GROUP)], 0);
+        }
+        Self {
+            source_storage,
+            source,
+            receiver: receiver_storage.open(build_config()),
+            receiver_storage,
+            model,
+        }
+    }
+
+    fn connect(&self, filter: impl FnMut(NodeId, Bytes) -> Option<Bytes> + Send + 'static) -> Network {
+        Network::connect([&self.source, &self.receiver], build_snapshot_config(), filter)
+    }
+
+    async fn assert_transfer_succeeds(&self, network: &Network) {
+        let snapshot = network.receiver.fetch(SOURCE, GROUP).await.unwrap();
+        assert_eq!(snapshot.raft_state, self.model.get_raft_state());
+        write_groups(&self.receiver, vec![build_install(snapshot)], 0);
+        self.model.assert_matches(&self.receiver.open_view(GROUP));
+    }
+
+    fn assert_receiver_is_empty(&self) {
+        finish_maintenance(&self.receiver, 0);
+        assert_eq!((self.receiver_storage.count_rows(), self.receiver_storage.list_hot_files()), (1, vec![]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replace_state_and_continue_from_snapshot() {
+    let mut scenario = Scenario::new();
+    let mut stale_model = GroupModel::default();
+    stale_model.change_row("stale", Some("value".into()));
+    stale_model.append(9, 100);
+    write_groups(&scenario.receiver, vec![stale_model.take_checkpoint(GROUP)], 0);
+    scenario.assert_transfer_succeeds(&scenario.connect(|_, payload| Some(payload))).await;
+    assert_eq!(scenario.receiver.get_stats().untiered_bytes, scenario.source.get_stats().untiered_bytes);
+
+    scenario.model.append(1, 50);
+    scenario.model.seal_segment();
+    write_groups(&scenario.receiver, vec![scenario.model.take_checkpoint(GROUP)], 0);
+    scenario.model.assert_matches(&scenario.receiver.open_view(GROUP));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_one_checkpoint_while_the_source_changes() {
+    let scenario = Scenario::new();
+    let (source, mut model) = (scenario.source.clone(), scenario.model.clone());
+    let network = scenario.connect(move |destination, payload| {
+        if destination == RECEIVER {
+            model.change_row(vec![29], None);
+            model.seal_segment();
+            model.commit_sealed_segments();
+            write_groups(&source, vec![model.take_checkpoint(GROUP)], 0);
+        }
+        Some(payload)
+    });
+    scenario.assert_transfer_succeeds(&network).await;
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    finish_maintenance(&scenario.source, 0);
+    assert!(scenario.source_storage.list_hot_files().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeat_requests_after_lost_and_damaged_messages() {
+    let scenario = Scenario::new();
+    let mut message_count = 0;
+    let network = scenario.connect(move |_, payload| {
+        message_count += 1;
+        match message_count % 14 {
+            0 => None,
+            7 => Some(payload.slice(..payload.len() - 1)),
+            _ => Some(payload),
+        }
+    });
+    scenario.assert_transfer_succeeds(&network).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn release_both_sides_after_a_partition() {
+    let scenario = Scenario::new();
+    let mut message_count = 0;
+    let network = scenario.connect(move |_, payload| {
+        message_count += 1;
+        (message_count < 30).then_some(payload)
+    });
+    assert!(matches!(network.receiver.fetch(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
+    assert!(!scenario.receiver_storage.list_hot_files().is_empty());
+    scenario.assert_receiver_is_empty();
+    tokio::time::sleep(build_snapshot_config().session_timeout).await;
+    write_groups(&scenario.source, vec![build_removal(GROUP)], 0);
+    finish_maintenance(&scenario.source, 0);
+    assert!(scenario.source_storage.list_hot_files().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_unusable_sources() {
+    let scenario = Scenario::new();
+    let network = scenario.connect(|_, payload| Some(payload));
+    assert!(matches!(network.receiver.fetch(SOURCE, GroupId(9)).await, Err(FetchError::NoCheckpoint)));
+    let path = scenario.source_storage.list_hot_files().remove(3);
+    scenario.source_storage.disk.flip_bit(&path, 80).unwrap();
+    assert!(matches!(network.receiver.fetch(SOURCE, GROUP).await, Err(FetchError::Source(_))));
+    scenario.assert_receiver_is_empty();
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_snapshot_on_a_nearly_full_disk() {
+    let mut scenario = Scenario::new();
+    scenario.receiver =
+        scenario.receiver_storage.open(StoreConfig { min_available_bytes: 50_000, ..build_config() });
+    scenario.receiver_storage.disk.set_capacity(60_000);
+    let result = scenario.connect(|_, payload| Some(payload)).receiver.fetch(SOURCE, GROUP).await;
+    assert!(matches!(result, Err(FetchError::Store(StoreError::DiskFull { .. }))));
+    scenario.assert_receiver_is_empty();
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_many_groups_from_a_busy_source_with_one_commit() {
+    let config = StoreConfig { min_available_bytes: 0, ..StoreConfig::default() };
+    let receiver_storage = Storage::default();
+    let (source, receiver) = (Storage::default().open(config.clone()), receiver_storage.open(config));
+    let mut model = GroupModel::default();
+    model.append(1, 100);
+    model.change_row("key", Some("value".into()));
+    let groups = || (0..3072).map(GroupId);
+    write_groups(&source, groups().map(|group| model.clone().take_checkpoint(group)).collect(), 0);
+    // The hot file's directory entry and content, and the harness's two syncs around the commit.
+    receiver_storage.disk.inject_error(DiskOperation::Sync, 4);
+    let snapshot_config =
+        SnapshotConfig { max_session_count: 4, page_bytes: 64, ..SnapshotConfig::default() };
+    let network = Network::connect([&source, &receiver], snapshot_config, |_, payload| Some(payload));
+    let snapshots = try_join_all(groups().map(|group| network.receiver.fetch(SOURCE, group))).await.unwrap();
+    write_groups(&receiver, snapshots.into_iter().map(build_install).collect(), 0);
+    groups().for_each(|group| model.assert_matches(&receiver.open_view(group)));
+}
