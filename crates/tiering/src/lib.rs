@@ -1,1 +1,27 @@
-//! Upload to, and reads from, object storage.
+//! Moves sealed segments to object storage, and reads stored bytes from either tier.
+//!
+//! A node builds one [`TieringContext`], runs [`run_tiering`] for the groups that it leads, and serves
+//! reads that are not in shard memory through a [`StoredReader`].
+//!
+//! The order is: seal, checkpoint, upload, commit, trim. This crate only proposes: the state machine
+//! decides whether an object counts, and the replica store trims from checkpointed state. Any step
+//! can therefore be repeated or abandoned, at the cost of an unreferenced object.
+
+mod backend;
+mod backoff;
+mod bucket;
+mod context;
+mod flush;
+mod host;
+mod metrics;
+mod read;
+mod scheduler;
+
+pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
+pub use bucket::format_object_path;
+pub use context::{TieringConfig, TieringContext};
+pub use host::{LedGroup, ProposalResult, TieringHost};
+pub use metrics::{Counter, TieringMetrics};
+pub use object_store::ObjectStore;
+pub use read::{StoredReadError, StoredReader};
+pub use scheduler::run_tiering;

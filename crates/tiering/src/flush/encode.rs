@@ -1,0 +1,66 @@
+//! Builds one object from a group's checkpointed, sealed segments.
+
+use tailwater_replica_store::StoreError;
+use tailwater_segment::{EncodedSegment, SegmentError, SegmentIdentity, SegmentWriter, merge_runs};
+use tailwater_types::{GroupId, SegmentId, StreamRun};
+
+use crate::TieringContext;
+
+/// An object that is ready to upload.
+pub(super) struct EncodedObject {
+    pub identity: SegmentIdentity,
+    pub segment: EncodedSegment,
+}
+
+/// The local copy of a segment cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum EncodeError {
+    #[error("segment {0} is not in the local checkpoint")]
+    SegmentMissing(SegmentId),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Merge(#[from] SegmentError),
+}
+
+/// Returns whether the last checkpoint has the seal of `segment`. Performs no I/O.
+pub(crate) fn is_checkpointed(context: &TieringContext, group: GroupId, segment: SegmentId) -> bool {
+    context.replicas.open_view(group).get_header().is_some_and(|header| segment < header.open_segment)
+}
+
+/// Encodes consecutive segments from `first_segment`, until their decoded size reaches `target_bytes`.
+/// Blocks on disk.
+pub(super) fn encode_object(
+    context: &TieringContext,
+    group: GroupId,
+    first_segment: SegmentId,
+    target_bytes: usize,
+) -> Result<EncodedObject, EncodeError> {
+    let view = context.replicas.open_view(group);
+    let open_segment = view.get_header().map_or(first_segment, |header| header.open_segment);
+    let mut identity = SegmentIdentity { group, first_segment, last_segment: first_segment };
+    let mut runs = Vec::new();
+    let mut byte_count = 0;
+    loop {
+        let segment = identity.last_segment;
+        let segment_runs = view.read_segment(segment)?.ok_or(EncodeError::SegmentMissing(segment))?;
+        byte_count += segment_runs.iter().map(estimate_memory_bytes).sum::<usize>();
+        runs.extend(segment_runs);
+        if byte_count >= target_bytes || segment.0 + 1 >= open_segment.0 {
+            break;
+        }
+        identity.last_segment = SegmentId(segment.0 + 1);
+    }
+    drop(view);
+    let mut writer = SegmentWriter::new(identity);
+    merge_runs(runs)?.into_iter().for_each(|run| writer.add_run(&run));
+    Ok(EncodedObject { identity, segment: writer.finish() })
+}
+
+fn estimate_memory_bytes(run: &StreamRun) -> usize {
+    let receipt_bytes = run.receipts.iter().map(|receipts| {
+        size_of_val(receipts) + receipts.producer_id.len() + size_of_val(&receipts.end_offsets[..])
+    });
+    let content_bytes = run.data.len() + run.name.as_str().len() + run.descriptor.len();
+    size_of_val(run) + content_bytes + receipt_bytes.sum::<usize>()
+}

@@ -1,0 +1,9 @@
+//! Seals segments, and turns sealed segments into committed objects.
+
+mod encode;
+mod seal;
+mod upload;
+
+pub(crate) use encode::is_checkpointed;
+pub(crate) use seal::{SealPolicy, SealTimer};
+pub(crate) use upload::Uploader;

@@ -1,0 +1,55 @@
+//! What tiering needs from the node that runs it.
+
+use std::time::Duration;
+
+use tailwater_streams::{Command, TieringStatus};
+use tailwater_types::{GroupId, QuorumTime, Term};
+
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A group that this node leads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LedGroup {
+    /// The group.
+    pub group: GroupId,
+    /// The term of the leadership.
+    pub term: Term,
+    /// The applied state.
+    pub status: TieringStatus,
+}
+
+/// The result of a proposal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ProposalResult {
+    /// The command was committed and took effect.
+    Accepted,
+    /// This proposal has no effect and never will.
+    Rejected,
+    /// The command may have taken effect, or may take effect later.
+    Unknown,
+}
+
+/// The node's shards. Implement the methods that return futures with `async fn`.
+pub trait TieringHost {
+    /// Returns the groups that this node leads, in a deterministic order.
+    fn list_led_groups(&self) -> impl Future<Output = Vec<LedGroup>>;
+
+    /// Proposes `command` if this node still leads `group` in `term`. The future may be dropped early.
+    fn propose(&self, group: GroupId, term: Term, command: Command) -> impl Future<Output = ProposalResult>;
+
+    /// Returns the wall-clock time.
+    fn get_time(&self) -> QuorumTime;
+
+    /// Asks for a checkpoint soon, because sealed segments are waiting for one.
+    fn request_checkpoint(&self);
+}
+
+/// Proposes `command` with a deadline.
+pub(crate) async fn propose_command(
+    host: &impl TieringHost,
+    led_group: LedGroup,
+    command: Command,
+) -> ProposalResult {
+    let proposal = host.propose(led_group.group, led_group.term, command);
+    tokio::time::timeout(PROPOSAL_TIMEOUT, proposal).await.unwrap_or(ProposalResult::Unknown)
+}

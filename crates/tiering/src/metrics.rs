@@ -1,0 +1,51 @@
+//! Counters for monitoring.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+/// A number that only increases.
+#[derive(Debug, Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    /// Returns the current value.
+    pub fn get_value(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Ordering::Relaxed);
+    }
+}
+
+macro_rules! define_metrics {
+    ($($name:ident: $description:literal,)*) => {
+        /// Totals since the node started.
+        #[derive(Debug, Default)]
+        pub struct TieringMetrics {
+            $(#[doc = $description] pub $name: Counter,)*
+        }
+
+        impl TieringMetrics {
+            /// Returns the name, description and value of every counter.
+            pub fn list_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
+                vec![$((stringify!($name), $description, self.$name.get_value()),)*]
+            }
+        }
+    };
+}
+
+define_metrics! {
+    seals: "Segments sealed by this node.",
+    uploads: "Successful PUT requests.",
+    uploaded_bytes: "Bytes in successful PUT requests.",
+    upload_failures: "PUT requests that failed or timed out.",
+    commits: "Objects added to a manifest by this node.",
+    commit_failures: "Uploaded objects whose commit was rejected or has an unknown result.",
+    hot_reads: "Reads and receipt lookups served entirely from local disk.",
+    cold_reads: "Reads and receipt lookups served with bytes from the object store.",
+    read_failures: "Reads and receipt lookups that were refused as unavailable or corrupt.",
+    gets: "GET requests sent.",
+    get_failures: "GET requests that failed or timed out.",
+    corrupt_responses: "GET responses that failed verification.",
+    local_read_failures: "Failed reads of local rows or segments.",
+}

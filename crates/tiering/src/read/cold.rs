@@ -1,0 +1,230 @@
+//! Verified reads from one object, in at most two round trips: the footer, then the blocks.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, TryStreamExt};
+use parking_lot::Mutex;
+use tailwater_segment::{Footer, SegmentError, SegmentIdentity};
+use tailwater_streams::ReceiptQuery;
+use tailwater_types::{GroupId, ObjectDescriptor, Priority, StreamId, StreamOffset};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::footer_cache::FooterCache;
+use super::local::LocalReader;
+use crate::backoff::Backoff;
+use crate::{StoredReadError, TieringContext};
+
+/// An object of at most this size is fetched together with its footer, which saves a round trip.
+const WHOLE_OBJECT_BYTES: u64 = 128 << 10;
+const MAX_GET_ATTEMPTS: u32 = 6;
+/// The first attempt's timeout. Each later attempt has this much more.
+const GET_TIMEOUT: Duration = Duration::from_millis(2500);
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// An object whose footer has been verified against the manifest.
+struct OpenObject {
+    group: GroupId,
+    descriptor: ObjectDescriptor,
+    footer: Arc<Footer>,
+    /// The whole object, unverified, if it was fetched with the footer.
+    prefetched: Option<Bytes>,
+}
+
+/// Holds the limits and the cache that all cold reads of a node share.
+pub(super) struct ColdReader {
+    context: Arc<TieringContext>,
+    footers: Mutex<FooterCache>,
+    requests: Semaphore,
+    backoff: Backoff,
+}
+
+impl ColdReader {
+    pub fn new(context: Arc<TieringContext>) -> Self {
+        let config = &context.config;
+        Self {
+            footers: Mutex::new(FooterCache::new(config.footer_cache_bytes)),
+            requests: Semaphore::new(config.max_concurrent_gets.max(1)),
+            backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
+            context,
+        }
+    }
+
+    /// Returns exactly the bytes of `range`, which the index places in this object.
+    pub async fn read_range(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+    ) -> Result<Bytes, StoredReadError> {
+        self.run_lookup(group, descriptor, async {
+            let object = self.open_object(group, descriptor).await?;
+            let Some(span) = object.footer.find_blocks(stream_id, range.clone()) else { return Ok(None) };
+            let (footer, byte_range) = (object.footer.clone(), span.byte_range.clone());
+            let decode = move |span_bytes: Bytes| {
+                let mut data = Vec::with_capacity((range.end - range.start) as usize);
+                let end_offset =
+                    footer.copy_range(&span, &span_bytes, stream_id, range.clone(), &mut data)?;
+                Ok((end_offset == range.end).then(|| data.into()))
+            };
+            self.read_blocks(&object, byte_range, decode).await
+        })
+        .await
+    }
+
+    /// Returns the end offset of a receipt, which the index places in this object.
+    pub async fn find_receipt(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+        query: &ReceiptQuery,
+    ) -> Result<StreamOffset, StoredReadError> {
+        self.run_lookup(group, descriptor, async {
+            let object = self.open_object(group, descriptor).await?;
+            let mut lookups = FuturesUnordered::new();
+            for span in object.footer.find_receipt_blocks(query.stream_id) {
+                let (footer, byte_range) = (object.footer.clone(), span.byte_range.clone());
+                let (stream_id, producer) = (query.stream_id, query.producer.clone());
+                let decode =
+                    move |span_bytes: Bytes| footer.find_receipt(&span, &span_bytes, stream_id, &producer);
+                lookups.push(self.read_blocks(&object, byte_range, decode));
+            }
+            while let Some(end_offset) = lookups.try_next().await? {
+                if end_offset.is_some() {
+                    return Ok(end_offset);
+                }
+            }
+            Ok(None)
+        })
+        .await
+    }
+
+    /// Applies the deadline. `lookup` returns `None` if the intact object lacks the indexed content.
+    async fn run_lookup<T>(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+        lookup: impl Future<Output = Result<Option<T>, StoredReadError>>,
+    ) -> Result<T, StoredReadError> {
+        let result = timeout(self.context.config.cold_read_timeout, lookup).await;
+        result.unwrap_or(Err(StoredReadError::Unavailable))?.ok_or_else(|| {
+            tracing::error!(%group, ?descriptor, "object lacks content that the index refers to");
+            StoredReadError::Corrupt
+        })
+    }
+
+    async fn open_object(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+    ) -> Result<OpenObject, StoredReadError> {
+        let cached_footer = self.footers.lock().get((group, descriptor.key));
+        if let Some(footer) = cached_footer {
+            return Ok(OpenObject { group, descriptor, footer, prefetched: None });
+        }
+        let ObjectDescriptor { byte_count, footer_byte_count, .. } = descriptor;
+        let is_small = byte_count <= WHOLE_OBJECT_BYTES;
+        let start = if is_small { 0 } else { byte_count.saturating_sub(footer_byte_count.into()) };
+        let decode = move |suffix: Bytes| Ok((decode_footer(group, &descriptor, &suffix)?, suffix));
+        let (footer, suffix) = self.fetch_verified(group, descriptor, start..byte_count, decode).await?;
+        let footer = Arc::new(footer);
+        self.footers.lock().insert((group, descriptor.key), footer.clone());
+        let prefetched = (suffix.len() as u64 == byte_count).then_some(suffix);
+        Ok(OpenObject { group, descriptor, footer, prefetched })
+    }
+
+    async fn read_blocks<T: Send + 'static>(
+        &self,
+        object: &OpenObject,
+        byte_range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T, SegmentError> + Clone + Send + 'static,
+    ) -> Result<T, StoredReadError> {
+        if let Some(bytes) = object.prefetched.as_ref().filter(|bytes| byte_range.end <= bytes.len() as u64) {
+            let span_bytes = bytes.slice(byte_range.start as usize..byte_range.end as usize);
+            if let Ok(value) = self.decode_response(span_bytes, decode.clone()).await {
+                return Ok(value);
+            }
+        }
+        self.fetch_verified(object.group, object.descriptor, byte_range, decode).await
+    }
+
+    /// Fetches `byte_range` until `decode` accepts it. Reports corruption only if several responses
+    /// failed verification, because one can be damaged in transit.
+    async fn fetch_verified<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        descriptor: ObjectDescriptor,
+        byte_range: Range<u64>,
+        decode: impl Fn(Bytes) -> Result<T, SegmentError> + Clone + Send + 'static,
+    ) -> Result<T, StoredReadError> {
+        let TieringContext { bucket, metrics, .. } = &*self.context;
+        let _permit = self.requests.acquire().await.expect("the semaphore is never closed");
+        let mut segment_errors = Vec::new();
+        for attempt in 1..=MAX_GET_ATTEMPTS {
+            if attempt > 1 {
+                sleep(self.backoff.draw_delay(attempt - 1)).await;
+            }
+            metrics.gets.add(1);
+            match bucket.get_range(group, descriptor.key, byte_range.clone(), GET_TIMEOUT * attempt).await {
+                Ok(bytes) => match self.decode_response(bytes, decode.clone()).await {
+                    Ok(value) => return Ok(value),
+                    Err(error) => segment_errors.push(error),
+                },
+                Err(error) => {
+                    metrics.get_failures.add(1);
+                    tracing::debug!(%group, key = ?descriptor.key, attempt, %error, "GET failed");
+                    if error.is_not_found() {
+                        return Err(self.classify_missing_object(group, descriptor).await);
+                    }
+                }
+            }
+        }
+        if segment_errors.len() < MAX_GET_ATTEMPTS as usize / 2 {
+            return Err(StoredReadError::Unavailable);
+        }
+        tracing::error!(%group, ?descriptor, ?byte_range, error = %segment_errors[0], "object is corrupt");
+        Err(StoredReadError::Corrupt)
+    }
+
+    async fn decode_response<T: Send + 'static>(
+        &self,
+        bytes: Bytes,
+        decode: impl FnOnce(Bytes) -> Result<T, SegmentError> + Send + 'static,
+    ) -> Result<T, SegmentError> {
+        let result = self.context.executor.run(Priority::Foreground, move || decode(bytes)).await;
+        result.inspect_err(|_| self.context.metrics.corrupt_responses.add(1))
+    }
+
+    /// Planning again helps only if the manifest no longer has the object.
+    async fn classify_missing_object(&self, group: GroupId, descriptor: ObjectDescriptor) -> StoredReadError {
+        let context = self.context.clone();
+        let task = move || LocalReader::open(&context, group).find_object(descriptor.first_segment);
+        match self.context.executor.run(Priority::Foreground, task).await {
+            Ok(current) if current == Some(descriptor) => {
+                tracing::warn!(%group, ?descriptor, "object is in the manifest but not in the object store");
+                StoredReadError::Unavailable
+            }
+            Ok(_) => StoredReadError::Replan,
+            Err(error) => error,
+        }
+    }
+}
+
+/// Accepts only the footer that the manifest entry names. That footer authenticates every block.
+fn decode_footer(
+    group: GroupId,
+    descriptor: &ObjectDescriptor,
+    suffix: &[u8],
+) -> Result<Footer, SegmentError> {
+    let ObjectDescriptor { first_segment, last_segment, footer_checksum, .. } = *descriptor;
+    let footer = Footer::decode_expected(suffix, SegmentIdentity { group, first_segment, last_segment })?;
+    if footer.get_checksum() != footer_checksum {
+        return Err(SegmentError::Checksum { expected: footer_checksum, actual: footer.get_checksum() });
+    }
+    Ok(footer)
+}

@@ -1,0 +1,117 @@
+//! The blocking part of a read: finds where the bytes are, and reads those that are on local disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tailwater_replica_store::{GroupView, HotReceipt, StoreError};
+use tailwater_streams::{ReceiptQuery, find_object, locate_range, locate_receipt};
+use tailwater_types::{GroupId, ObjectDescriptor, SegmentId, StreamId, StreamName, StreamOffset};
+
+use crate::{StoredReadError, TieringContext};
+
+/// Most objects that one page fetches. They are fetched in parallel.
+const MAX_OBJECTS_PER_PAGE: usize = 32;
+
+/// A contiguous part of a stream range.
+pub(super) enum RangePart {
+    Hot(Bytes),
+    Cold { object: ObjectDescriptor, range: Range<StreamOffset> },
+}
+
+/// A receipt's end offset, or the object that holds it.
+pub(super) enum ReceiptSource {
+    Hot(StreamOffset),
+    Cold(ObjectDescriptor),
+}
+
+/// One consistent view of a group's last checkpoint.
+pub(super) struct LocalReader<'a> {
+    context: &'a TieringContext,
+    group: GroupId,
+    view: GroupView,
+}
+
+impl<'a> LocalReader<'a> {
+    pub fn open(context: &'a TieringContext, group: GroupId) -> Self {
+        Self { context, group, view: context.replicas.open_view(group) }
+    }
+
+    /// Returns the parts of `range` in order, or of a prefix if it spans too many objects.
+    pub fn read_range(
+        &self,
+        name: &StreamName,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+    ) -> Result<Vec<RangePart>, StoredReadError> {
+        let extents = self.check_result(locate_range(&self.view, name, stream_id, range.clone()))?;
+        let extents = extents.ok_or(StoredReadError::Replan)?;
+        let end_offset = extents.iter().try_fold(range.start, |offset, (_, extent)| {
+            (extent.start == offset && offset <= extent.end).then_some(extent.end)
+        });
+        if end_offset != Some(range.end) {
+            tracing::error!(group = %self.group, %stream_id, ?range, "extents do not cover the range");
+            return Err(StoredReadError::Corrupt);
+        }
+        let mut parts = Vec::new();
+        let mut object_count = 0;
+        for (segment, extent) in extents.into_iter().filter(|(_, extent)| !extent.is_empty()) {
+            if let Some(RangePart::Cold { object, range }) = parts.last_mut()
+                && (object.first_segment..=object.last_segment).contains(&segment)
+            {
+                range.end = extent.end;
+                continue;
+            }
+            let part = self.read_extent(segment, stream_id, extent)?;
+            object_count += usize::from(matches!(part, RangePart::Cold { .. }));
+            if object_count > MAX_OBJECTS_PER_PAGE {
+                break;
+            }
+            parts.push(part);
+        }
+        Ok(parts)
+    }
+
+    pub fn find_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptSource, StoredReadError> {
+        let segment = self.check_result(locate_receipt(&self.view, query))?.ok_or(StoredReadError::Replan)?;
+        let hot_error =
+            match self.check_result(self.view.find_hot_receipt(segment, query.stream_id, &query.producer)) {
+                Ok(HotReceipt::Found(end_offset)) => return Ok(ReceiptSource::Hot(end_offset)),
+                Ok(HotReceipt::Absent | HotReceipt::NotLocal) => StoredReadError::Replan,
+                Err(error) => error,
+            };
+        Ok(ReceiptSource::Cold(self.find_object(segment)?.ok_or(hot_error)?))
+    }
+
+    /// Returns the manifest entry that holds `segment`.
+    pub fn find_object(&self, segment: SegmentId) -> Result<Option<ObjectDescriptor>, StoredReadError> {
+        self.check_result(find_object(&self.view, segment))
+    }
+
+    /// Falls back to the object if the local copy is trimmed or damaged.
+    fn read_extent(
+        &self,
+        segment: SegmentId,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+    ) -> Result<RangePart, StoredReadError> {
+        let hot_error = match self.check_result(self.view.read_hot_range(segment, stream_id, range.clone())) {
+            Ok(Some(data)) => {
+                assert_eq!(data.len() as u64, range.end - range.start, "hot read of range {range:?}");
+                return Ok(RangePart::Hot(data));
+            }
+            Ok(None) => StoredReadError::Replan,
+            Err(error) => error,
+        };
+        Ok(RangePart::Cold { object: self.find_object(segment)?.ok_or(hot_error)?, range })
+    }
+
+    /// Logs, counts and classifies a storage error.
+    fn check_result<T>(&self, result: Result<T, impl Into<StoreError>>) -> Result<T, StoredReadError> {
+        result.map_err(|error| {
+            let error: StoreError = error.into();
+            self.context.metrics.local_read_failures.add(1);
+            tracing::error!(group = %self.group, %error, "local read failed");
+            if error.is_corruption() { StoredReadError::Corrupt } else { StoredReadError::Unavailable }
+        })
+    }
+}

@@ -1,0 +1,114 @@
+//! Reads checkpointed bytes and receipts, from local disk if possible and otherwise from objects.
+
+mod cold;
+mod footer_cache;
+mod local;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{FuturesOrdered, TryStreamExt};
+use tailwater_streams::{ReceiptQuery, StoredRead};
+use tailwater_types::{GroupId, Outcome, Priority, ReadPage};
+
+use self::cold::ColdReader;
+use self::local::{LocalReader, RangePart, ReceiptSource};
+use crate::{Counter, TieringContext};
+
+/// Why a stored read has no result, by the caller's next action.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum StoredReadError {
+    /// The stream or an object has gone since the read was planned. Plan it again.
+    #[error("the read plan is outdated")]
+    Replan,
+    /// The disk or the object store did not answer. The client can retry.
+    #[error("stored bytes are unavailable")]
+    Unavailable,
+    /// Every copy that this node can read failed verification.
+    #[error("stored bytes are corrupt")]
+    Corrupt,
+}
+
+/// Executes the reads that a shard cannot answer from memory. Clones share the cache and the limits.
+#[derive(Clone)]
+pub struct StoredReader {
+    context: Arc<TieringContext>,
+    cold: Arc<ColdReader>,
+}
+
+impl StoredReader {
+    /// Creates the node's reader.
+    pub fn new(context: Arc<TieringContext>) -> Self {
+        Self { cold: Arc::new(ColdReader::new(context.clone())), context }
+    }
+
+    /// Returns the bytes of `read.range` followed by `read.suffix`.
+    ///
+    /// If the range spans more objects than one page may fetch, returns a non-empty prefix of it.
+    pub async fn read(&self, group: GroupId, read: StoredRead) -> Result<ReadPage, StoredReadError> {
+        let data = self.read_data(group, &read).await.inspect_err(|&error| self.count_failure(error))?;
+        Ok(ReadPage { info: read.info, offset: read.range.start, data })
+    }
+
+    /// Returns the answer to a retried append.
+    pub async fn find_receipt(
+        &self,
+        group: GroupId,
+        query: ReceiptQuery,
+    ) -> Result<Outcome, StoredReadError> {
+        let lookup = async {
+            let local_query = query.clone();
+            match self.read_local(group, move |local| local.find_receipt(&local_query)).await? {
+                ReceiptSource::Hot(end_offset) => Ok((end_offset, false)),
+                ReceiptSource::Cold(object) => {
+                    Ok((self.cold.find_receipt(group, object, &query).await?, true))
+                }
+            }
+        };
+        let (end_offset, is_cold) = lookup.await.inspect_err(|&error| self.count_failure(error))?;
+        self.get_read_counter(is_cold).add(1);
+        Ok(query.build_outcome(end_offset))
+    }
+
+    async fn read_data(&self, group: GroupId, read: &StoredRead) -> Result<Bytes, StoredReadError> {
+        let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
+        let parts = self.read_local(group, move |local| local.read_range(&name, stream_id, range)).await?;
+        let is_cold = parts.iter().any(|part| matches!(part, RangePart::Cold { .. }));
+        let fetches = parts.into_iter().map(|part| async move {
+            match part {
+                RangePart::Hot(data) => Ok(data),
+                RangePart::Cold { object, range } => {
+                    self.cold.read_range(group, object, stream_id, range).await
+                }
+            }
+        });
+        let mut chunks: Vec<Bytes> = fetches.collect::<FuturesOrdered<_>>().try_collect().await?;
+        let byte_count: u64 = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        if read.range.start + byte_count == read.range.end && !read.suffix.is_empty() {
+            chunks.push(read.suffix.clone());
+        }
+        self.get_read_counter(is_cold).add(1);
+        Ok(if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() })
+    }
+
+    /// Runs `task` off the worker, on one view of the group's last checkpoint.
+    async fn read_local<T: Send + 'static>(
+        &self,
+        group: GroupId,
+        task: impl FnOnce(LocalReader<'_>) -> T + Send + 'static,
+    ) -> T {
+        let context = self.context.clone();
+        self.context
+            .executor
+            .run(Priority::Foreground, move || task(LocalReader::open(&context, group)))
+            .await
+    }
+
+    fn get_read_counter(&self, is_cold: bool) -> &Counter {
+        if is_cold { &self.context.metrics.cold_reads } else { &self.context.metrics.hot_reads }
+    }
+
+    fn count_failure(&self, error: StoredReadError) {
+        self.context.metrics.read_failures.add(u64::from(error != StoredReadError::Replan));
+    }
+}

@@ -1,0 +1,205 @@
+//! The node's tiering loop: polls the led groups and starts their due jobs.
+//!
+//! A group runs at most one job of each [`JobKind`]. Its jobs are cancelled when its term or epoch ends.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{AbortHandle, abortable};
+use futures::stream::{FuturesUnordered, StreamExt};
+use rustc_hash::FxHashMap;
+use tailwater_streams::Command;
+use tailwater_types::{GroupId, SegmentId, Term};
+use tokio::time::{Instant, sleep};
+
+use crate::flush::{SealPolicy, SealTimer, Uploader};
+use crate::host::propose_command;
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A checkpoint costs several fsyncs, so requests are limited even with a short `flush_interval`.
+const MIN_CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Seals, uploads and commits the segments of every group that `host` leads. Never returns.
+///
+/// Dropping the future cancels all its work. Signing an upload hashes the whole object on the polling
+/// thread, so a production node should not poll this future on a worker thread.
+pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
+    let uploader = Uploader::new(context.clone());
+    let mut scheduler = Scheduler::new(&context, Duration::from_millis(host.get_time().earliest));
+    let mut running_jobs = FuturesUnordered::new();
+    loop {
+        let mut listing = pin!(async {
+            sleep(POLL_INTERVAL).await;
+            host.list_led_groups().await
+        });
+        let led_groups = loop {
+            tokio::select! {
+                biased;
+                Some(result) = running_jobs.next() => {
+                    if let Ok((job, next_segment)) = result {
+                        scheduler.finish_job(job, next_segment);
+                    }
+                }
+                led_groups = &mut listing => break led_groups,
+            }
+        };
+        for job in scheduler.plan_jobs(&led_groups) {
+            let (future, abort_handle) = abortable(run_job(&host, &context, &uploader, job));
+            scheduler.start_job(job, abort_handle);
+            running_jobs.push(future);
+        }
+        if scheduler.take_checkpoint_request() {
+            host.request_checkpoint();
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+enum JobKind {
+    Seal,
+    Upload,
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Job {
+    kind: JobKind,
+    led_group: LedGroup,
+}
+
+/// Returns `job`, and the first segment that a job of its kind has yet to process.
+async fn run_job(
+    host: &impl TieringHost,
+    context: &TieringContext,
+    uploader: &Uploader,
+    job: Job,
+) -> (Job, SegmentId) {
+    let next_segment = match job.kind {
+        JobKind::Seal => {
+            let segment_id = job.led_group.status.open_segment;
+            let result = propose_command(host, job.led_group, Command::Seal { segment_id }).await;
+            let sealed_count = u64::from(result == ProposalResult::Accepted);
+            context.metrics.seals.add(sealed_count);
+            SegmentId(segment_id.0 + sealed_count)
+        }
+        JobKind::Upload => uploader.upload_backlog(host, job.led_group).await,
+    };
+    (job, next_segment)
+}
+
+/// The state of one job kind in one group.
+#[derive(Default)]
+struct JobSlot {
+    running: Option<AbortHandle>,
+    /// Keeps a listing that is older than the last job's result from repeating that job.
+    next_segment: SegmentId,
+}
+
+impl JobSlot {
+    fn can_start(&self, segment: SegmentId) -> bool {
+        self.running.is_none() && segment >= self.next_segment
+    }
+}
+
+impl Drop for JobSlot {
+    fn drop(&mut self) {
+        self.running.iter().for_each(AbortHandle::abort);
+    }
+}
+
+#[derive(Default)]
+struct GroupState {
+    seal_timer: SealTimer,
+    seal: JobSlot,
+    upload: JobSlot,
+    last_poll_index: u64,
+}
+
+/// Identifies one period of leadership: group, epoch and term.
+type LeadershipKey = (GroupId, u32, Term);
+
+fn get_leadership_key(led_group: &LedGroup) -> LeadershipKey {
+    (led_group.group, led_group.status.epoch, led_group.term)
+}
+
+struct Scheduler<'a> {
+    context: &'a TieringContext,
+    seal_policy: SealPolicy,
+    groups: FxHashMap<LeadershipKey, GroupState>,
+    poll_index: u64,
+    start_instant: Instant,
+    start_wall_time: Duration,
+    needs_checkpoint: bool,
+    next_checkpoint_request: Instant,
+}
+
+impl<'a> Scheduler<'a> {
+    fn new(context: &'a TieringContext, start_wall_time: Duration) -> Self {
+        Self {
+            context,
+            seal_policy: SealPolicy::new(&context.config),
+            groups: FxHashMap::default(),
+            poll_index: 0,
+            start_instant: Instant::now(),
+            start_wall_time,
+            needs_checkpoint: false,
+            next_checkpoint_request: Instant::now(),
+        }
+    }
+
+    /// Returns the due jobs, and cancels the jobs of groups that are not in `led_groups`.
+    fn plan_jobs(&mut self, led_groups: &[LedGroup]) -> Vec<Job> {
+        let now = self.start_wall_time + self.start_instant.elapsed();
+        let mut jobs = Vec::new();
+        self.poll_index += 1;
+        self.needs_checkpoint = false;
+        for &led_group in led_groups {
+            let LedGroup { group, status, .. } = led_group;
+            let state = self.groups.entry(get_leadership_key(&led_group)).or_default();
+            state.last_poll_index = self.poll_index;
+            if state.seal.can_start(status.open_segment)
+                && self.seal_policy.is_seal_due(&mut state.seal_timer, group, &status, now)
+            {
+                jobs.push(Job { kind: JobKind::Seal, led_group });
+            }
+            let first_segment = status.first_uncommitted_segment;
+            if first_segment < status.open_segment && state.upload.can_start(first_segment) {
+                if crate::flush::is_checkpointed(self.context, group, first_segment) {
+                    jobs.push(Job { kind: JobKind::Upload, led_group });
+                } else {
+                    self.needs_checkpoint = true;
+                }
+            }
+        }
+        self.groups.retain(|_, state| state.last_poll_index == self.poll_index);
+        jobs
+    }
+
+    fn get_slot(&mut self, job: Job) -> &mut JobSlot {
+        let state = self.groups.get_mut(&get_leadership_key(&job.led_group));
+        let state = state.expect("removing a group's state aborts its jobs");
+        match job.kind {
+            JobKind::Seal => &mut state.seal,
+            JobKind::Upload => &mut state.upload,
+        }
+    }
+
+    fn start_job(&mut self, job: Job, abort_handle: AbortHandle) {
+        self.get_slot(job).running = Some(abort_handle);
+    }
+
+    fn finish_job(&mut self, job: Job, next_segment: SegmentId) {
+        *self.get_slot(job) = JobSlot { running: None, next_segment };
+    }
+
+    /// Returns whether to request a checkpoint now: at most twice in each `flush_interval`.
+    fn take_checkpoint_request(&mut self) -> bool {
+        let is_due = self.needs_checkpoint && Instant::now() >= self.next_checkpoint_request;
+        if is_due {
+            let interval = (self.context.config.flush_interval / 2).max(MIN_CHECKPOINT_REQUEST_INTERVAL);
+            self.next_checkpoint_request = Instant::now() + interval;
+        }
+        is_due
+    }
+}
