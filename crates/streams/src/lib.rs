@@ -1,1 +1,39 @@
 //! The deterministic stream state machine and its row layout.
+//!
+//! [`StateMachines`] applies the log entries of all of one shard's groups. It performs no I/O: it
+//! asks for rows with [`RowLoad`]s, and gives out [`CapturedChanges`] to be checkpointed. What is no
+//! longer in memory is found off the shard, through a [`RowSource`].
+//!
+//! A group's rows and [`GroupHeader`] are a function of its log alone. They never depend on checkpoint
+//! timing, cache content or local settings. `docs/formats/rows.md` describes the layout.
+
+mod append;
+mod buffer;
+mod cache;
+mod changes;
+mod command;
+mod descriptor;
+mod group;
+mod header;
+mod keys;
+mod lookup;
+mod machines;
+mod read;
+mod rows;
+mod segment_index;
+mod sessions;
+mod transition;
+
+pub use cache::{RowLoad, RowMiss};
+pub use changes::{CapturedChanges, GroupChanges};
+pub use command::{Applied, ApplyResult, Command, LogRecord, ReceiptQuery};
+pub use descriptor::{Lifecycle, StreamDescriptor};
+pub use header::{GroupHeader, TieringStatus};
+pub use lookup::{
+    RowSource, find_object, list_expiry_candidates, list_tombstone_segments, list_tombstones, locate_range,
+    locate_receipt,
+};
+pub use machines::{MachineConfig, StateMachines};
+pub use read::{ReadPlan, StoredRead};
+pub use rows::{Tombstone, TombstoneKind};
+pub use segment_index::SegmentIndex;

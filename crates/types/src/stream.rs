@@ -68,11 +68,20 @@ pub enum MediaType {
 impl MediaType {
     /// Extracts the media type from a `Content-Type` value.
     pub fn parse(content_type: &str) -> Self {
-        let essence = content_type.split(';').next().unwrap_or_default().trim();
+        let essence = Self::extract_essence(content_type);
         [Self::PlainText, Self::Json, Self::OctetStream]
             .into_iter()
             .find(|known| essence.eq_ignore_ascii_case(known.as_str()))
             .unwrap_or_else(|| Self::Other(essence.to_ascii_lowercase().into()))
+    }
+
+    /// Returns whether `content_type` has this media type, without allocating.
+    pub fn matches_content_type(&self, content_type: &str) -> bool {
+        Self::extract_essence(content_type).eq_ignore_ascii_case(self.as_str())
+    }
+
+    fn extract_essence(content_type: &str) -> &str {
+        content_type.split(';').next().unwrap_or_default().trim()
     }
 
     /// Returns the media type as text.

@@ -1,0 +1,168 @@
+//! Appends, closure and idempotent producers.
+
+use smallvec::SmallVec;
+use tailwater_types::limits::MAX_TOKEN_NUMBER;
+use tailwater_types::{
+    Acknowledgement, Append, Outcome, ProducerPosition, ProducerTuple, Rejection, StreamId, StreamOffset,
+    TailEvent,
+};
+
+use crate::buffer::BufferId;
+use crate::command::{ApplyResult, ReceiptQuery};
+use crate::keys;
+use crate::rows::{Producer, StreamRow};
+use crate::transition::Transition;
+
+impl Transition<'_> {
+    #[inline]
+    pub fn apply_append(
+        &mut self,
+        stream: &mut StreamRow,
+        spilled_producer: Option<&mut Option<Producer>>,
+        append: &Append,
+    ) -> ApplyResult {
+        let inline_index =
+            append.producer.as_ref().and_then(|tuple| stream.find_inline_producer(tuple.id.as_bytes()));
+        let producer = match &spilled_producer {
+            Some(row) => row.as_ref(),
+            None => inline_index.map(|index| &stream.producers[index]),
+        };
+        // Retries come before closure: an append that was stored is never reported as refused.
+        if let (Some(tuple), Some(producer)) = (&append.producer, producer)
+            && (tuple.epoch, tuple.sequence) <= (producer.epoch, producer.sequence)
+        {
+            return self.answer_retry(stream, producer, tuple);
+        }
+        if let Err(outcome) = validate_append(stream, producer, append) {
+            return ApplyResult::Outcome(outcome);
+        }
+        self.store_append(stream, append);
+        if let Some(tuple) = &append.producer {
+            let create_producer =
+                || Producer { id: SmallVec::from_slice(tuple.id.as_bytes()), ..Producer::default() };
+            let producer = match (spilled_producer, inline_index) {
+                (Some(row), _) => row.get_or_insert_with(create_producer),
+                (None, Some(index)) => &mut stream.producers[index],
+                (None, None) => {
+                    stream.producers.push(create_producer());
+                    stream.producers.last_mut().expect("a producer was just added")
+                }
+            };
+            self.record_receipt(producer, tuple, stream.stream_id, stream.last_buffer, stream.tail_offset);
+        }
+        let position = (append.producer.as_ref())
+            .map(|tuple| ProducerPosition { epoch: tuple.epoch, sequence: tuple.sequence });
+        ApplyResult::Outcome(Outcome::Appended(build_acknowledgement(stream, position)))
+    }
+
+    #[inline]
+    fn store_append(&mut self, stream: &mut StreamRow, append: &Append) {
+        let offset = stream.tail_offset;
+        stream.lifecycle.close_reason = append.close;
+        stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
+        stream.renew_deadline(self.time);
+        if let Some(sequence) = &append.stream_sequence {
+            sequence[..].clone_into(stream.stream_sequence.get_or_insert_default());
+        }
+        // The clone is atomic, so it would wait for the buffer's stores if it came after them.
+        let event = TailEvent::Appended { offset, data: append.data.clone(), close_reason: append.close };
+        self.event = Some((stream.stream_id, event));
+        self.record_change(stream, &append.data);
+    }
+
+    #[inline]
+    fn record_receipt(
+        &mut self,
+        producer: &mut Producer,
+        tuple: &ProducerTuple,
+        stream_id: StreamId,
+        run: BufferId,
+        end_offset: StreamOffset,
+    ) {
+        if tuple.epoch != producer.epoch {
+            let id = std::mem::take(&mut producer.id);
+            *producer = Producer { id, epoch: tuple.epoch, ..Producer::default() };
+        }
+        if !self.buffers.are_receipts_writable(producer.last_buffer) {
+            let segment_id = self.header.open_segment;
+            if let Some(page) = producer.segments.add_segment(tuple.sequence, segment_id) {
+                let prefix = keys::build_sequence_prefix(stream_id, &producer.id, producer.epoch);
+                self.writes.put_row(&keys::build_page_key(prefix, page.end, segment_id), &page);
+            }
+            producer.last_buffer = self.buffers.start_receipts(producer.last_buffer, run, tuple);
+        }
+        producer.sequence = tuple.sequence;
+        producer.end_offset = end_offset;
+        self.buffers.add_receipt(producer.last_buffer, end_offset);
+    }
+
+    /// Answers a `tuple` that is not after the position of `producer`.
+    fn answer_retry(&self, stream: &StreamRow, producer: &Producer, tuple: &ProducerTuple) -> ApplyResult {
+        if tuple.epoch < producer.epoch {
+            let rejection = Rejection::StaleEpoch { current_epoch: producer.epoch };
+            return ApplyResult::Outcome(Outcome::Rejected(rejection));
+        }
+        let position = ProducerPosition { epoch: producer.epoch, sequence: producer.sequence };
+        let query = ReceiptQuery {
+            name: self.name.clone(),
+            stream_id: stream.stream_id,
+            producer: tuple.clone(),
+            acknowledgement: build_acknowledgement(stream, Some(position)),
+        };
+        let end_offset = if tuple.sequence == producer.sequence {
+            Some(producer.end_offset)
+        } else {
+            self.buffers.find_receipt(producer.last_buffer, tuple)
+        };
+        match end_offset {
+            Some(end_offset) => ApplyResult::Outcome(query.build_outcome(end_offset)),
+            None => ApplyResult::NeedsReceipt(query),
+        }
+    }
+}
+
+fn build_acknowledgement(stream: &StreamRow, producer: Option<ProducerPosition>) -> Acknowledgement {
+    let end = stream.build_token(stream.tail_offset);
+    Acknowledgement { end, close_reason: stream.lifecycle.close_reason, producer }
+}
+
+/// Fails with the answer to an append that is not a retry but must not be stored.
+#[inline]
+fn validate_append(stream: &StreamRow, producer: Option<&Producer>, append: &Append) -> Result<(), Outcome> {
+    let reject = |rejection| Err(Outcome::Rejected(rejection));
+    if let Some(reason) = stream.lifecycle.close_reason {
+        if append.close.is_some() && append.data.is_empty() && append.producer.is_none() {
+            return Err(Outcome::Appended(build_acknowledgement(stream, None)));
+        }
+        return reject(Rejection::Closed { end: stream.build_token(stream.tail_offset), reason });
+    }
+    if append.media_type.as_ref().is_some_and(|media_type| !stream.content_type.has_media_type(media_type)) {
+        return reject(Rejection::MediaTypeMismatch);
+    }
+    if let Some(tuple) = &append.producer {
+        validate_sequence(producer, tuple).map_err(Outcome::Rejected)?;
+    }
+    if let (Some(sequence), Some(previous_sequence)) = (&append.stream_sequence, &stream.stream_sequence)
+        && sequence[..] <= previous_sequence[..]
+    {
+        return reject(Rejection::StreamSequenceRegression);
+    }
+    if append.data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset {
+        return reject(Rejection::StreamFull);
+    }
+    Ok(())
+}
+
+#[inline]
+fn validate_sequence(producer: Option<&Producer>, tuple: &ProducerTuple) -> Result<(), Rejection> {
+    let expected_sequence = match producer {
+        Some(producer) if producer.epoch == tuple.epoch => producer.sequence + 1,
+        Some(_) if tuple.sequence != 0 => return Err(Rejection::EpochMustStartAtZero),
+        _ => 0,
+    };
+    if tuple.sequence == expected_sequence {
+        Ok(())
+    } else {
+        Err(Rejection::SequenceGap { expected_sequence })
+    }
+}

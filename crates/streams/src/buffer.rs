@@ -1,0 +1,217 @@
+//! A group's stream bytes and receipts that are not yet in a finished checkpoint.
+//!
+//! Each stream has one run buffer, and each producer epoch one receipt buffer, for every interval
+//! between seals and captures. Buffers have increasing IDs and link to their predecessors. A row holds
+//! the ID of its newest buffer, so an append needs no search, and neither a seal nor a capture has to
+//! update rows.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::{iter, mem};
+
+use bytes::Bytes;
+use tailwater_types::{ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
+
+use crate::descriptor::StreamDescriptor;
+use crate::rows::StreamRow;
+
+/// Identifies a run buffer or a receipt buffer within a group. Zero means none.
+pub(crate) type BufferId = u64;
+
+const INITIAL_RECEIPT_CAPACITY: usize = 8;
+/// A new run has room for this many appends of its first one's size, within [`MAX_SPARE_BYTES`].
+const INITIAL_APPEND_CAPACITY: usize = 4;
+const MAX_SPARE_BYTES: usize = 4096;
+
+#[derive(Debug)]
+pub(crate) struct RunBuffer {
+    previous: BufferId,
+    pub segment_id: SegmentId,
+    pub stream_id: StreamId,
+    pub name: StreamName,
+    pub start_offset: StreamOffset,
+    pub data: Vec<u8>,
+    pub descriptor: StreamDescriptor,
+}
+
+#[derive(Debug)]
+pub(crate) struct ReceiptBuffer {
+    previous: BufferId,
+    /// The run that the receipts belong to.
+    pub run: BufferId,
+    pub receipts: ReceiptRun,
+}
+
+/// Buffers with consecutive IDs.
+#[derive(Debug)]
+pub(crate) struct BufferList<T> {
+    pub first_id: BufferId,
+    pub buffers: Vec<T>,
+}
+
+impl<T> BufferList<T> {
+    fn new(first_id: BufferId) -> Self {
+        Self { first_id, buffers: Vec::new() }
+    }
+
+    fn get_next_id(&self) -> BufferId {
+        self.first_id + self.buffers.len() as u64
+    }
+
+    fn add_buffer(&mut self, buffer: T) -> BufferId {
+        self.buffers.push(buffer);
+        self.get_next_id() - 1
+    }
+
+    fn find_buffer(&self, id: BufferId) -> Option<&T> {
+        self.buffers.get(id.checked_sub(self.first_id)? as usize)
+    }
+
+    fn get_buffer_mut(&mut self, id: BufferId) -> &mut T {
+        &mut self.buffers[(id - self.first_id) as usize]
+    }
+}
+
+/// The buffers created between two captures.
+#[derive(Debug)]
+pub(crate) struct BufferBatch {
+    pub runs: BufferList<RunBuffer>,
+    pub receipts: BufferList<ReceiptBuffer>,
+}
+
+pub(crate) struct GroupBuffers {
+    open: BufferBatch,
+    captured: Option<Arc<BufferBatch>>,
+    /// Buffers with lower IDs were ended by a seal or a capture.
+    first_writable_run: BufferId,
+    first_writable_receipts: BufferId,
+    /// Memory of `open`.
+    pub open_byte_count: usize,
+}
+
+impl GroupBuffers {
+    pub fn new() -> Self {
+        Self {
+            open: BufferBatch { runs: BufferList::new(1), receipts: BufferList::new(1) },
+            captured: None,
+            first_writable_run: 1,
+            first_writable_receipts: 1,
+            open_byte_count: 0,
+        }
+    }
+
+    /// Makes all existing buffers immutable.
+    pub fn end_buffers(&mut self) {
+        self.first_writable_run = self.open.runs.get_next_id();
+        self.first_writable_receipts = self.open.receipts.get_next_id();
+    }
+
+    /// Returns the buffers created since the last capture. They stay readable until released.
+    pub fn capture_buffers(&mut self) -> Arc<BufferBatch> {
+        self.end_buffers();
+        self.open_byte_count = 0;
+        let next_batch = BufferBatch {
+            runs: BufferList::new(self.first_writable_run),
+            receipts: BufferList::new(self.first_writable_receipts),
+        };
+        Arc::clone(self.captured.insert(Arc::new(mem::replace(&mut self.open, next_batch))))
+    }
+
+    pub fn release_captured_buffers(&mut self) {
+        self.captured = None;
+    }
+
+    pub fn is_run_writable(&self, id: BufferId) -> bool {
+        id >= self.first_writable_run
+    }
+
+    pub fn are_receipts_writable(&self, id: BufferId) -> bool {
+        id >= self.first_writable_receipts
+    }
+
+    /// Starts a run at the tail of `stream`, for a first change that appends `byte_count` bytes.
+    pub fn start_run(
+        &mut self,
+        stream: &mut StreamRow,
+        name: &StreamName,
+        segment_id: SegmentId,
+        byte_count: usize,
+    ) {
+        let capacity = (byte_count * INITIAL_APPEND_CAPACITY).min(byte_count + MAX_SPARE_BYTES);
+        self.open_byte_count += size_of::<RunBuffer>() + name.as_str().len() + capacity;
+        stream.last_buffer = self.open.runs.add_buffer(RunBuffer {
+            previous: stream.last_buffer,
+            segment_id,
+            stream_id: stream.stream_id,
+            name: name.clone(),
+            start_offset: stream.tail_offset,
+            data: Vec::with_capacity(capacity),
+            descriptor: StreamDescriptor {
+                content_type: stream.content_type.get_text(),
+                expiry: stream.expiry,
+                lifecycle: stream.lifecycle,
+                is_deleted: false,
+            },
+        });
+    }
+
+    /// Appends `data` to the writable run `id`, and returns the run's descriptor.
+    #[inline]
+    pub fn extend_run(&mut self, id: BufferId, data: &[u8]) -> &mut StreamDescriptor {
+        let run = self.open.runs.get_buffer_mut(id);
+        let previous_capacity = run.data.capacity();
+        run.data.extend_from_slice(data);
+        self.open_byte_count += run.data.capacity() - previous_capacity;
+        &mut run.descriptor
+    }
+
+    /// Starts a receipt buffer in `run` whose first receipt will be for `tuple`.
+    pub fn start_receipts(&mut self, previous: BufferId, run: BufferId, tuple: &ProducerTuple) -> BufferId {
+        let receipts = ReceiptRun {
+            producer_id: tuple.id.clone(),
+            epoch: tuple.epoch,
+            first_sequence: tuple.sequence,
+            end_offsets: Vec::with_capacity(INITIAL_RECEIPT_CAPACITY),
+        };
+        self.open_byte_count += size_of::<ReceiptBuffer>()
+            + tuple.id.len()
+            + INITIAL_RECEIPT_CAPACITY * size_of::<StreamOffset>();
+        self.open.receipts.add_buffer(ReceiptBuffer { previous, run, receipts })
+    }
+
+    #[inline]
+    pub fn add_receipt(&mut self, id: BufferId, end_offset: StreamOffset) {
+        let end_offsets = &mut self.open.receipts.get_buffer_mut(id).receipts.end_offsets;
+        let previous_capacity = end_offsets.capacity();
+        end_offsets.push(end_offset);
+        self.open_byte_count += (end_offsets.capacity() - previous_capacity) * size_of::<StreamOffset>();
+    }
+
+    /// Searches the receipt buffer `last_id` and its predecessors for the receipt of `tuple`.
+    pub fn find_receipt(&self, last_id: BufferId, tuple: &ProducerTuple) -> Option<StreamOffset> {
+        let find_buffer = |id| self.iter_batches().find_map(|batch| batch.receipts.find_buffer(id));
+        iter::successors(find_buffer(last_id), |buffer| find_buffer(buffer.previous))
+            .find_map(|buffer| buffer.receipts.find_end_offset(tuple))
+    }
+
+    /// Returns the bytes of `range` that are in the run `last_id` or its predecessors. They are a
+    /// suffix of `range`, because the runs in memory are the stream's newest.
+    pub fn read_suffix(&self, last_id: BufferId, range: Range<StreamOffset>) -> Bytes {
+        let find_run = |id| self.iter_batches().find_map(|batch| batch.runs.find_buffer(id));
+        let mut slices = Vec::new();
+        for run in iter::successors(find_run(last_id), |run| find_run(run.previous)) {
+            let convert_offset =
+                |offset: u64| offset.saturating_sub(run.start_offset).min(run.data.len() as u64) as usize;
+            slices.push(&run.data[convert_offset(range.start)..convert_offset(range.end)]);
+            if run.start_offset <= range.start {
+                break;
+            }
+        }
+        slices.reverse();
+        slices.concat().into()
+    }
+
+    fn iter_batches(&self) -> impl Iterator<Item = &BufferBatch> {
+        iter::once(&self.open).chain(self.captured.as_deref())
+    }
+}

@@ -1,0 +1,326 @@
+//! One shard's cache of decoded rows, and the loads that fill it.
+//!
+//! A row is pinned while it is loading, dirty or part of an unfinished checkpoint. So a row that is
+//! not cached is current in the row store, and cannot change while it loads. Unpinned rows are evicted
+//! in FIFO order with a second chance, and only by [`RowCache::evict_rows`]: a [`Slot`] stays valid
+//! between calls to it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::{io, mem};
+
+use bytes::Bytes;
+use hashbrown::HashTable;
+use smallvec::SmallVec;
+use tailwater_types::GroupId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::changes::RowWrites;
+use crate::keys::{self, RowKey};
+use crate::rows::{Producer, StreamRow, decode_value};
+use crate::sessions::SessionBucket;
+
+/// Memory of an entry without its heap allocations, including the hash table and the eviction queue.
+pub(crate) const ENTRY_BYTES: usize = size_of::<Entry>() + 24;
+
+/// A row is not cached. Nothing changed and a [`RowLoad`] is queued: call again after it completes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct RowMiss;
+
+/// A request to read one row from the last finished checkpoint, or a later one.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RowLoad {
+    /// The row's group.
+    pub group: GroupId,
+    /// The key, local to the group.
+    pub key: Bytes,
+    /// Identifies the request.
+    pub ticket: u64,
+}
+
+/// Index of a cache entry.
+pub(crate) type Slot = u32;
+
+/// One opening of a group. The rows of earlier openings are unreachable and age out.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Owner {
+    pub group: GroupId,
+    pub generation: u32,
+}
+
+/// Stream rows are not boxed: that would add a CPU cache miss to each append.
+pub(crate) enum Row {
+    Free,
+    Loading { ticket: u64 },
+    Stream(Option<StreamRow>),
+    Producer(Option<Producer>),
+    Sessions(SessionBucket),
+}
+
+impl Row {
+    fn decode(key: &[u8], value: Option<&[u8]>) -> io::Result<Self> {
+        Ok(match key[0] {
+            keys::STREAM_TAG => Self::Stream(value.map(decode_value).transpose()?),
+            keys::PRODUCER_TAG => Self::Producer(value.map(decode_value).transpose()?),
+            keys::SESSION_TAG => Self::Sessions(value.map(decode_value).transpose()?.unwrap_or_default()),
+            tag => unreachable!("rows with tag {tag} are never loaded"),
+        })
+    }
+
+    fn get_heap_bytes(&self) -> usize {
+        match self {
+            Self::Stream(Some(stream)) => stream.get_heap_bytes(),
+            Self::Producer(Some(producer)) => producer.get_heap_bytes(),
+            Self::Sessions(bucket) => bucket.get_heap_bytes(),
+            _ => 0,
+        }
+    }
+}
+
+struct Entry {
+    key: RowKey,
+    row: Row,
+    generation: u32,
+    pin_count: u32,
+    /// The size when the row was last loaded or captured.
+    byte_count: u32,
+    is_dirty: bool,
+    is_referenced: bool,
+    is_queued: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct RowCache {
+    budget_bytes: usize,
+    byte_count: usize,
+    /// Holds each entry's hash too, so that growing the table does not touch the entries.
+    table: HashTable<(u32, Slot)>,
+    entries: Vec<Entry>,
+    free_slots: Vec<Slot>,
+    /// Contains every unpinned entry, and possibly pinned ones.
+    eviction_queue: VecDeque<Slot>,
+    next_ticket: u64,
+    /// For each `(generation, ticket)`: the loading entry, then the other entries that its operation needs.
+    pending_loads: BTreeMap<(u32, u64), SmallVec<[Slot; 3]>>,
+    queued_loads: Vec<RowLoad>,
+    /// The pins of completed loads, held until their operations have retried.
+    retry_pins: Vec<Slot>,
+}
+
+fn compute_hash(generation: u32, tag: u8, suffix: &[u8]) -> u32 {
+    xxh3_64_with_seed(suffix, u64::from(generation) << 8 | u64::from(tag)) as u32
+}
+
+/// The table takes its bucket from the low bits of a hash and its control byte from the high bits.
+fn widen_hash(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl RowCache {
+    pub fn new(budget_bytes: usize) -> Self {
+        Self { budget_bytes, ..Self::default() }
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        self.byte_count
+    }
+
+    /// Returns the entry with the key `tag + suffix`. If there is none, adds one and queues its load.
+    #[inline]
+    pub fn find_or_load(&mut self, owner: Owner, tag: u8, suffix: &[u8]) -> Slot {
+        let hash = compute_hash(owner.generation, tag, suffix);
+        let found = self.table.find(widen_hash(hash), |&(entry_hash, slot)| {
+            let entry = &self.entries[slot as usize];
+            entry_hash == hash
+                && entry.generation == owner.generation
+                && entry.key.split_first() == Some((&tag, suffix))
+        });
+        match found {
+            Some(&(_, slot)) => {
+                self.entries[slot as usize].is_referenced = true;
+                slot
+            }
+            None => self.start_load(owner, RowKey::new(tag).add_bytes(suffix), hash),
+        }
+    }
+
+    #[cold]
+    fn start_load(&mut self, owner: Owner, key: RowKey, hash: u32) -> Slot {
+        let ticket = self.next_ticket;
+        self.next_ticket += 1;
+        self.queued_loads.push(RowLoad { group: owner.group, key: Bytes::copy_from_slice(&key), ticket });
+        let entry = Entry {
+            key,
+            row: Row::Loading { ticket },
+            generation: owner.generation,
+            pin_count: 1,
+            byte_count: 0,
+            is_dirty: false,
+            is_referenced: false,
+            is_queued: false,
+        };
+        let slot = if let Some(slot) = self.free_slots.pop() {
+            self.entries[slot as usize] = entry;
+            slot
+        } else {
+            self.entries.push(entry);
+            Slot::try_from(self.entries.len() - 1).expect("the cache has fewer than 2^32 entries")
+        };
+        self.table.insert_unique(widen_hash(hash), (hash, slot), |&(hash, _)| widen_hash(hash));
+        self.pending_loads.insert((owner.generation, ticket), SmallVec::from_slice(&[slot]));
+        self.update_byte_count(slot);
+        slot
+    }
+
+    /// Fails if any of `slots` is loading. All of them then stay cached until the operation has retried.
+    #[inline]
+    pub fn require_loaded(&mut self, slots: &[Option<Slot>]) -> Result<(), RowMiss> {
+        let mut result = Ok(());
+        for &slot in slots.iter().flatten() {
+            let entry = &self.entries[slot as usize];
+            if let Row::Loading { ticket } = entry.row {
+                self.pin_during_load((entry.generation, ticket), slots);
+                result = Err(RowMiss);
+            }
+        }
+        result
+    }
+
+    #[cold]
+    fn pin_during_load(&mut self, load_id: (u32, u64), slots: &[Option<Slot>]) {
+        let pins = self.pending_loads.get_mut(&load_id).expect("a loading entry has a pending load");
+        for &slot in slots.iter().flatten() {
+            if !pins.contains(&slot) {
+                pins.push(slot);
+                self.entries[slot as usize].pin_count += 1;
+            }
+        }
+    }
+
+    /// Returns the queued loads, and unpins the rows of the loads completed since the last call.
+    pub fn take_loads(&mut self) -> Vec<RowLoad> {
+        while let Some(slot) = self.retry_pins.pop() {
+            self.unpin_row(slot);
+        }
+        self.evict_rows();
+        mem::take(&mut self.queued_loads)
+    }
+
+    pub fn complete_load(&mut self, owner: Owner, load: &RowLoad, value: Option<&[u8]>) -> io::Result<()> {
+        if let Some(pins) = self.pending_loads.remove(&(owner.generation, load.ticket)) {
+            let entry = &mut self.entries[pins[0] as usize];
+            entry.row = Row::decode(&entry.key, value)?;
+            self.update_byte_count(pins[0]);
+            self.retry_pins.extend(pins);
+        }
+        Ok(())
+    }
+
+    pub fn cancel_loads(&mut self, owner: Owner) {
+        self.queued_loads.retain(|load| load.group != owner.group);
+        let load_ids = (owner.generation, 0)..=(owner.generation, u64::MAX);
+        self.retry_pins
+            .extend(self.pending_loads.extract_if(load_ids, |_, _| true).flat_map(|(_, pins)| pins));
+    }
+
+    #[inline]
+    pub fn get_row(&self, slot: Slot) -> &Row {
+        &self.entries[slot as usize].row
+    }
+
+    #[inline]
+    pub fn get_sessions(&mut self, slot: Slot) -> &mut SessionBucket {
+        match &mut self.entries[slot as usize].row {
+            Row::Sessions(bucket) => bucket,
+            _ => unreachable!("slot {slot} is not a loaded session row"),
+        }
+    }
+
+    /// Returns a stream row and, given `producer_slot`, the row of one of its spilled producers.
+    #[inline]
+    pub fn get_stream_rows(
+        &mut self,
+        stream_slot: Slot,
+        producer_slot: Option<Slot>,
+    ) -> (&mut Option<StreamRow>, Option<&mut Option<Producer>>) {
+        let (stream_entry, producer_entry) = match producer_slot {
+            None => (&mut self.entries[stream_slot as usize], None),
+            Some(producer_slot) => {
+                let indexes = [stream_slot as usize, producer_slot as usize];
+                let [stream, producer] = self.entries.get_disjoint_mut(indexes).expect("the slots differ");
+                (stream, Some(producer))
+            }
+        };
+        match (&mut stream_entry.row, producer_entry.map(|entry| &mut entry.row)) {
+            (Row::Stream(stream), None) => (stream, None),
+            (Row::Stream(stream), Some(Row::Producer(producer))) => (stream, Some(producer)),
+            _ => unreachable!("slots {stream_slot} and {producer_slot:?} are not loaded stream rows"),
+        }
+    }
+
+    /// Marks a row dirty. If it was clean, pins it and returns true.
+    #[inline]
+    pub fn mark_dirty(&mut self, slot: Slot) -> bool {
+        let entry = &mut self.entries[slot as usize];
+        let was_clean = !mem::replace(&mut entry.is_dirty, true);
+        entry.pin_count += u32::from(was_clean);
+        was_clean
+    }
+
+    /// Adds a dirty row to `writes` and marks it clean. It stays pinned.
+    pub fn capture_row(&mut self, slot: Slot, writes: &mut RowWrites) {
+        let entry = &mut self.entries[slot as usize];
+        entry.is_dirty = false;
+        match &entry.row {
+            Row::Stream(Some(stream)) => writes.put_row(&entry.key, stream),
+            Row::Producer(Some(producer)) => writes.put_row(&entry.key, producer),
+            Row::Sessions(bucket) => writes.put_row(&entry.key, bucket),
+            Row::Stream(None) | Row::Producer(None) => writes.delete_row(&entry.key),
+            Row::Free | Row::Loading { .. } => unreachable!("dirty slot {slot} holds no row"),
+        }
+        self.update_byte_count(slot);
+    }
+
+    pub fn unpin_row(&mut self, slot: Slot) {
+        let entry = &mut self.entries[slot as usize];
+        entry.pin_count -= 1;
+        if entry.pin_count == 0 && !mem::replace(&mut entry.is_queued, true) {
+            self.eviction_queue.push_back(slot);
+        }
+    }
+
+    /// Evicts unpinned rows until the cache fits its budget. If pinned rows alone fill the budget, an
+    /// eighth of it is still kept for the newest unpinned rows, so that prefetching stays effective.
+    pub fn evict_rows(&mut self) {
+        while self.byte_count > self.budget_bytes
+            && self.eviction_queue.len() * ENTRY_BYTES > self.budget_bytes / 8
+            && let Some(slot) = self.eviction_queue.pop_front()
+        {
+            let entry = &mut self.entries[slot as usize];
+            if entry.pin_count > 0 {
+                entry.is_queued = false;
+            } else if mem::take(&mut entry.is_referenced) {
+                self.eviction_queue.push_back(slot);
+            } else {
+                self.remove_entry(slot);
+            }
+        }
+    }
+
+    fn remove_entry(&mut self, slot: Slot) {
+        let entry = &mut self.entries[slot as usize];
+        let key = mem::take(&mut entry.key);
+        let hash = compute_hash(entry.generation, key[0], &key[1..]);
+        entry.row = Row::Free;
+        self.byte_count -= entry.byte_count as usize;
+        let table_entry = self.table.find_entry(widen_hash(hash), |&(_, other_slot)| other_slot == slot);
+        table_entry.expect("a cached row is in the table").remove();
+        self.free_slots.push(slot);
+    }
+
+    fn update_byte_count(&mut self, slot: Slot) {
+        let entry = &mut self.entries[slot as usize];
+        let byte_count = ENTRY_BYTES + entry.key.get_heap_bytes() + entry.row.get_heap_bytes();
+        self.byte_count = self.byte_count - entry.byte_count as usize + byte_count;
+        entry.byte_count = u32::try_from(byte_count).expect("row sizes are bounded");
+    }
+}

@@ -1,0 +1,93 @@
+//! Log entries and the results of applying them.
+
+use serde::{Deserialize, Serialize};
+use tailwater_types::{
+    Acknowledgement, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
+    StreamCommand, StreamId, StreamName, StreamOffset, TailEvent,
+};
+
+/// A replicated change to a group. Variants are encoded by position: add new ones at the end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// A client's operation.
+    Stream(StreamCommand),
+    /// Ends the open segment. Accepted only if `segment_id` is open and not empty.
+    Seal {
+        /// The segment to end.
+        segment_id: SegmentId,
+    },
+    /// Adds an uploaded object to the manifest. Accepted only if its key is above the group's fence,
+    /// has the group's epoch and the entry's term, and it holds exactly the next sealed segments.
+    CommitObject(ObjectDescriptor),
+    /// Extends the deadline of a stream with `Stream-TTL`, unless that has passed.
+    Renew {
+        /// The stream.
+        name: StreamName,
+    },
+    /// Removes a stream if its deadline has passed. Otherwise updates its expiry index row.
+    Expire {
+        /// The stream.
+        name: StreamName,
+        /// The proposer's retention period. If absent, only `Stream-TTL` and `Stream-Expires-At` count.
+        retention_ms: Option<u64>,
+    },
+    /// Raises the fence, so that no object with a key at or below `key` can be committed afterwards.
+    RaiseFence {
+        /// The new fence. Must not be from a later epoch or term than the entry.
+        key: ObjectKey,
+    },
+}
+
+/// The payload of a log entry.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogRecord {
+    /// The time at which the leader proposed the entry.
+    pub time: QuorumTime,
+    /// The change.
+    pub command: Command,
+}
+
+/// The effects of one applied entry.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Applied {
+    /// The answer to the proposer.
+    pub result: ApplyResult,
+    /// The event for the stream's subscribers.
+    pub event: Option<(StreamId, TailEvent)>,
+}
+
+/// The answer to the proposer of an entry.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ApplyResult {
+    /// The answer to a [`Command::Stream`].
+    Outcome(Outcome),
+    /// The append is a duplicate whose receipt is in a checkpointed fragment or an object.
+    NeedsReceipt(ReceiptQuery),
+    /// The answer to any other command.
+    Maintenance {
+        /// Whether the command's precondition held.
+        is_accepted: bool,
+    },
+}
+
+/// Asks for the end offset of an earlier idempotent append.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ReceiptQuery {
+    /// The stream's name.
+    pub name: StreamName,
+    /// The incarnation.
+    pub stream_id: StreamId,
+    /// The retried producer tuple.
+    pub producer: ProducerTuple,
+    /// The answer, except for `end.offset`.
+    pub acknowledgement: Acknowledgement,
+}
+
+impl ReceiptQuery {
+    /// Returns the answer to the retry, given the `end_offset` of its receipt.
+    pub fn build_outcome(&self, end_offset: StreamOffset) -> Outcome {
+        let mut acknowledgement = self.acknowledgement;
+        acknowledgement.end.offset = end_offset;
+        Outcome::Duplicate(acknowledgement)
+    }
+}

@@ -1,0 +1,252 @@
+//! One group's state machine: finds the rows of an entry, applies it and tracks what changed.
+
+use std::mem;
+
+use tailwater_types::{
+    LogPosition, ProducerTuple, QuorumTime, ReadRequest, Rejection, SessionTag, StreamCommand, StreamName,
+};
+
+use crate::buffer::GroupBuffers;
+use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
+use crate::changes::{CapturedChanges, RowWrites};
+use crate::command::{Applied, ApplyResult, Command, LogRecord};
+use crate::header::GroupHeader;
+use crate::read::{ReadPlan, plan_stream_read};
+use crate::rows::{Producer, StreamRow};
+use crate::transition::Transition;
+use crate::{keys, sessions};
+
+/// The cache entries that a [`StreamCommand`] reads.
+struct CommandSlots {
+    stream: Slot,
+    /// Present if the stream row is loaded and cannot hold the command's producer.
+    producer: Option<Slot>,
+    sessions: Option<Slot>,
+}
+
+/// What an unfinished checkpoint keeps in memory, besides its buffers.
+struct Capture {
+    slots: Vec<Slot>,
+    byte_count: usize,
+}
+
+pub(crate) struct Group {
+    pub owner: Owner,
+    pub header: GroupHeader,
+    buffers: GroupBuffers,
+    writes: RowWrites,
+    dirty_slots: Vec<Slot>,
+    /// Whether a command that changes no cached row was accepted since the last capture.
+    is_header_changed: bool,
+    capture: Option<Capture>,
+}
+
+/// A producer tuple deduplicates by itself, and its answer may not be known at apply.
+fn get_session_tag(command: &StreamCommand) -> Option<&SessionTag> {
+    command.session.as_ref().filter(|_| command.operation.get_producer().is_none())
+}
+
+impl Group {
+    pub fn new(owner: Owner, header: GroupHeader) -> Self {
+        Self {
+            owner,
+            header,
+            buffers: GroupBuffers::new(),
+            writes: RowWrites::default(),
+            dirty_slots: Vec::new(),
+            is_header_changed: false,
+            capture: None,
+        }
+    }
+
+    /// Unpins all of the group's rows.
+    pub fn close(mut self, cache: &mut RowCache) {
+        cache.cancel_loads(self.owner);
+        self.dirty_slots.iter().for_each(|&slot| cache.unpin_row(slot));
+        self.finish_checkpoint(cache);
+    }
+
+    #[inline]
+    pub fn get_unsaved_bytes(&self) -> usize {
+        self.buffers.open_byte_count
+            + self.writes.get_byte_count()
+            + self.dirty_slots.len() * ENTRY_BYTES
+            + self.capture.as_ref().map_or(0, |capture| capture.byte_count)
+    }
+
+    pub fn prefetch_rows(&self, cache: &mut RowCache, command: &Command) {
+        match command {
+            Command::Stream(command) => _ = self.find_command_slots(cache, command),
+            Command::Renew { name } | Command::Expire { name, .. } => _ = self.find_stream_slot(cache, name),
+            Command::Seal { .. } | Command::CommitObject(_) | Command::RaiseFence { .. } => {}
+        }
+    }
+
+    #[inline]
+    pub fn apply_record(
+        &mut self,
+        cache: &mut RowCache,
+        position: LogPosition,
+        record: &LogRecord,
+    ) -> Result<Applied, RowMiss> {
+        let is_accepted = match &record.command {
+            Command::Stream(command) => return self.apply_command(cache, position, record.time, command),
+            Command::Renew { name } => {
+                return self
+                    .maintain_stream(cache, name, record.time, |change, row| change.renew_stream(row));
+            }
+            Command::Expire { name, retention_ms } => {
+                return self.maintain_stream(cache, name, record.time, |change, row| {
+                    change.expire_stream(row, *retention_ms)
+                });
+            }
+            Command::Seal { segment_id } => {
+                self.header.seal_segment(*segment_id).then(|| self.buffers.end_buffers()).is_some()
+            }
+            Command::CommitObject(object) => (self.header.commit_object(object, position.term))
+                .then(|| self.writes.put_row(&keys::build_manifest_key(object.last_segment), object))
+                .is_some(),
+            Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
+        };
+        self.is_header_changed |= is_accepted;
+        Ok(Applied { result: ApplyResult::Maintenance { is_accepted }, event: None })
+    }
+
+    pub fn plan_read(
+        &self,
+        cache: &mut RowCache,
+        request: &ReadRequest,
+        time: QuorumTime,
+    ) -> Result<ReadPlan, RowMiss> {
+        let slot = self.find_stream_slot(cache, &request.name);
+        match cache.get_row(slot) {
+            Row::Stream(Some(stream)) => Ok(plan_stream_read(stream, &self.buffers, request, time)),
+            Row::Stream(None) => Ok(ReadPlan::Ready(Err(Rejection::NotFound))),
+            _ => Err(RowMiss),
+        }
+    }
+
+    pub fn capture_changes(&mut self, cache: &mut RowCache) -> Option<CapturedChanges> {
+        assert!(self.capture.is_none(), "group {} already has an unfinished checkpoint", self.owner.group);
+        if !mem::take(&mut self.is_header_changed) && self.dirty_slots.is_empty() {
+            return None;
+        }
+        let byte_count = self.get_unsaved_bytes();
+        let slots = mem::take(&mut self.dirty_slots);
+        let mut writes = mem::take(&mut self.writes);
+        slots.iter().for_each(|&slot| cache.capture_row(slot, &mut writes));
+        self.capture = Some(Capture { slots, byte_count });
+        Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })
+    }
+
+    pub fn finish_checkpoint(&mut self, cache: &mut RowCache) {
+        if let Some(capture) = self.capture.take() {
+            capture.slots.into_iter().for_each(|slot| cache.unpin_row(slot));
+            self.buffers.release_captured_buffers();
+            cache.evict_rows();
+        }
+    }
+
+    #[inline]
+    fn apply_command(
+        &mut self,
+        cache: &mut RowCache,
+        position: LogPosition,
+        time: QuorumTime,
+        command: &StreamCommand,
+    ) -> Result<Applied, RowMiss> {
+        let slots = self.find_command_slots(cache, command);
+        cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
+        let session = get_session_tag(command).zip(slots.sessions);
+        if let Some((tag, slot)) = session {
+            self.mark_dirty(cache, slot);
+            if let Some(outcome) = cache.get_sessions(slot).admit_request(tag, position.index, time.earliest)
+            {
+                return Ok(Applied { result: ApplyResult::Outcome(outcome), event: None });
+            }
+        }
+        let applied = self.change_stream(cache, &slots, &command.name, time, |change, row, producer| {
+            change.apply_operation(row, producer, &command.operation)
+        });
+        if let (Some((tag, slot)), ApplyResult::Outcome(outcome)) = (session, &applied.result) {
+            cache.get_sessions(slot).record_outcome(tag, outcome.clone());
+        }
+        Ok(applied)
+    }
+
+    fn maintain_stream(
+        &mut self,
+        cache: &mut RowCache,
+        name: &StreamName,
+        time: QuorumTime,
+        maintain: impl FnOnce(&mut Transition, &mut Option<StreamRow>) -> bool,
+    ) -> Result<Applied, RowMiss> {
+        let slots =
+            CommandSlots { stream: self.find_stream_slot(cache, name), producer: None, sessions: None };
+        cache.require_loaded(&[Some(slots.stream)])?;
+        Ok(self.change_stream(cache, &slots, name, time, |change, row, _| ApplyResult::Maintenance {
+            is_accepted: maintain(change, row),
+        }))
+    }
+
+    /// Runs `change` on the loaded rows in `slots`, and marks them dirty if it changed them.
+    #[inline]
+    fn change_stream(
+        &mut self,
+        cache: &mut RowCache,
+        slots: &CommandSlots,
+        name: &StreamName,
+        time: QuorumTime,
+        change: impl FnOnce(&mut Transition, &mut Option<StreamRow>, Option<&mut Option<Producer>>) -> ApplyResult,
+    ) -> Applied {
+        let Self { header, buffers, writes, .. } = self;
+        let mut transition =
+            Transition { header, buffers, writes, name, time, event: None, is_row_changed: false };
+        let (row, producer) = cache.get_stream_rows(slots.stream, slots.producer);
+        let result = change(&mut transition, row, producer);
+        let Transition { event, is_row_changed, .. } = transition;
+        if is_row_changed {
+            self.mark_dirty(cache, slots.stream);
+            slots.producer.inspect(|&slot| self.mark_dirty(cache, slot));
+        }
+        Applied { result, event }
+    }
+
+    #[inline]
+    fn mark_dirty(&mut self, cache: &mut RowCache, slot: Slot) {
+        if cache.mark_dirty(slot) {
+            self.dirty_slots.push(slot);
+        }
+    }
+
+    #[inline]
+    fn find_stream_slot(&self, cache: &mut RowCache, name: &StreamName) -> Slot {
+        cache.find_or_load(self.owner, keys::STREAM_TAG, name.as_str().as_bytes())
+    }
+
+    #[inline]
+    fn find_command_slots(&self, cache: &mut RowCache, command: &StreamCommand) -> CommandSlots {
+        let stream = self.find_stream_slot(cache, &command.name);
+        let producer =
+            command.operation.get_producer().and_then(|tuple| self.find_producer_slot(cache, stream, tuple));
+        let sessions = get_session_tag(command).map(|tag| {
+            cache.find_or_load(self.owner, keys::SESSION_TAG, &[sessions::get_bucket_index(tag.session_id)])
+        });
+        CommandSlots { stream, producer, sessions }
+    }
+
+    #[inline]
+    fn find_producer_slot(
+        &self,
+        cache: &mut RowCache,
+        stream_slot: Slot,
+        tuple: &ProducerTuple,
+    ) -> Option<Slot> {
+        let Row::Stream(Some(stream)) = cache.get_row(stream_slot) else { return None };
+        if !stream.is_producer_spilled(tuple.id.as_bytes()) {
+            return None;
+        }
+        let key = keys::build_producer_key(stream.stream_id, tuple.id.as_bytes());
+        Some(cache.find_or_load(self.owner, key[0], &key[1..]))
+    }
+}

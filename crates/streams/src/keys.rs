@@ -1,0 +1,104 @@
+//! Row keys, local to a group. The first byte selects the kind of row.
+
+use std::ops::Deref;
+
+use smallvec::SmallVec;
+use tailwater_types::{SegmentId, StreamId, StreamName, StreamOffset, UnixMillis};
+
+pub(crate) const DEADLINE_TAG: u8 = b'd';
+pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
+pub(crate) const SESSION_TAG: u8 = b'g';
+pub(crate) const MANIFEST_TAG: u8 = b'm';
+pub(crate) const PRODUCER_TAG: u8 = b'p';
+pub(crate) const SEQUENCE_PAGE_TAG: u8 = b'q';
+pub(crate) const RETENTION_TAG: u8 = b'r';
+pub(crate) const STREAM_TAG: u8 = b's';
+pub(crate) const TOMBSTONE_TAG: u8 = b't';
+
+/// A row key or a prefix of one.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct RowKey(SmallVec<[u8; 56]>);
+
+impl RowKey {
+    pub fn new(tag: u8) -> Self {
+        Self(SmallVec::from_slice(&[tag]))
+    }
+
+    pub fn add_bytes(mut self, bytes: &[u8]) -> Self {
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    /// Adds a length byte and the significant big-endian bytes, which preserves numeric order.
+    pub fn add_number(mut self, number: u64) -> Self {
+        let zero_byte_count = number.leading_zeros() as usize / 8;
+        self.0.push((8 - zero_byte_count) as u8);
+        self.add_bytes(&number.to_be_bytes()[zero_byte_count..])
+    }
+
+    /// Returns a key above all keys that continue this prefix with a number.
+    pub fn build_upper_bound(&self) -> Self {
+        self.clone().add_bytes(&[u8::MAX])
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        if self.0.spilled() { self.0.capacity() } else { 0 }
+    }
+}
+
+impl Deref for RowKey {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+pub(crate) fn build_stream_key(name: &StreamName) -> RowKey {
+    RowKey::new(STREAM_TAG).add_bytes(name.as_str().as_bytes())
+}
+
+pub(crate) fn build_producer_key(stream_id: StreamId, producer_id: &[u8]) -> RowKey {
+    RowKey::new(PRODUCER_TAG).add_number(stream_id.0).add_bytes(producer_id)
+}
+
+pub(crate) fn build_extent_prefix(stream_id: StreamId) -> RowKey {
+    RowKey::new(EXTENT_PAGE_TAG).add_number(stream_id.0)
+}
+
+pub(crate) fn build_sequence_prefix(stream_id: StreamId, producer_id: &[u8], epoch: u64) -> RowKey {
+    let prefix = RowKey::new(SEQUENCE_PAGE_TAG).add_number(stream_id.0);
+    prefix.add_number(producer_id.len() as u64).add_bytes(producer_id).add_number(epoch)
+}
+
+/// Pages are keyed by their end, so a forward scan finds a position. `next_segment` distinguishes
+/// pages that cover no position.
+pub(crate) fn build_page_key(prefix: RowKey, end: StreamOffset, next_segment: SegmentId) -> RowKey {
+    prefix.add_number(end).add_number(next_segment.0)
+}
+
+pub(crate) fn build_manifest_key(last_segment: SegmentId) -> RowKey {
+    RowKey::new(MANIFEST_TAG).add_number(last_segment.0)
+}
+
+/// `tag` is [`DEADLINE_TAG`] or [`RETENTION_TAG`].
+pub(crate) fn build_expiry_key(tag: u8, time: UnixMillis, stream_id: StreamId) -> RowKey {
+    RowKey::new(tag).add_number(time).add_number(stream_id.0)
+}
+
+pub(crate) fn build_tombstone_key(segment_id: SegmentId, stream_id: StreamId) -> RowKey {
+    RowKey::new(TOMBSTONE_TAG).add_number(segment_id.0).add_number(stream_id.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn preserve_numeric_order() {
+        let numbers = [0, 1, 255, 256, 65_535, 65_536, 1 << 56, u64::MAX];
+        let keys = numbers.map(|number| RowKey::new(MANIFEST_TAG).add_number(number).to_vec());
+        assert!(keys.is_sorted_by(|left, right| left < right));
+        assert!(keys[7] < RowKey::new(MANIFEST_TAG).build_upper_bound().to_vec());
+    }
+}

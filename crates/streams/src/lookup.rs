@@ -1,0 +1,201 @@
+//! Lookups in checkpointed rows. They may block, so they run off the shard.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tailwater_types::{ObjectDescriptor, QuorumTime, SegmentId, StreamId, StreamName, StreamOffset};
+
+use crate::command::ReceiptQuery;
+use crate::keys::{self, RowKey};
+use crate::rows::{Producer, StreamRow, Tombstone, TombstoneKind, decode_value};
+use crate::segment_index::{IndexPage, SegmentIndex};
+
+/// Index pages read by one scan.
+const PAGE_SCAN_LIMIT: usize = 8;
+
+/// A consistent view of one group's checkpointed rows. Keys are local to the group.
+pub trait RowSource {
+    /// Returns the value of `key`.
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>>;
+
+    /// Returns the first `limit` rows with `range.start <= key < range.end`, in ascending order.
+    fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>>;
+}
+
+/// Returns the segments that hold `range`, in order, each with its non-empty part of `range`.
+///
+/// Returns `None` if `rows` does not have all of `range` for this incarnation.
+#[expect(clippy::type_complexity, reason = "callers destructure the pairs")]
+pub fn locate_range(
+    rows: &(impl RowSource + ?Sized),
+    name: &StreamName,
+    stream_id: StreamId,
+    range: Range<StreamOffset>,
+) -> io::Result<Option<Vec<(SegmentId, Range<StreamOffset>)>>> {
+    find_stream(rows, name, stream_id)?
+        .filter(|stream| stream.lifecycle.start_offset <= range.start && range.end <= stream.tail_offset)
+        .map(|stream| locate_positions(rows, keys::build_extent_prefix(stream_id), &stream.extents, range))
+        .transpose()
+}
+
+/// Returns the segment that holds the receipt for `query`, or `None` if the stream is gone or a newer
+/// epoch has fenced the producer.
+pub fn locate_receipt(
+    rows: &(impl RowSource + ?Sized),
+    query: &ReceiptQuery,
+) -> io::Result<Option<SegmentId>> {
+    let Some(mut stream) = find_stream(rows, &query.name, query.stream_id)? else { return Ok(None) };
+    let (producer_id, epoch, sequence) =
+        (query.producer.id.as_bytes(), query.producer.epoch, query.producer.sequence);
+    let producer: Option<Producer> = match stream.find_inline_producer(producer_id) {
+        Some(index) => Some(stream.producers.swap_remove(index)),
+        None => get_value(rows, &keys::build_producer_key(query.stream_id, producer_id))?,
+    };
+    let Some(producer) = producer.filter(|producer| producer.epoch == epoch && producer.sequence >= sequence)
+    else {
+        return Ok(None);
+    };
+    let prefix = keys::build_sequence_prefix(query.stream_id, producer_id, epoch);
+    let parts = locate_positions(rows, prefix, &producer.segments, sequence..sequence + 1)?;
+    Ok(parts.first().map(|(segment_id, _)| *segment_id))
+}
+
+/// Returns the committed object that holds `segment_id`.
+pub fn find_object(
+    rows: &(impl RowSource + ?Sized),
+    segment_id: SegmentId,
+) -> io::Result<Option<ObjectDescriptor>> {
+    let end = RowKey::new(keys::MANIFEST_TAG).build_upper_bound();
+    let mut objects = scan_values::<ObjectDescriptor>(rows, &keys::build_manifest_key(segment_id), &end, 1)?;
+    Ok(objects.pop().filter(|object| object.first_segment <= segment_id))
+}
+
+/// Returns up to `limit` streams whose expiry index row is due at `time`, deadlines before retention.
+///
+/// The index is maintained lazily, so a candidate need not have expired. [`crate::Command::Expire`]
+/// either removes it or moves its index row.
+pub fn list_expiry_candidates(
+    rows: &(impl RowSource + ?Sized),
+    time: QuorumTime,
+    retention_ms: u64,
+    limit: usize,
+) -> io::Result<Vec<StreamName>> {
+    let mut names = Vec::new();
+    for (tag, delay_ms) in [(keys::DEADLINE_TAG, 0), (keys::RETENTION_TAG, retention_ms)] {
+        if let Some(last_due_time) = time.earliest.checked_sub(delay_ms)
+            && names.len() < limit
+        {
+            let end = RowKey::new(tag).add_number(last_due_time).build_upper_bound();
+            names.extend(scan_values::<StreamName>(rows, &[tag], &end, limit - names.len())?);
+        }
+    }
+    Ok(names)
+}
+
+/// Returns up to `limit` tombstones from the position `(segment ID, stream ID)` `start`, in that order.
+pub fn list_tombstones(
+    rows: &(impl RowSource + ?Sized),
+    start: (SegmentId, StreamId),
+    limit: usize,
+) -> io::Result<Vec<Tombstone>> {
+    let end = RowKey::new(keys::TOMBSTONE_TAG).build_upper_bound();
+    scan_values(rows, &keys::build_tombstone_key(start.0, start.1), &end, limit)
+}
+
+/// Returns the segments that hold what `tombstone` removed, in ascending order: every segment with a
+/// run of a deleted stream, or with trimmed bytes.
+pub fn list_tombstone_segments(
+    rows: &(impl RowSource + ?Sized),
+    tombstone: &Tombstone,
+) -> io::Result<Vec<SegmentId>> {
+    let prefix = keys::build_extent_prefix(tombstone.stream_id);
+    if let TombstoneKind::Trimmed { start_offset, .. } = tombstone.kind {
+        let parts = locate_positions(rows, prefix, &tombstone.extents, 0..start_offset)?;
+        return Ok(parts.into_iter().map(|(segment_id, _)| segment_id).collect());
+    }
+    let mut segments = Vec::new();
+    visit_pages(rows, prefix, 0, |page| {
+        segments.extend(page.entries.iter_segments());
+        true
+    })?;
+    segments.extend(tombstone.extents.iter_segments());
+    Ok(segments)
+}
+
+/// Splits `range` by segment, using the pages under `prefix` for the positions before `inline_index`.
+fn locate_positions(
+    rows: &(impl RowSource + ?Sized),
+    prefix: RowKey,
+    inline_index: &SegmentIndex,
+    range: Range<u64>,
+) -> io::Result<Vec<(SegmentId, Range<u64>)>> {
+    let mut parts = Vec::new();
+    let mut position = range.start;
+    let mut add_parts = |index: &SegmentIndex, index_end: u64| {
+        for (segment_id, covered) in index.iter_ranges(index_end) {
+            if covered.contains(&position) && position < range.end {
+                let end = covered.end.min(range.end);
+                parts.push((segment_id, position..end));
+                position = end;
+            }
+        }
+    };
+    let paged_end = range.end.min(inline_index.get_start());
+    if range.start < paged_end {
+        visit_pages(rows, prefix, range.start + 1, |page| {
+            add_parts(&page.entries, page.end);
+            page.end < paged_end
+        })?;
+    }
+    add_parts(inline_index, u64::MAX);
+    if position < range.end {
+        let cause = format!("no segment index entry covers position {position} of {range:?}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+    }
+    Ok(parts)
+}
+
+/// Visits the pages under `prefix` that end at or after `minimum_end`, while `visit` returns true.
+fn visit_pages(
+    rows: &(impl RowSource + ?Sized),
+    prefix: RowKey,
+    minimum_end: u64,
+    mut visit: impl FnMut(IndexPage) -> bool,
+) -> io::Result<()> {
+    let end = prefix.build_upper_bound();
+    let mut start = prefix.add_number(minimum_end).to_vec();
+    loop {
+        let page_rows = rows.scan(&start..&end, PAGE_SCAN_LIMIT)?;
+        for (_, value) in &page_rows {
+            if !visit(decode_value(value)?) {
+                return Ok(());
+            }
+        }
+        let Some((last_key, _)) = page_rows.get(PAGE_SCAN_LIMIT - 1) else { return Ok(()) };
+        start = [last_key, &[0][..]].concat();
+    }
+}
+
+fn find_stream(
+    rows: &(impl RowSource + ?Sized),
+    name: &StreamName,
+    stream_id: StreamId,
+) -> io::Result<Option<StreamRow>> {
+    let stream: Option<StreamRow> = get_value(rows, &keys::build_stream_key(name))?;
+    Ok(stream.filter(|stream| stream.stream_id == stream_id))
+}
+
+fn get_value<T: DeserializeOwned>(rows: &(impl RowSource + ?Sized), key: &[u8]) -> io::Result<Option<T>> {
+    rows.get(key)?.map(|value| decode_value(&value)).transpose()
+}
+
+fn scan_values<T: DeserializeOwned>(
+    rows: &(impl RowSource + ?Sized),
+    start: &[u8],
+    end: &[u8],
+    limit: usize,
+) -> io::Result<Vec<T>> {
+    rows.scan(start..end, limit)?.iter().map(|(_, value)| decode_value(value)).collect()
+}

@@ -1,0 +1,157 @@
+//! The state machines of all of one shard's groups.
+
+use bytes::Bytes;
+use tailwater_types::{GroupId, LogPosition, QuorumTime, ReadRequest};
+
+use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
+use crate::changes::CapturedChanges;
+use crate::command::{Applied, Command, LogRecord};
+use crate::group::Group;
+use crate::header::{GroupHeader, TieringStatus};
+use crate::read::ReadPlan;
+
+/// Local settings. None of them affects replicated state.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct MachineConfig {
+    /// Memory for cached rows. Rows that are not yet checkpointed stay cached even above it.
+    pub cache_budget_bytes: usize,
+}
+
+/// The state machines of one shard's groups, with one shared row cache.
+///
+/// Methods that need a group's state panic if the group is not open.
+pub struct StateMachines {
+    /// Indexed by group ID.
+    groups: Vec<Option<Box<Group>>>,
+    cache: RowCache,
+    last_generation: u32,
+    unsaved_bytes: usize,
+}
+
+#[inline]
+fn find_group(groups: &mut [Option<Box<Group>>], group: GroupId) -> Option<&mut Group> {
+    groups.get_mut(group.0 as usize)?.as_deref_mut()
+}
+
+#[inline]
+fn get_group(groups: &mut [Option<Box<Group>>], group: GroupId) -> &mut Group {
+    find_group(groups, group).unwrap_or_else(|| panic!("group {group} is not open"))
+}
+
+impl StateMachines {
+    /// Creates a shard's state machines, with no open group.
+    pub fn new(config: MachineConfig) -> Self {
+        let cache = RowCache::new(config.cache_budget_bytes);
+        Self { groups: Vec::new(), cache, last_generation: 0, unsaved_bytes: 0 }
+    }
+
+    /// Opens `group` at the checkpoint with `header`, or empty. If it is open, closes it first.
+    pub fn open_group(&mut self, group: GroupId, header: Option<GroupHeader>) {
+        self.close_group(group);
+        self.last_generation =
+            self.last_generation.checked_add(1).expect("fewer than 2^32 groups are opened");
+        let index = group.0 as usize;
+        if self.groups.len() <= index {
+            self.groups.resize_with(index + 1, || None);
+        }
+        let owner = Owner { group, generation: self.last_generation };
+        self.groups[index] = Some(Box::new(Group::new(owner, header.unwrap_or_default())));
+    }
+
+    /// Drops the cached rows, unsaved changes and pending loads of `group`, if it is open.
+    pub fn close_group(&mut self, group: GroupId) {
+        if let Some(state) = self.groups.get_mut(group.0 as usize).and_then(Option::take) {
+            self.unsaved_bytes -= state.get_unsaved_bytes();
+            state.close(&mut self.cache);
+        }
+    }
+
+    /// Queues loads for the rows that `command` needs, so that they overlap with its replication.
+    pub fn prefetch(&mut self, group: GroupId, command: &Command) {
+        get_group(&mut self.groups, group).prefetch_rows(&mut self.cache, command);
+    }
+
+    /// Applies the committed entry at `position`.
+    pub fn apply(
+        &mut self,
+        group: GroupId,
+        position: LogPosition,
+        record: &LogRecord,
+    ) -> Result<Applied, RowMiss> {
+        let state = get_group(&mut self.groups, group);
+        let previous_bytes = state.get_unsaved_bytes();
+        let applied = state.apply_record(&mut self.cache, position, record);
+        self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;
+        applied
+    }
+
+    /// Plans `request` on the applied state.
+    pub fn plan_read(
+        &mut self,
+        group: GroupId,
+        request: &ReadRequest,
+        time: QuorumTime,
+    ) -> Result<ReadPlan, RowMiss> {
+        get_group(&mut self.groups, group).plan_read(&mut self.cache, request, time)
+    }
+
+    /// Returns the loads queued since the last call, at most one for each row.
+    ///
+    /// Rows loaded before this call become evictable, so retry the parked operations first.
+    pub fn take_row_loads(&mut self) -> Vec<RowLoad> {
+        self.cache.take_loads()
+    }
+
+    /// Caches the `value` that `load` read. Ignores a load from before its group was closed or reopened.
+    ///
+    /// # Panics
+    ///
+    /// If `value` has an unknown format. The replica cannot continue without the row.
+    pub fn complete_row_load(&mut self, load: RowLoad, value: Option<Bytes>) {
+        if let Some(state) = find_group(&mut self.groups, load.group)
+            && let Err(error) = self.cache.complete_load(state.owner, &load, value.as_deref())
+        {
+            panic!(
+                "cannot load a row of group {} with tag {:?}: {error}",
+                load.group,
+                char::from(load.key[0])
+            );
+        }
+    }
+
+    /// Returns the changes of `group` since its previous capture, if any. They stay readable until
+    /// [`Self::finish_checkpoint`], which must precede the group's next capture.
+    pub fn capture_changes(&mut self, group: GroupId) -> Option<CapturedChanges> {
+        get_group(&mut self.groups, group).capture_changes(&mut self.cache)
+    }
+
+    /// Reports that the captured changes of `group`, if any, are visible to row loads and stored reads.
+    pub fn finish_checkpoint(&mut self, group: GroupId) {
+        if let Some(state) = find_group(&mut self.groups, group) {
+            let previous_bytes = state.get_unsaved_bytes();
+            state.finish_checkpoint(&mut self.cache);
+            self.unsaved_bytes -= previous_bytes - state.get_unsaved_bytes();
+        }
+    }
+
+    /// Returns the applied header of `group`.
+    pub fn get_header(&self, group: GroupId) -> &GroupHeader {
+        let state = self.groups.get(group.0 as usize).and_then(Option::as_deref);
+        &state.unwrap_or_else(|| panic!("group {group} is not open")).header
+    }
+
+    /// Returns the applied tiering progress of `group`.
+    pub fn get_tiering_status(&self, group: GroupId) -> TieringStatus {
+        self.get_header(group).get_tiering_status()
+    }
+
+    /// Returns the memory of the buffers and rows that are not in a finished checkpoint.
+    pub fn get_unsaved_bytes(&self) -> usize {
+        self.unsaved_bytes
+    }
+
+    /// Returns the memory of all cached rows, saved or not.
+    pub fn get_cache_bytes(&self) -> usize {
+        self.cache.get_byte_count()
+    }
+}

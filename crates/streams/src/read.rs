@@ -1,0 +1,81 @@
+//! Planning of reads.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{
+    QuorumTime, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamInfo, StreamName, StreamOffset,
+};
+
+use crate::buffer::GroupBuffers;
+use crate::command::Command;
+use crate::rows::StreamRow;
+
+/// How to answer a read.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ReadPlan {
+    /// The answer, entirely from memory.
+    Ready(ReadResult),
+    /// The page starts in checkpointed bytes.
+    Stored(StoredRead),
+    /// Commit this `Expire` or `Renew`, then plan again. After a `Renew`, clear `renews_ttl`: a slow
+    /// commit could otherwise need another one.
+    Propose(Command),
+}
+
+/// A page whose first bytes must be read off the shard.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StoredRead {
+    /// The stream's name.
+    pub name: StreamName,
+    /// The stream's metadata when the read was planned.
+    pub info: StreamInfo,
+    /// The checkpointed part of the page. Not empty.
+    pub range: Range<StreamOffset>,
+    /// The part of the page that follows `range`.
+    pub suffix: Bytes,
+}
+
+pub(crate) fn plan_stream_read(
+    stream: &StreamRow,
+    buffers: &GroupBuffers,
+    request: &ReadRequest,
+    time: QuorumTime,
+) -> ReadPlan {
+    if stream.is_expired(time, None) {
+        return ReadPlan::Propose(Command::Expire { name: request.name.clone(), retention_ms: None });
+    }
+    let offset = match resolve_start(stream, request.start) {
+        Ok(offset) => offset,
+        Err(rejection) => return ReadPlan::Ready(Err(rejection)),
+    };
+    if request.renews_ttl && stream.needs_renewal(time) {
+        return ReadPlan::Propose(Command::Renew { name: request.name.clone() });
+    }
+    let info = stream.get_info();
+    let max_bytes = u64::from(request.max_bytes).min(MAX_READ_PAGE_BYTES as u64);
+    let end = stream.tail_offset.min(offset + max_bytes);
+    let suffix =
+        if offset == end { Bytes::new() } else { buffers.read_suffix(stream.last_buffer, offset..end) };
+    let range = offset..end - suffix.len() as u64;
+    if range.is_empty() {
+        ReadPlan::Ready(Ok(ReadPage { info, offset, data: suffix }))
+    } else {
+        ReadPlan::Stored(StoredRead { name: request.name.clone(), info, range, suffix })
+    }
+}
+
+fn resolve_start(stream: &StreamRow, start: ReadStart) -> Result<StreamOffset, Rejection> {
+    let start_offset = stream.lifecycle.start_offset;
+    match start {
+        ReadStart::Beginning => Ok(start_offset),
+        ReadStart::Tail => Ok(stream.tail_offset),
+        ReadStart::At(token) => match stream.resolve_token(token)? {
+            offset if offset < start_offset => {
+                Err(Rejection::OffsetTrimmed(stream.build_token(start_offset)))
+            }
+            offset => Ok(offset),
+        },
+    }
+}

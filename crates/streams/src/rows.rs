@@ -1,0 +1,245 @@
+//! Row values and their versioned encoding.
+
+use std::io;
+
+use bytestring::ByteString;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use tailwater_types::{
+    Expiry, MediaType, OffsetToken, QuorumTime, Rejection, SegmentId, StreamId, StreamInfo, StreamName,
+    StreamOffset, UnixMillis, codec,
+};
+
+use crate::buffer::BufferId;
+use crate::descriptor::Lifecycle;
+use crate::keys::{self, RowKey};
+use crate::segment_index::SegmentIndex;
+
+/// The first byte of every value.
+const FORMAT_VERSION: u8 = 1;
+/// A stream's first producers are in its row. Each later one has its own row.
+const MAX_INLINE_PRODUCER_COUNT: usize = 4;
+
+pub(crate) fn encode_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    output.push(FORMAT_VERSION);
+    codec::encode_into(value, output);
+}
+
+pub(crate) fn decode_value<T: DeserializeOwned>(encoded: &[u8]) -> io::Result<T> {
+    let cause = match encoded.split_first() {
+        Some((&FORMAT_VERSION, body)) => match codec::decode(body) {
+            Ok(value) => return Ok(value),
+            Err(error) => error.to_string(),
+        },
+        Some((version, _)) => format!("row format version is {version}; expected {FORMAT_VERSION}"),
+        None => "row value is empty".to_owned(),
+    };
+    Err(io::Error::new(io::ErrorKind::InvalidData, cause))
+}
+
+/// A `Content-Type` value. The common ones take one byte.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum ContentType {
+    OctetStream,
+    Json,
+    PlainText,
+    PlainTextUtf8,
+    Other(Box<str>),
+}
+
+impl ContentType {
+    pub fn new(text: &str) -> Self {
+        [Self::OctetStream, Self::Json, Self::PlainText, Self::PlainTextUtf8]
+            .into_iter()
+            .find(|common| *common.get_text() == *text)
+            .unwrap_or_else(|| Self::Other(text.into()))
+    }
+
+    pub fn get_text(&self) -> ByteString {
+        ByteString::from_static(match self {
+            Self::OctetStream => "application/octet-stream",
+            Self::Json => "application/json",
+            Self::PlainText => "text/plain",
+            Self::PlainTextUtf8 => "text/plain; charset=utf-8",
+            Self::Other(text) => return ByteString::from(&**text),
+        })
+    }
+
+    pub fn has_media_type(&self, media_type: &MediaType) -> bool {
+        match self {
+            Self::OctetStream => matches!(media_type, MediaType::OctetStream),
+            Self::Json => matches!(media_type, MediaType::Json),
+            Self::PlainText | Self::PlainTextUtf8 => matches!(media_type, MediaType::PlainText),
+            Self::Other(text) => media_type.matches_content_type(text),
+        }
+    }
+}
+
+/// One producer's state on one stream, in its current epoch.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Producer {
+    pub id: SmallVec<[u8; 40]>,
+    pub epoch: u64,
+    /// The highest accepted sequence number.
+    pub sequence: u64,
+    /// The receipt of `sequence`.
+    pub end_offset: StreamOffset,
+    /// The segments that hold the latest receipts. Earlier entries are in page rows.
+    pub segments: SegmentIndex,
+    /// The newest receipt buffer of this epoch. Local to the replica.
+    #[serde(skip)]
+    pub last_buffer: BufferId,
+}
+
+impl Producer {
+    pub fn get_heap_bytes(&self) -> usize {
+        self.segments.get_heap_bytes() + if self.id.spilled() { self.id.capacity() } else { 0 }
+    }
+}
+
+/// The current incarnation of a stream name.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StreamRow {
+    pub stream_id: StreamId,
+    pub content_type: ContentType,
+    pub expiry: Expiry,
+    pub lifecycle: Lifecycle,
+    pub tail_offset: StreamOffset,
+    /// With [`Expiry::IdleSeconds`], the committed deadline. Otherwise zero.
+    pub idle_deadline: UnixMillis,
+    /// The time in the key of the stream's expiry index row. At most [`Self::get_index_time`].
+    pub indexed_time: UnixMillis,
+    /// The last `Stream-Seq`.
+    pub stream_sequence: Option<Vec<u8>>,
+    /// The latest segments that hold a run of the stream. Earlier entries are in page rows.
+    pub extents: SegmentIndex,
+    pub producers: SmallVec<[Producer; 1]>,
+    /// The newest run buffer. Local to the replica.
+    #[serde(skip)]
+    pub last_buffer: BufferId,
+}
+
+impl StreamRow {
+    pub fn get_info(&self) -> StreamInfo {
+        StreamInfo {
+            stream_id: self.stream_id,
+            content_type: self.content_type.get_text(),
+            start_offset: self.lifecycle.start_offset,
+            tail_offset: self.tail_offset,
+            close_reason: self.lifecycle.close_reason,
+            expiry: self.expiry,
+        }
+    }
+
+    pub fn build_token(&self, offset: StreamOffset) -> OffsetToken {
+        OffsetToken { stream_id: self.stream_id, offset }
+    }
+
+    /// Returns the offset of `token` if it belongs to this incarnation and is not after the tail.
+    pub fn resolve_token(&self, token: OffsetToken) -> Result<StreamOffset, Rejection> {
+        if token.stream_id != StreamId(0) && token.stream_id != self.stream_id {
+            Err(Rejection::IncarnationMismatch)
+        } else if token.offset > self.tail_offset {
+            Err(Rejection::OffsetBeyondTail(self.build_token(self.tail_offset)))
+        } else {
+            Ok(token.offset)
+        }
+    }
+
+    pub fn find_inline_producer(&self, producer_id: &[u8]) -> Option<usize> {
+        self.producers.iter().position(|producer| *producer.id == *producer_id)
+    }
+
+    /// Returns whether the state of `producer_id`, if any, is in a row of its own.
+    pub fn is_producer_spilled(&self, producer_id: &[u8]) -> bool {
+        self.producers.len() == MAX_INLINE_PRODUCER_COUNT && self.find_inline_producer(producer_id).is_none()
+    }
+
+    /// Returns the time under which an up-to-date expiry index lists the stream.
+    pub fn get_index_time(&self) -> UnixMillis {
+        match self.expiry {
+            Expiry::Retention => self.lifecycle.last_append_time,
+            Expiry::IdleSeconds(_) => self.idle_deadline,
+            Expiry::At(deadline) => deadline,
+        }
+    }
+
+    pub fn build_expiry_key(&self) -> RowKey {
+        let tag = if self.expiry == Expiry::Retention { keys::RETENTION_TAG } else { keys::DEADLINE_TAG };
+        keys::build_expiry_key(tag, self.indexed_time, self.stream_id)
+    }
+
+    /// Returns whether the deadline has passed. Without `retention_ms`, retention has no deadline.
+    pub fn is_expired(&self, time: QuorumTime, retention_ms: Option<u64>) -> bool {
+        let delay_ms = if matches!(self.expiry, Expiry::Retention) { retention_ms } else { Some(0) };
+        delay_ms.is_some_and(|delay_ms| self.get_index_time().saturating_add(delay_ms) <= time.earliest)
+    }
+
+    /// Returns whether less than one `Stream-TTL` remains.
+    pub fn needs_renewal(&self, time: QuorumTime) -> bool {
+        matches!(self.expiry, Expiry::IdleSeconds(seconds)
+            if self.idle_deadline < time.get_latest().saturating_add(seconds.saturating_mul(1000)))
+    }
+
+    /// Moves the deadline to one `Stream-TTL` plus 10% after `time`, so that most reads need no renewal.
+    pub fn renew_deadline(&mut self, time: QuorumTime) {
+        if let Expiry::IdleSeconds(seconds) = self.expiry {
+            let deadline = time.get_latest().saturating_add(seconds.saturating_mul(1100));
+            self.idle_deadline = self.idle_deadline.max(deadline);
+        }
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        let content_type_bytes = match &self.content_type {
+            ContentType::Other(text) => text.len(),
+            _ => 0,
+        };
+        let producer_count = if self.producers.spilled() { self.producers.capacity() } else { 0 };
+        content_type_bytes
+            + self.stream_sequence.as_ref().map_or(0, Vec::capacity)
+            + self.extents.get_heap_bytes()
+            + producer_count * size_of::<Producer>()
+            + self.producers.iter().map(Producer::get_heap_bytes).sum::<usize>()
+    }
+}
+
+/// Records that stored bytes of a stream have become garbage.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tombstone {
+    /// The segment whose descriptor records the removal.
+    pub segment_id: SegmentId,
+    /// The incarnation.
+    pub stream_id: StreamId,
+    /// Lower bound of the time of the removal.
+    pub time: UnixMillis,
+    /// What was removed.
+    pub kind: TombstoneKind,
+    /// The extents that were in the stream's row. Earlier ones are in page rows.
+    pub extents: SegmentIndex,
+}
+
+/// What a [`Tombstone`] removed.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TombstoneKind {
+    /// The whole stream, by deletion or expiry. Its page and producer rows are garbage too.
+    Deleted,
+    /// A prefix of the stream. Its receipts remain in use.
+    Trimmed {
+        /// The stream's name.
+        name: StreamName,
+        /// The first retained offset.
+        start_offset: StreamOffset,
+    },
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reject_unknown_format_version() {
+        let error = decode_value::<u8>(&[2, 0]).unwrap_err();
+        assert_eq!(error.to_string(), "row format version is 2; expected 1");
+    }
+}

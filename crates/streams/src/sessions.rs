@@ -1,0 +1,122 @@
+//! Gateway sessions, which deduplicate a router's retries of operations without a producer tuple.
+//!
+//! A group has a fixed number of bucket rows, each with a bounded number of sessions. Eviction depends
+//! only on the log. It can turn a retry into [`Rejection::SessionExpired`], never into a second
+//! execution: a request that ran at index `i` has `known_index < i`, and evicting its session raises
+//! the bucket's `evicted_index` to at least `i`.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use tailwater_types::{LogIndex, Outcome, Rejection, SessionTag, UnixMillis};
+
+const MAX_SESSIONS_PER_BUCKET: usize = 16;
+const MAX_OUTCOMES_PER_SESSION: usize = 4096;
+/// A new session evicts the sessions in its bucket that have been idle this long.
+const IDLE_TIMEOUT_MS: u64 = 3_600_000;
+
+/// Returns which of a group's 256 buckets holds `session_id`.
+pub(crate) fn get_bucket_index(session_id: u64) -> u8 {
+    (session_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Session {
+    session_id: u64,
+    /// The bucket's `evicted_index` when this session was added. Later evictions do not affect it.
+    minimum_known_index: LogIndex,
+    last_index: LogIndex,
+    last_time: UnixMillis,
+    /// Requests below this sequence number are refused.
+    low_water: u64,
+    /// In ascending order of sequence number, all at or above `low_water`.
+    outcomes: VecDeque<(u64, Outcome)>,
+}
+
+impl Session {
+    fn raise_low_water(&mut self, low_water: u64) {
+        self.low_water = self.low_water.max(low_water);
+        while self.outcomes.front().is_some_and(|&(sequence, _)| sequence < self.low_water) {
+            self.outcomes.pop_front();
+        }
+    }
+
+    fn find_outcome_index(&self, sequence: u64) -> Result<usize, usize> {
+        self.outcomes.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SessionBucket {
+    /// The last log index used by any session evicted from this bucket.
+    evicted_index: LogIndex,
+    sessions: Vec<Session>,
+}
+
+impl SessionBucket {
+    /// Returns the answer to a request that must not be executed. Otherwise the caller executes it and
+    /// calls [`Self::record_outcome`].
+    pub fn admit_request(&mut self, tag: &SessionTag, index: LogIndex, time: UnixMillis) -> Option<Outcome> {
+        const EXPIRED: Option<Outcome> = Some(Outcome::Rejected(Rejection::SessionExpired));
+        let session_index = match self.find_session_index(tag) {
+            Some(session_index) => session_index,
+            None if tag.known_index < self.evicted_index => return EXPIRED,
+            None => self.add_session(tag.session_id, time),
+        };
+        let session = &mut self.sessions[session_index];
+        session.last_index = index;
+        session.last_time = time;
+        session.raise_low_water(tag.low_water);
+        match session.find_outcome_index(tag.sequence) {
+            Ok(outcome_index) => Some(session.outcomes[outcome_index].1.clone()),
+            Err(_) if tag.sequence < session.low_water => EXPIRED,
+            Err(_) if tag.known_index < session.minimum_known_index => EXPIRED,
+            Err(_) => None,
+        }
+    }
+
+    pub fn record_outcome(&mut self, tag: &SessionTag, outcome: Outcome) {
+        let session_index = self.find_session_index(tag).expect("an admitted request has a session");
+        let session = &mut self.sessions[session_index];
+        let outcome_index =
+            session.find_outcome_index(tag.sequence).expect_err("an admitted request has no outcome");
+        session.outcomes.insert(outcome_index, (tag.sequence, outcome));
+        if session.outcomes.len() > MAX_OUTCOMES_PER_SESSION {
+            session.raise_low_water(session.outcomes[0].0 + 1);
+        }
+    }
+
+    pub fn get_heap_bytes(&self) -> usize {
+        let outcome_count: usize = self.sessions.iter().map(|session| session.outcomes.capacity()).sum();
+        self.sessions.capacity() * size_of::<Session>() + outcome_count * size_of::<(u64, Outcome)>()
+    }
+
+    fn find_session_index(&self, tag: &SessionTag) -> Option<usize> {
+        self.sessions.iter().position(|session| session.session_id == tag.session_id)
+    }
+
+    /// Evicts the idle sessions, and the least recently used one if the bucket is full.
+    fn add_session(&mut self, session_id: u64, time: UnixMillis) -> usize {
+        let minimum_known_index = self.evicted_index;
+        let is_full = self.sessions.len() == MAX_SESSIONS_PER_BUCKET;
+        let oldest_index = self.sessions.iter().map(|session| session.last_index).min().filter(|_| is_full);
+        self.sessions.retain(|session| {
+            let is_evicted = Some(session.last_index) == oldest_index
+                || time.saturating_sub(session.last_time) > IDLE_TIMEOUT_MS;
+            if is_evicted {
+                self.evicted_index = self.evicted_index.max(session.last_index);
+            }
+            !is_evicted
+        });
+        self.sessions.reserve_exact(1);
+        self.sessions.push(Session {
+            session_id,
+            minimum_known_index,
+            last_index: 0,
+            last_time: time,
+            low_water: 0,
+            outcomes: VecDeque::with_capacity(1),
+        });
+        self.sessions.len() - 1
+    }
+}
