@@ -1,1 +1,25 @@
-//! Sans-I/O request routing, retries and tail subscriptions.
+//! Routes one worker's requests to group leaders, and shares subscriptions among its tails.
+//!
+//! The router performs no I/O and reads no clock. The node passes messages, link resets and time to
+//! a [`RouterHandle`] and flushes its output; the gateway's tasks, on the same thread, await its
+//! futures and poll its [`Tail`]s.
+//!
+//! There are two layers. `requests` finds leaders, retries and detects silent nodes. `tails` uses it
+//! for the reads that open, refresh and catch up tails.
+
+mod chunk;
+mod config;
+mod error;
+mod futures;
+mod handle;
+mod requests;
+mod router;
+mod tail;
+mod tails;
+
+pub use chunk::{Chunk, TailItem};
+pub use config::{RouterConfig, TICK_INTERVAL};
+pub use error::{RouteError, UnavailableCause};
+pub use handle::RouterHandle;
+pub use router::RouterStats;
+pub use tail::Tail;

@@ -1,0 +1,35 @@
+//! Errors, classified by the client's next action.
+
+/// Why a request was not executed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum UnavailableCause {
+    /// The node has not joined a cluster.
+    #[error("the cluster is not initialized")]
+    NotInitialized,
+    /// No leader answered before the request's deadline.
+    #[error("the stream's group has no reachable leader")]
+    NoLeader,
+    /// The hot-storage budget is exhausted.
+    #[error("the hot-storage budget is exhausted")]
+    HotBudgetExhausted,
+    /// A memory or queue limit is reached, on this node or on the leader.
+    #[error("a memory or queue limit is reached")]
+    Overloaded,
+    /// The bytes or the receipt are in storage that cannot be read now.
+    #[error("the object store is unreachable")]
+    StorageUnavailable,
+}
+
+/// Why a request has no result.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum RouteError {
+    /// The request has had no effect and never will (HTTP 503).
+    #[error("not executed: {0}")]
+    Unavailable(UnavailableCause),
+    /// The write may have been executed, or may be executed later (HTTP 504). Never for reads.
+    #[error("the outcome of the write is unknown")]
+    Unknown,
+    /// The stored bytes failed verification.
+    #[error("the stored bytes failed verification")]
+    Corrupt,
+}

@@ -1,0 +1,72 @@
+//! Futures that own a slot in the router, and free it when they finish or are dropped.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use tailwater_types::{Rejection, Reply};
+
+use crate::{RouteError, RouterHandle, Tail};
+
+pub(crate) struct ReplyFuture<F> {
+    handle: RouterHandle,
+    /// The request's slot, or why it was not admitted. Absent after completion.
+    slot: Option<Result<usize, RouteError>>,
+    convert_reply: F,
+}
+
+impl<T, F: Fn(Reply) -> T> ReplyFuture<F> {
+    pub fn new(handle: RouterHandle, slot: Result<usize, RouteError>, convert_reply: F) -> Self {
+        Self { handle, slot: Some(slot), convert_reply }
+    }
+}
+
+impl<T, F: Fn(Reply) -> T + Unpin> Future for ReplyFuture<F> {
+    type Output = Result<T, RouteError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let slot = self.slot.expect("future was polled after completion")?;
+        let result =
+            ready!(self.handle.update_router(|router| router.tails.requests.poll_result(slot, context)));
+        self.slot = None;
+        Poll::Ready(result.map(&self.convert_reply))
+    }
+}
+
+impl<F> Drop for ReplyFuture<F> {
+    fn drop(&mut self) {
+        if let Some(Ok(slot)) = self.slot {
+            self.handle.update_router(|router| router.tails.requests.cancel_request(slot));
+        }
+    }
+}
+
+pub(crate) struct JoinFuture {
+    handle: RouterHandle,
+    /// Absent after completion.
+    slot: Option<usize>,
+}
+
+impl JoinFuture {
+    pub fn new(handle: RouterHandle, slot: usize) -> Self {
+        Self { handle, slot: Some(slot) }
+    }
+}
+
+impl Future for JoinFuture {
+    type Output = Result<Result<Tail, Rejection>, RouteError>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let slot = self.slot.expect("future was polled after completion");
+        let result = ready!(self.handle.update_router(|router| router.tails.poll_join(slot, context)));
+        self.slot = None;
+        Poll::Ready(Ok(result?.map(|reader_slot| Tail::new(self.handle.clone(), reader_slot))))
+    }
+}
+
+impl Drop for JoinFuture {
+    fn drop(&mut self) {
+        if let Some(slot) = self.slot {
+            self.handle.update_router(|router| router.tails.cancel_join(slot));
+        }
+    }
+}

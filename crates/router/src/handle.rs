@@ -1,0 +1,131 @@
+//! The router's interface to the node and to the gateway.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::task::Waker;
+use std::time::Duration;
+
+use tailwater_types::{
+    GroupId, Message, NodeId, Operation, Outbox, Outcome, ReadRequest, ReadResult, ReadStart, Rejection,
+    Reply, StreamName,
+};
+
+use crate::futures::{JoinFuture, ReplyFuture};
+use crate::requests::Owner;
+use crate::router::Router;
+use crate::{RouteError, RouterConfig, RouterStats, Tail};
+
+/// A reference to one worker's router.
+///
+/// Wakers are called while the router is borrowed, so they must only schedule their tasks.
+#[derive(Clone)]
+pub struct RouterHandle(Rc<RefCell<Router>>);
+
+impl RouterHandle {
+    /// Creates a router that knows no replicas.
+    pub fn new(config: RouterConfig) -> Self {
+        Self(Rc::new(RefCell::new(Router::new(config))))
+    }
+
+    /// Runs `update`, then wakes the node if there is something to flush.
+    pub(crate) fn update_router<T>(&self, update: impl FnOnce(&mut Router) -> T) -> T {
+        let mut router = self.0.borrow_mut();
+        let result = update(&mut router);
+        router.request_flush();
+        result
+    }
+
+    pub(crate) fn inspect_router<T>(&self, inspect: impl FnOnce(&Router) -> T) -> T {
+        inspect(&self.0.borrow())
+    }
+
+    /// Sets the group count once the node has joined a cluster. It cannot change afterwards.
+    pub fn set_group_count(&self, group_count: u32) {
+        self.update_router(|router| router.tails.requests.set_group_count(group_count));
+    }
+
+    /// Sets the placement of `group`. The first replica is the preferred leader.
+    pub fn set_replicas(&self, group: GroupId, replicas: &[NodeId]) {
+        self.update_router(|router| router.tails.requests.set_replicas(group, replicas));
+    }
+
+    /// Sets the waker that is woken whenever [`Self::flush`] has work.
+    pub fn set_waker(&self, waker: Waker) {
+        self.update_router(|router| {
+            router.node_waker = Some(waker);
+            router.is_flush_requested = false;
+        });
+    }
+
+    /// Handles a `Reply`, `Push`, `SubscriptionsLost` or `Pong`. The node answers `Ping` itself.
+    pub fn receive(&self, from: NodeId, message: Message, now: Duration) {
+        self.update_router(|router| router.receive(from, message, now));
+    }
+
+    /// Reports that messages from or to `node` may have been lost.
+    pub fn handle_link_reset(&self, node: NodeId, now: Duration) {
+        self.update_router(|router| router.handle_link_reset(node, now));
+    }
+
+    /// Runs timers. Call it every [`crate::TICK_INTERVAL`].
+    pub fn tick(&self, now: Duration) {
+        self.update_router(|router| router.tick(now));
+    }
+
+    /// Sends the queued messages, and wakes one time slice of the readers of large streams.
+    ///
+    /// Let other tasks run between calls. `outbox` must not call the router.
+    pub fn flush(&self, outbox: &mut impl Outbox) {
+        self.update_router(|router| router.flush(outbox));
+    }
+
+    /// Makes all current and future tails yield [`crate::TailItem::Draining`]. Requests continue.
+    pub fn begin_drain(&self) {
+        self.update_router(|router| router.tails.begin_drain());
+    }
+
+    /// Returns the current load.
+    pub fn get_stats(&self) -> RouterStats {
+        self.inspect_router(Router::get_stats)
+    }
+
+    /// Executes `operation` at most once, retrying through elections for up to 20 s.
+    ///
+    /// The request is submitted by this call, not by the first poll. Dropping the future stops the
+    /// retries; an attempt that was already submitted may still be executed.
+    pub fn write(
+        &self,
+        name: StreamName,
+        operation: Operation,
+    ) -> impl Future<Output = Result<Outcome, RouteError>> + Unpin + use<> {
+        let slot = self.update_router(|router| router.tails.requests.submit_write(name, operation));
+        ReplyFuture::new(self.clone(), slot, |reply| match reply {
+            Reply::Applied { outcome, .. } => outcome,
+            other => unreachable!("a write finished with {other:?}"),
+        })
+    }
+
+    /// Reads one page, which is shorter than `request.max_bytes` under memory pressure.
+    /// `request.subscribes` is ignored.
+    pub fn read(
+        &self,
+        request: ReadRequest,
+    ) -> impl Future<Output = Result<ReadResult, RouteError>> + Unpin + use<> {
+        let request = ReadRequest { subscribes: false, ..request };
+        let slot =
+            self.update_router(|router| router.tails.requests.submit_read(request, Owner::Client(None)));
+        ReplyFuture::new(self.clone(), slot, |reply| match reply {
+            Reply::Read(result) => result,
+            other => unreachable!("a read finished with {other:?}"),
+        })
+    }
+
+    /// Opens a tail that sees every append acknowledged before this call, and all later ones.
+    pub fn open_tail(
+        &self,
+        name: StreamName,
+        start: ReadStart,
+    ) -> impl Future<Output = Result<Result<Tail, Rejection>, RouteError>> + Unpin + use<> {
+        JoinFuture::new(self.clone(), self.update_router(|router| router.tails.begin_join(name, start)))
+    }
+}

@@ -1,0 +1,333 @@
+//! The table of unfinished requests: admission, attempts and results.
+
+mod peers;
+mod retry;
+mod route;
+mod search;
+
+use std::collections::BTreeMap;
+use std::task::{Context, Poll, Waker};
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use slab::Slab;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{
+    GroupId, Message, NodeId, Operation, ReadRequest, ReadResult, Reply, Request, SessionTag, StreamCommand,
+    StreamName,
+};
+
+use self::peers::Peers;
+use self::route::{Route, Search};
+use crate::config::Millis;
+use crate::tails::TailRead;
+use crate::{RouteError, RouterConfig, UnavailableCause};
+
+/// A request is retried for this long.
+const REQUEST_TIMEOUT: Millis = 20_000;
+/// The backstop for a lost attempt on a responsive node. It doubles with each timeout.
+const FIRST_ATTEMPT_TIMEOUT: Millis = 3_000;
+pub(crate) const MAX_ATTEMPT_TIMEOUT: Millis = 12_000;
+/// A request ID is the attempt number followed by this many bits of slot index.
+const SLOT_BITS: u32 = 20;
+/// The other half of the slots is for probes and refreshes, which are not subject to admission.
+const MAX_ADMITTED_COUNT: usize = 1 << (SLOT_BITS - 1);
+/// Charged for each request in addition to its payload.
+const REQUEST_OVERHEAD_BYTES: usize = 1024;
+/// The page size limit while more than half of the budget is in use.
+const REDUCED_PAGE_BYTES: usize = 8 << 10;
+
+/// Who receives a request's result.
+pub(crate) enum Owner {
+    /// A future, which takes it with [`Requests::poll_result`].
+    Client(Option<Waker>),
+    /// The leader search that probes this node.
+    Probe(NodeId),
+    /// The tails layer, which takes it from [`Requests::completions`].
+    Tails(TailRead),
+}
+
+/// One transmission of a request.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    pub node: NodeId,
+    /// Increases with each attempt of this router.
+    pub number: u64,
+    deadline: Millis,
+}
+
+enum State {
+    Waiting,
+    InFlight(Attempt),
+    Finished(Result<Reply, RouteError>),
+}
+
+struct Entry {
+    group: GroupId,
+    /// The submission order.
+    sequence: u64,
+    request: Request,
+    owner: Owner,
+    state: State,
+    reserved_bytes: usize,
+    deadline: Millis,
+    attempt_timeout: Millis,
+    /// Whether an earlier attempt of this write may have been, or may yet be, executed.
+    is_ambiguous: bool,
+}
+
+/// The result of a read of the tails layer, with the attempt that produced it.
+pub(crate) struct Completion {
+    pub read: TailRead,
+    pub result: Result<(ReadResult, Attempt), RouteError>,
+}
+
+pub(crate) struct Requests {
+    pub config: RouterConfig,
+    pub now: Millis,
+    pub peers: Peers,
+    pub outgoing: Vec<(NodeId, Message)>,
+    pub completions: Vec<Completion>,
+    entries: Slab<Entry>,
+    /// Indexed by group.
+    routes: Vec<Route>,
+    searches: BTreeMap<GroupId, Search>,
+    reserved_bytes: usize,
+    session_id: u64,
+    last_sequence: u64,
+    /// Starts at a random value, so that replies to an earlier process run match no attempt.
+    last_attempt_number: u64,
+    next_timeout_check: Millis,
+}
+
+fn get_stream_name(request: &Request) -> &StreamName {
+    match request {
+        Request::Write(command) => &command.name,
+        Request::Read(read) => &read.name,
+    }
+}
+
+fn build_request_id(attempt_number: u64, slot: usize) -> u64 {
+    attempt_number << SLOT_BITS | slot as u64
+}
+
+impl Requests {
+    pub fn new(config: RouterConfig) -> Self {
+        let worker_key = u64::from(config.node_id.0) << 8 | u64::from(config.worker);
+        let mut random =
+            SmallRng::seed_from_u64(SmallRng::seed_from_u64(config.seed).random::<u64>() ^ worker_key);
+        let mut requests = Self {
+            config,
+            now: 0,
+            peers: Peers::default(),
+            outgoing: Vec::new(),
+            completions: Vec::new(),
+            entries: Slab::new(),
+            routes: Vec::new(),
+            searches: BTreeMap::new(),
+            reserved_bytes: 0,
+            session_id: random.random(),
+            last_sequence: 0,
+            last_attempt_number: random.random::<u64>() >> SLOT_BITS,
+            next_timeout_check: 0,
+        };
+        requests.set_group_count(config.group_count);
+        requests
+    }
+
+    pub fn set_group_count(&mut self, group_count: u32) {
+        let previous_count = std::mem::replace(&mut self.config.group_count, group_count);
+        assert!(
+            previous_count == 0 || previous_count == group_count,
+            "group_count changed from {previous_count} to {group_count}"
+        );
+        self.ensure_route_count(group_count as usize);
+    }
+
+    fn ensure_route_count(&mut self, route_count: usize) {
+        self.routes.resize_with(route_count.max(self.routes.len()), Route::default);
+    }
+
+    /// Ignores groups that own no stream, such as the metadata group.
+    pub fn set_replicas(&mut self, group: GroupId, replicas: &[NodeId]) {
+        if self.config.group_count == 0 {
+            self.ensure_route_count(group.0 as usize + 1);
+        }
+        let Some(route) = self.routes.get_mut(group.0 as usize) else { return };
+        if route.replicas.is_empty() && !self.searches.contains_key(&group) {
+            route.leader = replicas.first().copied().filter(|node| !self.peers.is_suspect(*node));
+        }
+        route.replicas = replicas.into();
+    }
+
+    pub fn get_group(&self, name: &StreamName) -> Result<GroupId, RouteError> {
+        match self.config.group_count {
+            0 => Err(RouteError::Unavailable(UnavailableCause::NotInitialized)),
+            group_count => Ok(name.get_group(group_count)),
+        }
+    }
+
+    pub fn get_request_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub fn get_reserved_bytes(&self) -> usize {
+        self.reserved_bytes
+    }
+
+    /// Attempts sent after this call have higher numbers.
+    pub fn get_last_attempt_number(&self) -> u64 {
+        self.last_attempt_number
+    }
+
+    /// A request that exceeds the whole budget is admitted when it is alone.
+    fn check_admission(&self, byte_count: usize) -> Result<(), RouteError> {
+        let fits = self.reserved_bytes + byte_count <= self.config.get_request_budget_bytes();
+        if (fits || self.reserved_bytes == 0) && self.entries.len() < MAX_ADMITTED_COUNT {
+            Ok(())
+        } else {
+            Err(RouteError::Unavailable(UnavailableCause::Overloaded))
+        }
+    }
+
+    /// Returns the request's slot.
+    pub fn submit_write(&mut self, name: StreamName, operation: Operation) -> Result<usize, RouteError> {
+        let group = self.get_group(&name)?;
+        let byte_count = REQUEST_OVERHEAD_BYTES + operation.get_byte_count();
+        self.check_admission(byte_count)?;
+        let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
+        let request = Request::Write(StreamCommand { name, session, operation });
+        let slot = self.insert_entry(group, request, Owner::Client(None), byte_count);
+        self.dispatch_request(slot);
+        Ok(slot)
+    }
+
+    /// Reserves the page size, which is reduced under memory pressure. Returns the request's slot.
+    pub fn submit_read(&mut self, mut read: ReadRequest, owner: Owner) -> Result<usize, RouteError> {
+        let group = self.get_group(&read.name)?;
+        let free_bytes = (self.config.get_request_budget_bytes() / 2).saturating_sub(self.reserved_bytes);
+        read.max_bytes = read.max_bytes.min(free_bytes.clamp(REDUCED_PAGE_BYTES, MAX_READ_PAGE_BYTES) as u32);
+        let byte_count = REQUEST_OVERHEAD_BYTES + read.max_bytes as usize;
+        self.check_admission(byte_count)?;
+        let slot = self.insert_entry(group, Request::Read(read), owner, byte_count);
+        self.dispatch_request(slot);
+        Ok(slot)
+    }
+
+    /// Submits a read without admission. The caller bounds the number of such reads.
+    pub fn submit_paced_read(&mut self, group: GroupId, read: ReadRequest, owner: TailRead) {
+        let slot = self.insert_entry(group, Request::Read(read), Owner::Tails(owner), 0);
+        self.dispatch_request(slot);
+    }
+
+    fn begin_session_request(&mut self, group: GroupId) -> SessionTag {
+        self.last_sequence += 1;
+        let route = &mut self.routes[group.0 as usize];
+        route.session_sequences.push_back(self.last_sequence);
+        SessionTag {
+            session_id: self.session_id,
+            sequence: self.last_sequence,
+            low_water: route.session_sequences[0],
+            known_index: route.known_index,
+        }
+    }
+
+    fn insert_entry(&mut self, group: GroupId, request: Request, owner: Owner, byte_count: usize) -> usize {
+        self.last_sequence += 1;
+        self.reserved_bytes += byte_count;
+        let slot = self.entries.insert(Entry {
+            group,
+            sequence: self.last_sequence,
+            request,
+            owner,
+            state: State::Waiting,
+            reserved_bytes: byte_count,
+            deadline: self.now + REQUEST_TIMEOUT,
+            attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
+            is_ambiguous: false,
+        });
+        assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
+        slot
+    }
+
+    /// Sends a waiting request to the presumed leader, or queues it until one is found.
+    fn dispatch_request(&mut self, slot: usize) {
+        match self.routes[self.entries[slot].group.0 as usize].leader {
+            Some(leader) => self.send_attempt(slot, leader),
+            None => self.wait_for_leader(slot),
+        }
+    }
+
+    fn send_attempt(&mut self, slot: usize, node: NodeId) {
+        self.last_attempt_number += 1;
+        let number = self.last_attempt_number;
+        let entry = &mut self.entries[slot];
+        entry.state = State::InFlight(Attempt { node, number, deadline: self.now + entry.attempt_timeout });
+        self.peers.add_attempt(node, self.now);
+        let message = Message::Request {
+            group: entry.group,
+            worker: self.config.worker,
+            request_id: build_request_id(number, slot),
+            request: entry.request.clone(),
+        };
+        self.outgoing.push((node, message));
+    }
+
+    /// Stops waiting for the reply to the current attempt, if there is one.
+    fn end_attempt(&mut self, slot: usize) -> Option<Attempt> {
+        let state = &mut self.entries[slot].state;
+        let State::InFlight(attempt) = *state else { return None };
+        *state = State::Waiting;
+        self.peers.remove_attempt(attempt.node);
+        Some(attempt)
+    }
+
+    /// Hands the result of a request without a current attempt to its owner.
+    fn finish_request(&mut self, slot: usize, result: Result<(Reply, Attempt), RouteError>) {
+        let entry = &mut self.entries[slot];
+        if let Owner::Client(waker) = &mut entry.owner {
+            entry.state = State::Finished(result.map(|(reply, _)| reply));
+            if let Some(waker) = waker.take() {
+                waker.wake();
+            }
+        } else if let Owner::Tails(read) = self.remove_entry(slot).owner {
+            let result = result.map(|(reply, attempt)| match reply {
+                Reply::Read(result) => (result, attempt),
+                other => unreachable!("a read finished with {other:?}"),
+            });
+            self.completions.push(Completion { read, result });
+        }
+    }
+
+    fn remove_entry(&mut self, slot: usize) -> Entry {
+        self.end_attempt(slot);
+        let entry = self.entries.remove(slot);
+        self.reserved_bytes -= entry.reserved_bytes;
+        let route = &mut self.routes[entry.group.0 as usize];
+        if let Request::Write(StreamCommand { session: Some(session), .. }) = &entry.request {
+            route.finish_session_request(session.sequence);
+        }
+        if let Owner::Probe(probed_node) = entry.owner {
+            route.probed_nodes.retain(|node| *node != probed_node);
+        }
+        entry
+    }
+
+    /// Abandons a client's request, finished or not, and frees its slot.
+    pub fn cancel_request(&mut self, slot: usize) {
+        self.remove_entry(slot);
+    }
+
+    /// Frees the slot when it returns `Ready`.
+    pub fn poll_result(&mut self, slot: usize, context: &Context<'_>) -> Poll<Result<Reply, RouteError>> {
+        let entry = &mut self.entries[slot];
+        if !matches!(entry.state, State::Finished(_)) {
+            entry.owner = Owner::Client(Some(context.waker().clone()));
+            return Poll::Pending;
+        }
+        match self.remove_entry(slot).state {
+            State::Finished(result) => Poll::Ready(result),
+            _ => unreachable!("request in slot {slot} is finished"),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! What follows an attempt: a result or another attempt.
+
+use tailwater_types::{NodeId, Outcome, Refusal, Rejection, Reply, Request, StreamCommand};
+
+use super::{Attempt, Entry, MAX_ATTEMPT_TIMEOUT, Owner, Requests, SLOT_BITS, State, build_request_id};
+use crate::config::Millis;
+use crate::{RouteError, UnavailableCause};
+
+const TIMEOUT_CHECK_INTERVAL: Millis = 100;
+/// A table with more slots than this is shrunk when a burst has passed, to keep its scan short.
+const RETAINED_SLOT_COUNT: usize = 4096;
+
+fn convert_refusal(refusal: Refusal) -> RouteError {
+    match refusal {
+        Refusal::HotBudgetExhausted => RouteError::Unavailable(UnavailableCause::HotBudgetExhausted),
+        Refusal::Overloaded => RouteError::Unavailable(UnavailableCause::Overloaded),
+        Refusal::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
+        Refusal::StorageCorrupt => RouteError::Corrupt,
+    }
+}
+
+impl Entry {
+    /// Returns whether `rejection` of the latest attempt also shows that no other one takes effect.
+    ///
+    /// A session replays its first outcome. A producer's rejections are not recorded: an earlier
+    /// attempt may have been stored before a fence or a deletion, or be stored once a gap is filled.
+    fn is_rejection_final(&self, rejection: &Rejection) -> bool {
+        let has_session = matches!(self.request, Request::Write(StreamCommand { session: Some(_), .. }));
+        match rejection {
+            _ if !self.is_ambiguous => true,
+            Rejection::SessionExpired => false,
+            Rejection::Closed { .. } | Rejection::StreamSequenceRegression | Rejection::StreamFull => true,
+            _ => has_session,
+        }
+    }
+}
+
+impl Requests {
+    /// Ignores replies to attempts that have ended.
+    pub fn receive_reply(&mut self, sender: NodeId, request_id: u64, reply: Reply) {
+        let slot = (request_id % (1 << SLOT_BITS)) as usize;
+        let Some(entry) = self.entries.get(slot) else { return };
+        let State::InFlight(attempt) = entry.state else { return };
+        if attempt.node != sender || build_request_id(attempt.number, slot) != request_id {
+            return;
+        }
+        let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
+        match reply {
+            Reply::Applied { index, .. } if is_write => {
+                self.routes[group.0 as usize].known_index = index;
+                self.end_attempt(slot);
+                self.confirm_leader(group, sender);
+                self.receive_outcome(slot, reply, attempt);
+            }
+            Reply::Read(_) if !is_write => {
+                self.end_attempt(slot);
+                self.finish_request(slot, Ok((reply, attempt)));
+                self.confirm_leader(group, sender);
+            }
+            Reply::Refused(refusal) => {
+                self.fail_request(slot, convert_refusal(refusal));
+                self.confirm_leader(group, sender);
+            }
+            Reply::NotLeader { leader, term, voters } => {
+                self.end_attempt(slot);
+                self.apply_hint(group, sender, leader, term, voters);
+                self.retry_request(slot);
+            }
+            Reply::Unknown | Reply::Applied { .. } | Reply::Read(_) => self.retry_lost_attempt(slot),
+        }
+    }
+
+    fn receive_outcome(&mut self, slot: usize, reply: Reply, attempt: Attempt) {
+        match &reply {
+            Reply::Applied { outcome: Outcome::Rejected(rejection), .. }
+                if !self.entries[slot].is_rejection_final(rejection) =>
+            {
+                self.finish_request(slot, Err(RouteError::Unknown));
+            }
+            Reply::Applied { outcome: Outcome::Rejected(Rejection::SessionExpired), .. } => {
+                self.replace_session_tag(slot);
+                self.retry_request(slot);
+            }
+            _ => self.finish_request(slot, Ok((reply, attempt))),
+        }
+    }
+
+    /// Makes a write that was never executed a new request of the session.
+    fn replace_session_tag(&mut self, slot: usize) {
+        let entry = &self.entries[slot];
+        let Request::Write(StreamCommand { session: Some(expired_tag), .. }) = entry.request else { return };
+        let group = entry.group;
+        self.routes[group.0 as usize].finish_session_request(expired_tag.sequence);
+        let new_tag = self.begin_session_request(group);
+        if let Request::Write(command) = &mut self.entries[slot].request {
+            command.session = Some(new_tag);
+        }
+    }
+
+    fn retry_request(&mut self, slot: usize) {
+        match self.entries[slot].owner {
+            Owner::Probe(_) => drop(self.remove_entry(slot)),
+            _ => self.dispatch_request(slot),
+        }
+    }
+
+    /// Gives up on the current attempt without knowing its effect.
+    fn abandon_attempt(&mut self, slot: usize) -> Option<Attempt> {
+        let attempt = self.end_attempt(slot)?;
+        let entry = &mut self.entries[slot];
+        entry.is_ambiguous = matches!(entry.request, Request::Write(_));
+        Some(attempt)
+    }
+
+    fn retry_lost_attempt(&mut self, slot: usize) {
+        let Some(attempt) = self.abandon_attempt(slot) else { return };
+        let entry = &self.entries[slot];
+        if !matches!(entry.owner, Owner::Probe(_)) {
+            self.routes[entry.group.0 as usize].forget_leader(attempt.node);
+        }
+        self.retry_request(slot);
+    }
+
+    /// `error` describes the current attempt, if any, which must have had no effect.
+    fn fail_request(&mut self, slot: usize, error: RouteError) {
+        self.end_attempt(slot);
+        let error = if self.entries[slot].is_ambiguous { RouteError::Unknown } else { error };
+        self.finish_request(slot, Err(error));
+    }
+
+    /// Retries all attempts on `node`, after a link reset, a restart or silence.
+    pub fn handle_node_failure(&mut self, node: NodeId) {
+        self.peers.record_failure(node, self.now);
+        for route in &mut self.routes {
+            route.forget_leader(node);
+        }
+        if !self.peers.has_attempts(node) {
+            return;
+        }
+        let mut lost_attempts: Vec<_> = (self.entries.iter())
+            .filter(|(_, entry)| matches!(entry.state, State::InFlight(attempt) if attempt.node == node))
+            .map(|(slot, entry)| (!matches!(entry.owner, Owner::Probe(_)), entry.sequence, slot))
+            .collect();
+        // Probes end first, so that the searches that start here can probe `node` again.
+        lost_attempts.sort_unstable();
+        for (_, _, slot) in lost_attempts {
+            self.retry_lost_attempt(slot);
+        }
+    }
+
+    pub fn advance_timers(&mut self) {
+        if self.now >= self.next_timeout_check {
+            self.next_timeout_check = self.now + TIMEOUT_CHECK_INTERVAL;
+            self.check_timeouts();
+        }
+        self.advance_searches();
+    }
+
+    fn check_timeouts(&mut self) {
+        let is_overdue = |entry: &Entry| match entry.state {
+            State::Waiting => self.now >= entry.deadline,
+            State::InFlight(attempt) => self.now >= entry.deadline.min(attempt.deadline),
+            State::Finished(_) => false,
+        };
+        let overdue_entries = self.entries.iter().filter(|(_, entry)| is_overdue(entry));
+        for slot in overdue_entries.map(|(slot, _)| slot).collect::<Vec<_>>() {
+            let entry = &mut self.entries[slot];
+            if self.now >= entry.deadline {
+                self.abandon_attempt(slot);
+                self.fail_request(slot, RouteError::Unavailable(UnavailableCause::NoLeader));
+            } else {
+                entry.attempt_timeout = (2 * entry.attempt_timeout).min(MAX_ATTEMPT_TIMEOUT);
+                self.retry_lost_attempt(slot);
+            }
+        }
+        if self.entries.capacity() > RETAINED_SLOT_COUNT.max(8 * self.entries.len()) {
+            self.entries.shrink_to_fit();
+        }
+    }
+}

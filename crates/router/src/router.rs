@@ -1,0 +1,117 @@
+//! The sans-I/O core: its clock, its inputs and its output.
+
+use std::task::Waker;
+use std::time::Duration;
+
+use tailwater_types::{Message, NodeId, Outbox};
+
+use crate::RouterConfig;
+use crate::config::Millis;
+use crate::tails::{StreamKey, Tails};
+
+/// The router's clock advances by at most this much for each input. A pause of this process
+/// therefore neither makes peers look silent nor uses up the timeouts of requests.
+const MAX_CLOCK_STEP: Millis = 100;
+
+/// A router's current load.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RouterStats {
+    /// Unfinished requests, including the router's own.
+    pub request_count: usize,
+    /// Bytes that those requests have reserved.
+    pub request_bytes: usize,
+    /// Subscribed streams.
+    pub subscription_count: usize,
+    /// Tails that are open or being opened.
+    pub tail_count: usize,
+    /// Bytes in the subscriptions' windows.
+    pub window_bytes: usize,
+}
+
+pub(crate) struct Router {
+    pub tails: Tails,
+    pub node_waker: Option<Waker>,
+    /// Whether `node_waker` has been woken since the last flush.
+    pub is_flush_requested: bool,
+    last_input_time: Millis,
+}
+
+impl Router {
+    pub fn new(config: RouterConfig) -> Self {
+        Self { tails: Tails::new(config), node_waker: None, is_flush_requested: false, last_input_time: 0 }
+    }
+
+    fn advance_clock(&mut self, now: Duration) {
+        let elapsed_time = (now.as_millis() as Millis).saturating_sub(self.last_input_time);
+        self.last_input_time += elapsed_time;
+        self.tails.requests.now += elapsed_time.min(MAX_CLOCK_STEP);
+    }
+
+    pub fn receive(&mut self, sender: NodeId, message: Message, now: Duration) {
+        self.advance_clock(now);
+        let requests = &mut self.tails.requests;
+        requests.peers.record_message(sender, requests.now);
+        match message {
+            Message::Reply { request_id, reply, .. } => requests.receive_reply(sender, request_id, reply),
+            Message::Push { group, stream_id, event, .. } => {
+                self.tails.receive_push(sender, StreamKey { group, stream_id }, event);
+            }
+            Message::SubscriptionsLost { group } => self.tails.handle_subscriptions_lost(sender, group),
+            Message::Pong { run_id, .. } if requests.peers.record_run_id(sender, run_id) => {
+                self.tails.handle_node_failure(sender);
+            }
+            _ => {}
+        }
+        self.tails.process_completions();
+    }
+
+    pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
+        self.advance_clock(now);
+        self.tails.handle_node_failure(node);
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.advance_clock(now);
+        let requests = &mut self.tails.requests;
+        let RouterConfig { node_id, worker, .. } = requests.config;
+        let check = requests.peers.check_liveness(node_id, requests.now);
+        requests
+            .outgoing
+            .extend(check.nodes_to_ping.into_iter().map(|node| (node, Message::Ping { worker })));
+        for node in check.silent_nodes {
+            self.tails.handle_node_failure(node);
+        }
+        self.tails.requests.advance_timers();
+        self.tails.process_completions();
+        self.tails.advance_timers();
+    }
+
+    pub fn flush(&mut self, outbox: &mut impl Outbox) {
+        self.is_flush_requested = false;
+        self.tails.run_time_slice();
+        for (destination, message) in self.tails.requests.outgoing.drain(..) {
+            outbox.send(destination, message);
+        }
+    }
+
+    /// Wakes the node if a flush has work.
+    pub fn request_flush(&mut self) {
+        if !self.is_flush_requested
+            && (!self.tails.requests.outgoing.is_empty() || self.tails.has_deferred_work())
+            && let Some(waker) = &self.node_waker
+        {
+            self.is_flush_requested = true;
+            waker.wake_by_ref();
+        }
+    }
+
+    pub fn get_stats(&self) -> RouterStats {
+        RouterStats {
+            request_count: self.tails.requests.get_request_count(),
+            request_bytes: self.tails.requests.get_reserved_bytes(),
+            subscription_count: self.tails.get_subscription_count(),
+            tail_count: self.tails.get_tail_count(),
+            window_bytes: self.tails.get_window_bytes(),
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! The gateway's view of one reader.
+
+use std::fmt;
+use std::task::{Context, Poll};
+
+use tailwater_types::{StreamInfo, StreamOffset};
+
+use crate::{RouterHandle, TailItem};
+
+/// A reader's cursor in one incarnation of a stream. It stays open across leader changes.
+pub struct Tail {
+    handle: RouterHandle,
+    slot: usize,
+}
+
+impl Tail {
+    pub(crate) fn new(handle: RouterHandle, slot: usize) -> Self {
+        Self { handle, slot }
+    }
+
+    /// Returns the newest known metadata, at least as new as a read issued after `open_tail` was called.
+    pub fn get_info(&self) -> StreamInfo {
+        self.handle.inspect_router(|router| router.tails.get_reader_info(self.slot).clone())
+    }
+
+    /// Returns the position of the next byte.
+    pub fn get_offset(&self) -> StreamOffset {
+        self.handle.inspect_router(|router| router.tails.get_reader_offset(self.slot))
+    }
+
+    /// Yields the next event. It is pending at the tail of an open stream, also on the first call.
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<TailItem> {
+        self.handle.update_router(|router| router.tails.poll_reader(self.slot, context))
+    }
+}
+
+impl fmt::Debug for Tail {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Tail").field("slot", &self.slot).finish_non_exhaustive()
+    }
+}
+
+impl Drop for Tail {
+    fn drop(&mut self) {
+        self.handle.update_router(|router| router.tails.remove_reader(self.slot));
+    }
+}

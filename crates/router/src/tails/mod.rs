@@ -1,0 +1,138 @@
+//! Tails: readers that share one subscription per stream.
+//!
+//! A subscription knows its stream's metadata and holds a window of recent bytes. A reader is a
+//! position. It takes its next chunk from the window if that has the position, and from a shared
+//! page read otherwise. Pushes are thus only a fast path: it suffices that the subscription learns
+//! the tail offset, and missing, repeated or evicted bytes all take the same fallback.
+
+mod attachment;
+mod fan_out;
+mod fetch;
+mod join;
+mod reader;
+mod refresh;
+mod refresh_queue;
+mod subscription;
+mod window;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tailwater_types::{GroupId, StreamId, StreamName, StreamOffset};
+
+use self::attachment::Attachments;
+use self::fan_out::WakeQueue;
+use self::join::{Join, JoinBatch, JoinQueue};
+use self::reader::Reader;
+use self::refresh_queue::RefreshQueue;
+use self::subscription::Subscription;
+use crate::RouterConfig;
+use crate::config::Millis;
+use crate::requests::{Completion, Requests};
+
+/// One incarnation of a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct StreamKey {
+    pub group: GroupId,
+    pub stream_id: StreamId,
+}
+
+/// The purpose of a read that this layer submits.
+pub(crate) enum TailRead {
+    /// Opens tails.
+    Join(JoinBatch),
+    /// Subscribes again or renews `Stream-TTL`.
+    Refresh(StreamKey),
+    /// Reads the page at a position that the window lacks.
+    Fetch(StreamKey, StreamOffset),
+}
+
+pub(crate) struct Tails {
+    pub requests: Requests,
+    subscriptions: Slab<Subscription>,
+    subscription_slots: FxHashMap<StreamKey, u32>,
+    readers: Slab<Reader>,
+    joins: Slab<Join>,
+    /// Has an entry for each name with an unfinished join read.
+    join_queues: FxHashMap<StreamName, JoinQueue>,
+    /// The slots of the readers that have asked for each unfinished fetch. Some may be stale.
+    fetches: FxHashMap<(StreamKey, StreamOffset), Vec<u32>>,
+    /// Failed fetches with their retry times, ascending.
+    delayed_fetches: VecDeque<(Millis, StreamKey, StreamOffset)>,
+    attachments: Attachments,
+    refresh_queue: RefreshQueue,
+    wake_queue: WakeQueue,
+    /// At most one timer for each subscription slot. An idle subscription without a TTL has none.
+    timers: BTreeSet<(Millis, u32)>,
+    window_bytes: usize,
+    is_draining: bool,
+}
+
+impl Tails {
+    pub fn new(config: RouterConfig) -> Self {
+        Self {
+            requests: Requests::new(config),
+            subscriptions: Slab::new(),
+            subscription_slots: FxHashMap::default(),
+            readers: Slab::new(),
+            joins: Slab::new(),
+            join_queues: FxHashMap::default(),
+            fetches: FxHashMap::default(),
+            delayed_fetches: VecDeque::new(),
+            attachments: Attachments::default(),
+            refresh_queue: RefreshQueue::default(),
+            wake_queue: WakeQueue::default(),
+            timers: BTreeSet::new(),
+            window_bytes: 0,
+            is_draining: false,
+        }
+    }
+
+    pub fn get_subscription_count(&self) -> usize {
+        self.subscriptions.len()
+    }
+
+    /// Includes the tails that are being opened.
+    pub fn get_tail_count(&self) -> usize {
+        self.readers.len() + self.joins.len()
+    }
+
+    pub fn get_window_bytes(&self) -> usize {
+        self.window_bytes
+    }
+
+    fn find_subscription(&self, stream: StreamKey) -> Option<usize> {
+        self.subscription_slots.get(&stream).map(|slot| *slot as usize)
+    }
+
+    /// Must follow every call that can finish a request.
+    pub fn process_completions(&mut self) {
+        while let Some(Completion { read, result }) = self.requests.completions.pop() {
+            match read {
+                TailRead::Join(batch) => self.finish_join_read(batch, result),
+                TailRead::Refresh(stream) => self.finish_refresh(stream, result),
+                TailRead::Fetch(stream, offset) => {
+                    self.finish_fetch(stream, offset, result.map(|(result, _)| result));
+                }
+            }
+        }
+    }
+
+    pub fn advance_timers(&mut self) {
+        self.attachments.expire_endings(self.requests.now);
+        self.refresh_queue.refill_tokens();
+        self.retry_delayed_fetches();
+        self.run_subscription_timers();
+    }
+
+    /// Runs a bounded part of the deferred work.
+    pub fn run_time_slice(&mut self) {
+        self.submit_refreshes();
+        self.wake_next_readers();
+    }
+
+    pub fn has_deferred_work(&self) -> bool {
+        !self.wake_queue.is_empty() || self.refresh_queue.has_ready_work()
+    }
+}

@@ -1,0 +1,133 @@
+//! Readers: positions in a subscribed stream.
+
+use std::rc::Rc;
+use std::task::{Context, Poll, Waker};
+
+use tailwater_types::{Bytes, StreamInfo, StreamOffset};
+
+use super::Tails;
+use super::window::{build_chunk, is_chunk_current};
+use crate::{Chunk, TailItem};
+
+pub(super) struct Reader {
+    pub subscription_slot: u32,
+    /// This reader's index in its subscription's `reader_slots`.
+    index: u32,
+    /// Invariant: at most the subscription's tail offset.
+    pub offset: StreamOffset,
+    pub waker: Option<Waker>,
+    /// The result of a read at `offset`.
+    pub next_item: Option<TailItem>,
+    /// Whether the reader waits for a fetch at `offset`.
+    pub is_fetching: bool,
+}
+
+const _: () = assert!(size_of::<Reader>() <= 56);
+
+impl Reader {
+    pub fn wake_task(&mut self) {
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl Tails {
+    /// Returns the reader's slot. `first_page` holds the bytes at `offset`, or is empty.
+    pub(super) fn add_reader(
+        &mut self,
+        subscription_slot: usize,
+        offset: StreamOffset,
+        first_page: Bytes,
+    ) -> usize {
+        let subscription = &mut self.subscriptions[subscription_slot];
+        let first_chunk =
+            (!first_page.is_empty()).then(|| build_chunk(&subscription.info, offset, first_page));
+        let slot = self.readers.insert(Reader {
+            subscription_slot: subscription_slot as u32,
+            index: subscription.reader_slots.len() as u32,
+            offset,
+            waker: None,
+            next_item: first_chunk.map(TailItem::Chunk),
+            is_fetching: false,
+        });
+        subscription.reader_slots.push(slot as u32);
+        slot
+    }
+
+    pub fn remove_reader(&mut self, slot: usize) {
+        let Reader { subscription_slot, index, .. } = self.readers.remove(slot);
+        let reader_slots = &mut self.subscriptions[subscription_slot as usize].reader_slots;
+        reader_slots.swap_remove(index as usize);
+        if let Some(moved_slot) = reader_slots.get(index as usize) {
+            self.readers[*moved_slot as usize].index = index;
+        }
+        self.update_linger(subscription_slot as usize);
+    }
+
+    pub fn get_reader_offset(&self, slot: usize) -> StreamOffset {
+        self.readers[slot].offset
+    }
+
+    pub fn get_reader_info(&self, slot: usize) -> &StreamInfo {
+        &self.subscriptions[self.readers[slot].subscription_slot as usize].info
+    }
+
+    pub fn poll_reader(&mut self, slot: usize, context: &Context<'_>) -> Poll<TailItem> {
+        let item = self.take_next_item(slot);
+        let reader = &mut self.readers[slot];
+        match (&item, &mut reader.waker) {
+            (Some(TailItem::Chunk(chunk)), _) => {
+                assert_eq!(chunk.offset, reader.offset, "chunk is not at the reader's position");
+                reader.offset = chunk.get_end_offset();
+                reader.is_fetching = false;
+            }
+            (Some(_), _) => {}
+            (None, Some(waker)) => waker.clone_from(context.waker()),
+            (None, waker) => *waker = Some(context.waker().clone()),
+        }
+        item.map_or(Poll::Pending, Poll::Ready)
+    }
+
+    /// Starts a fetch if the reader is behind and no bytes are at hand.
+    fn take_next_item(&mut self, slot: usize) -> Option<TailItem> {
+        let reader = &mut self.readers[slot];
+        let (subscription_slot, offset) = (reader.subscription_slot as usize, reader.offset);
+        let subscription = &self.subscriptions[subscription_slot];
+        let (info, is_deleted) = (&subscription.info, subscription.is_deleted);
+        match reader.next_item.take() {
+            Some(TailItem::Chunk(chunk)) if !is_chunk_current(info, &chunk) => {
+                Some(TailItem::Chunk(build_chunk(info, offset, chunk.data.clone())))
+            }
+            Some(item) => Some(item),
+            None if offset == info.tail_offset && info.close_reason.is_some() => {
+                Some(TailItem::Chunk(build_chunk(info, offset, Bytes::new())))
+            }
+            None if self.is_draining => Some(TailItem::Draining),
+            None if offset == info.tail_offset => is_deleted.then_some(TailItem::Deleted),
+            None => match self.read_window(subscription_slot, offset) {
+                Some(chunk) => Some(TailItem::Chunk(chunk)),
+                None if is_deleted => Some(TailItem::Deleted),
+                None => {
+                    self.request_fetch(slot);
+                    None
+                }
+            },
+        }
+    }
+
+    fn read_window(&mut self, subscription_slot: usize, offset: StreamOffset) -> Option<Rc<Chunk>> {
+        let subscription = &self.subscriptions[subscription_slot];
+        let window = subscription.window.as_ref()?;
+        if let Some(chunk) = window.find_chunk(&subscription.info, offset) {
+            return Some(chunk);
+        }
+        let chunk = build_chunk(&subscription.info, offset, window.read_bytes(offset)?);
+        if subscription.reader_slots.len() == 1 {
+            self.update_window(subscription_slot, |window| window.evict_before(chunk.get_end_offset()));
+        } else {
+            self.update_window(subscription_slot, |window| window.cache_chunk(Rc::clone(&chunk)));
+        }
+        Some(chunk)
+    }
+}

@@ -1,0 +1,82 @@
+//! Refreshes: subscribing reads at a subscription's known tail, with its stream ID pinned.
+//!
+//! A refresh replaces a lost subscription, renews `Stream-TTL`, and finds what was missed.
+
+use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadResult, ReadStart, Rejection};
+
+use super::refresh_queue::Priority;
+use super::{StreamKey, TailRead, Tails};
+use crate::RouteError;
+use crate::config::Millis;
+use crate::requests::Attempt;
+
+/// A stream that has changed within this time is refreshed first.
+const RECENT_ACTIVITY_TIME: Millis = 10_000;
+const RETRY_DELAY: Millis = 200;
+const MAX_REFRESHES_PER_SLICE: usize = 128;
+
+impl Tails {
+    pub(super) fn request_refresh(&mut self, slot: usize) {
+        let subscription = &mut self.subscriptions[slot];
+        if subscription.is_deleted || std::mem::replace(&mut subscription.is_refreshing, true) {
+            return;
+        }
+        let is_recent = self.requests.now - subscription.activity_time < RECENT_ACTIVITY_TIME;
+        let can_expire = matches!(subscription.info.expiry, Expiry::IdleSeconds(_));
+        let is_urgent = (is_recent && !subscription.is_finished()) || can_expire;
+        let priority = if is_urgent { Priority::High } else { Priority::Low };
+        self.refresh_queue.push_refresh(subscription.get_stream_key(), priority);
+    }
+
+    pub(super) fn submit_refreshes(&mut self) {
+        for _ in 0..MAX_REFRESHES_PER_SLICE {
+            let Some(stream) = self.refresh_queue.start_refresh(self.requests.config.group_count) else {
+                return;
+            };
+            let Some(slot) = self.find_subscription(stream) else {
+                self.refresh_queue.finish_refresh(stream.group);
+                continue;
+            };
+            let subscription = &self.subscriptions[slot];
+            let tail = OffsetToken { stream_id: stream.stream_id, offset: subscription.info.tail_offset };
+            // Readers fetch missed bytes themselves, so a refresh never waits for the object store.
+            let read = ReadRequest {
+                name: subscription.name.clone(),
+                start: ReadStart::At(tail),
+                max_bytes: 0,
+                renews_ttl: !subscription.reader_slots.is_empty(),
+                subscribes: true,
+            };
+            self.requests.submit_paced_read(stream.group, read, TailRead::Refresh(stream));
+        }
+    }
+
+    pub(super) fn finish_refresh(
+        &mut self,
+        stream: StreamKey,
+        result: Result<(ReadResult, Attempt), RouteError>,
+    ) {
+        self.refresh_queue.finish_refresh(stream.group);
+        let Some(slot) = self.find_subscription(stream) else {
+            if let Ok((Ok(_), attempt)) = result {
+                self.send_unsubscribe(attempt.node, stream);
+            }
+            return;
+        };
+        self.subscriptions[slot].is_refreshing = false;
+        match result {
+            Ok((Ok(page), attempt)) => {
+                self.merge_info(slot, &page.info);
+                self.attach_subscription(slot, attempt);
+                self.schedule_renewal(slot);
+            }
+            Ok((Err(Rejection::NotFound | Rejection::IncarnationMismatch), _)) => self.mark_deleted(slot),
+            Ok((Err(Rejection::OffsetTrimmed(start)), _)) => {
+                self.advance_tail(slot, start.offset, None);
+                self.subscriptions[slot].info.start_offset = start.offset;
+                self.schedule_refresh(slot, 0);
+            }
+            Ok((Err(_), _)) | Err(_) => self.schedule_refresh(slot, RETRY_DELAY),
+        }
+    }
+}

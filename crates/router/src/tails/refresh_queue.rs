@@ -1,0 +1,95 @@
+//! Pacing of refreshes.
+//!
+//! The rate is limited for the whole router, and the concurrency for each group. A limit on the
+//! router's concurrency would let one group without a leader block all others.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use tailwater_types::{GroupId, StreamId};
+
+use super::StreamKey;
+
+/// 50,000 refreshes per second.
+const TOKENS_PER_TICK: usize = 1000;
+/// Divided among all groups.
+const TOTAL_CONCURRENCY: usize = 4096;
+const MIN_GROUP_CONCURRENCY: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) enum Priority {
+    High = 0,
+    Low = 1,
+}
+
+/// The arrays are indexed by priority.
+#[derive(Default)]
+struct GroupQueue {
+    stream_ids: [VecDeque<StreamId>; 2],
+    is_ready: [bool; 2],
+    unfinished_count: usize,
+}
+
+#[derive(Default)]
+pub(super) struct RefreshQueue {
+    groups: FxHashMap<GroupId, GroupQueue>,
+    /// For each priority, the groups that may be able to start a refresh, in round-robin order.
+    ready_groups: [VecDeque<GroupId>; 2],
+    used_token_count: usize,
+}
+
+impl RefreshQueue {
+    pub fn refill_tokens(&mut self) {
+        self.used_token_count = 0;
+    }
+
+    pub fn has_ready_work(&self) -> bool {
+        self.used_token_count < TOKENS_PER_TICK && self.ready_groups.iter().any(|groups| !groups.is_empty())
+    }
+
+    pub fn push_refresh(&mut self, stream: StreamKey, priority: Priority) {
+        self.groups.entry(stream.group).or_default().stream_ids[priority as usize]
+            .push_back(stream.stream_id);
+        self.mark_ready(stream.group);
+    }
+
+    /// The caller must call [`Self::finish_refresh`] once for each stream returned.
+    pub fn start_refresh(&mut self, group_count: u32) -> Option<StreamKey> {
+        while self.has_ready_work() {
+            let priority = usize::from(self.ready_groups[Priority::High as usize].is_empty());
+            let group = self.ready_groups[priority].pop_front()?;
+            let queue = self.groups.get_mut(&group).expect("a ready group has a queue");
+            queue.is_ready[priority] = false;
+            if queue.unfinished_count < (TOTAL_CONCURRENCY / group_count as usize).max(MIN_GROUP_CONCURRENCY)
+            {
+                let stream_id = queue.stream_ids[priority].pop_front().expect("a ready queue is not empty");
+                queue.unfinished_count += 1;
+                self.used_token_count += 1;
+                self.mark_ready(group);
+                return Some(StreamKey { group, stream_id });
+            }
+        }
+        None
+    }
+
+    pub fn finish_refresh(&mut self, group: GroupId) {
+        let queue = self.groups.get_mut(&group).expect("a group with a refresh has a queue");
+        queue.unfinished_count -= 1;
+        if queue.unfinished_count == 0 && queue.stream_ids.iter().all(VecDeque::is_empty) {
+            self.groups.remove(&group);
+        } else {
+            self.mark_ready(group);
+        }
+    }
+
+    fn mark_ready(&mut self, group: GroupId) {
+        let queue = self.groups.get_mut(&group).expect("the group has a queue");
+        for (priority, ready_groups) in self.ready_groups.iter_mut().enumerate() {
+            if !queue.stream_ids[priority].is_empty()
+                && !std::mem::replace(&mut queue.is_ready[priority], true)
+            {
+                ready_groups.push_back(group);
+            }
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! A subscription's state, the events that change it, and its timer.
+
+use smallvec::SmallVec;
+use tailwater_types::{
+    CloseReason, Expiry, GroupId, NodeId, StreamInfo, StreamName, StreamOffset, TailEvent,
+};
+
+use super::attachment::Attachment;
+use super::window::Window;
+use super::{StreamKey, Tails};
+use crate::config::Millis;
+
+/// A subscription outlives its last reader by this long, so that the next long-poll reuses it.
+const LINGER_TIME: Millis = 2_000;
+/// Bytes stay in a window for one to two of these intervals.
+const SWEEP_INTERVAL: Millis = 2_000;
+const MAX_TIMERS_PER_TICK: usize = 2048;
+const MIN_RENEWAL_INTERVAL: Millis = 100;
+pub(super) const NEVER: Millis = Millis::MAX;
+
+pub(super) struct Subscription {
+    pub name: StreamName,
+    pub group: GroupId,
+    /// The newest known metadata. `stream_id` never changes.
+    pub info: StreamInfo,
+    pub reader_slots: SmallVec<[u32; 4]>,
+    /// Absent while the stream is idle.
+    pub window: Option<Box<Window>>,
+    /// Present while a leader is believed to push every event after `info`.
+    pub attachment: Option<Attachment>,
+    /// The node of the latest attachment.
+    pub node: NodeId,
+    /// The readers before this index are yet to be woken in the current pass.
+    pub wake_index: u32,
+    /// Whether the stream has changed since the current pass began.
+    pub needs_wake_pass: bool,
+    pub is_deleted: bool,
+    /// Whether a refresh is queued or unfinished.
+    pub is_refreshing: bool,
+    /// When the subscription was created or the stream last changed.
+    pub activity_time: Millis,
+    pub refresh_time: Millis,
+    sweep_time: Millis,
+    removal_time: Millis,
+    /// The time of this subscription's entry in `Tails::timers`, or `NEVER`.
+    timer_time: Millis,
+}
+
+// Millions of idle tails each have their own subscription.
+const _: () = assert!(size_of::<Subscription>() <= 224);
+
+impl Subscription {
+    pub fn get_stream_key(&self) -> StreamKey {
+        StreamKey { group: self.group, stream_id: self.info.stream_id }
+    }
+
+    /// Returns whether the stream can receive no more bytes.
+    pub fn is_finished(&self) -> bool {
+        self.is_deleted || self.info.close_reason.is_some()
+    }
+}
+
+impl Tails {
+    /// Returns the slot of the subscription to the stream that `info` describes, updated with `info`.
+    pub(super) fn upsert_subscription(
+        &mut self,
+        name: &StreamName,
+        group: GroupId,
+        info: &StreamInfo,
+        node: NodeId,
+    ) -> usize {
+        let stream = StreamKey { group, stream_id: info.stream_id };
+        if let Some(slot) = self.find_subscription(stream) {
+            self.merge_info(slot, info);
+            return slot;
+        }
+        let slot = self.subscriptions.insert(Subscription {
+            name: name.clone(),
+            group,
+            info: info.clone(),
+            reader_slots: SmallVec::new(),
+            window: None,
+            attachment: None,
+            node,
+            wake_index: 0,
+            needs_wake_pass: false,
+            is_deleted: false,
+            is_refreshing: false,
+            activity_time: self.requests.now,
+            refresh_time: NEVER,
+            sweep_time: NEVER,
+            removal_time: NEVER,
+            timer_time: NEVER,
+        });
+        self.subscription_slots.insert(stream, slot as u32);
+        self.schedule_renewal(slot);
+        slot
+    }
+
+    /// `info` can be older than what the subscription knows.
+    pub(super) fn merge_info(&mut self, slot: usize, info: &StreamInfo) {
+        let known_info = &mut self.subscriptions[slot].info;
+        assert_eq!(known_info.stream_id, info.stream_id, "metadata of another incarnation");
+        known_info.start_offset = known_info.start_offset.max(info.start_offset);
+        self.advance_tail(slot, info.tail_offset, info.close_reason);
+    }
+
+    pub(super) fn advance_tail(
+        &mut self,
+        slot: usize,
+        tail_offset: StreamOffset,
+        close_reason: Option<CloseReason>,
+    ) {
+        let subscription = &mut self.subscriptions[slot];
+        let info = &mut subscription.info;
+        if tail_offset > info.tail_offset || (close_reason.is_some() && info.close_reason.is_none()) {
+            info.tail_offset = info.tail_offset.max(tail_offset);
+            info.close_reason = info.close_reason.or(close_reason);
+            subscription.activity_time = self.requests.now;
+            self.wake_readers(slot);
+        }
+    }
+
+    pub fn receive_push(&mut self, sender: NodeId, stream: StreamKey, event: TailEvent) {
+        match (self.find_subscription(stream), event) {
+            (Some(slot), TailEvent::Appended { offset, data, close_reason }) => {
+                let Some(end_offset) = offset.checked_add(data.len() as u64) else { return };
+                self.update_window(slot, |window| window.add_bytes(offset, data));
+                self.advance_tail(slot, end_offset, close_reason);
+            }
+            (Some(slot), TailEvent::Deleted) => self.mark_deleted(slot),
+            (None, TailEvent::Appended { .. }) => self.send_unsubscribe(sender, stream),
+            (None, TailEvent::Deleted) => self.record_ending(stream),
+        }
+    }
+
+    pub(super) fn mark_deleted(&mut self, slot: usize) {
+        self.subscriptions[slot].is_deleted = true;
+        self.detach_subscription(slot);
+        self.wake_readers(slot);
+    }
+
+    /// Changes the window of a subscription with readers, and empties it if the budget is exceeded.
+    pub(super) fn update_window(&mut self, slot: usize, update: impl FnOnce(&mut Window)) {
+        let subscription = &mut self.subscriptions[slot];
+        if subscription.reader_slots.is_empty() {
+            return;
+        }
+        let window = subscription.window.get_or_insert_default();
+        self.window_bytes -= window.get_byte_count();
+        update(window);
+        if self.window_bytes + window.get_byte_count() > self.requests.config.get_window_budget_bytes() {
+            window.clear();
+        }
+        self.window_bytes += window.get_byte_count();
+        if subscription.sweep_time == NEVER {
+            subscription.sweep_time = self.requests.now + SWEEP_INTERVAL;
+            self.update_timer(slot);
+        }
+    }
+
+    fn free_window(&mut self, slot: usize) {
+        let subscription = &mut self.subscriptions[slot];
+        subscription.sweep_time = NEVER;
+        self.window_bytes -= subscription.window.take().map_or(0, |window| window.get_byte_count());
+    }
+
+    /// Starts or cancels the linger time, according to whether the subscription has readers.
+    pub(super) fn update_linger(&mut self, slot: usize) {
+        let subscription = &mut self.subscriptions[slot];
+        if subscription.reader_slots.is_empty() {
+            subscription.removal_time = self.requests.now + LINGER_TIME;
+            self.free_window(slot);
+            self.update_timer(slot);
+        } else {
+            subscription.removal_time = NEVER;
+        }
+    }
+
+    /// Schedules the next renewal of `Stream-TTL`, after a third of the TTL.
+    pub(super) fn schedule_renewal(&mut self, slot: usize) {
+        if let Expiry::IdleSeconds(seconds) = self.subscriptions[slot].info.expiry {
+            self.schedule_refresh(slot, (seconds.saturating_mul(1000) / 3).max(MIN_RENEWAL_INTERVAL));
+        }
+    }
+
+    pub(super) fn schedule_refresh(&mut self, slot: usize, delay: Millis) {
+        let refresh_time = &mut self.subscriptions[slot].refresh_time;
+        *refresh_time = self.requests.now.saturating_add(delay).min(*refresh_time);
+        self.update_timer(slot);
+    }
+
+    /// Moves the timer only to an earlier time; a timer that fires too early sets itself again.
+    fn update_timer(&mut self, slot: usize) {
+        let subscription = &mut self.subscriptions[slot];
+        let due_time = subscription.refresh_time.min(subscription.sweep_time).min(subscription.removal_time);
+        if due_time < subscription.timer_time {
+            self.timers.remove(&(subscription.timer_time, slot as u32));
+            self.timers.insert((due_time, slot as u32));
+            subscription.timer_time = due_time;
+        }
+    }
+
+    pub(super) fn run_subscription_timers(&mut self) {
+        for _ in 0..MAX_TIMERS_PER_TICK {
+            let Some(&(_, slot)) = self.timers.first().filter(|(time, _)| *time <= self.requests.now) else {
+                return;
+            };
+            self.timers.pop_first();
+            self.run_timer(slot as usize);
+        }
+    }
+
+    fn run_timer(&mut self, slot: usize) {
+        let now = self.requests.now;
+        let subscription = &mut self.subscriptions[slot];
+        subscription.timer_time = NEVER;
+        if now >= subscription.removal_time {
+            return self.remove_subscription(slot);
+        }
+        if now >= subscription.sweep_time {
+            subscription.sweep_time = now + SWEEP_INTERVAL;
+            let mut is_active = false;
+            self.update_window(slot, |window| is_active = window.sweep_old_bytes());
+            if !is_active {
+                self.free_window(slot);
+            }
+        }
+        if now >= self.subscriptions[slot].refresh_time {
+            self.subscriptions[slot].refresh_time = NEVER;
+            self.request_refresh(slot);
+        }
+        self.update_timer(slot);
+    }
+
+    fn remove_subscription(&mut self, slot: usize) {
+        self.detach_subscription(slot);
+        let subscription = self.subscriptions.remove(slot);
+        assert!(subscription.reader_slots.is_empty(), "subscription to {} has readers", subscription.name);
+        self.timers.remove(&(subscription.timer_time, slot as u32));
+        let stream = subscription.get_stream_key();
+        self.subscription_slots.remove(&stream);
+        if subscription.is_deleted {
+            self.record_ending(stream);
+        } else {
+            self.send_unsubscribe(subscription.node, stream);
+        }
+    }
+}

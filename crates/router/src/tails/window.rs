@@ -1,0 +1,141 @@
+//! The recent bytes of one stream, and the chunks built from them.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+use std::rc::Rc;
+
+use tailwater_types::{Bytes, StreamInfo, StreamOffset};
+
+use crate::Chunk;
+
+/// The most bytes in a chunk.
+pub(super) const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// Older appends are evicted above this size. The newest is kept whatever its size.
+const MAX_WINDOW_BYTES: usize = 256 << 10;
+/// Charged for each append and cached chunk in addition to its bytes.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// Enough for the distinct positions of readers that are woken in different time slices.
+const MAX_CACHED_CHUNK_COUNT: usize = 16;
+const MAX_CACHED_BYTES: usize = 2 * MAX_CHUNK_BYTES;
+
+/// Builds the chunk for `data` at `offset`, with the flags that `info` implies.
+pub(super) fn build_chunk(info: &StreamInfo, offset: StreamOffset, data: Bytes) -> Rc<Chunk> {
+    let is_up_to_date = offset + data.len() as u64 == info.tail_offset;
+    let close_reason = info.close_reason.filter(|_| is_up_to_date);
+    Rc::new(Chunk {
+        offset,
+        data,
+        is_up_to_date,
+        close_reason,
+        encodings: [OnceCell::new(), OnceCell::new()],
+    })
+}
+
+/// Returns whether the flags of `chunk` agree with `info`.
+///
+/// An outdated `is_up_to_date` would hide an acknowledged append from a reader that joined after it.
+pub(super) fn is_chunk_current(info: &StreamInfo, chunk: &Chunk) -> bool {
+    !chunk.is_up_to_date
+        || (chunk.get_end_offset(), chunk.close_reason) == (info.tail_offset, info.close_reason)
+}
+
+#[derive(Default)]
+pub(super) struct Window {
+    /// Consecutive, non-empty appends with their offsets. The last one ends at `end_offset`.
+    appends: VecDeque<(StreamOffset, Bytes)>,
+    end_offset: StreamOffset,
+    append_bytes: usize,
+    /// Chunks that other readers may need, oldest first.
+    cached_chunks: VecDeque<Rc<Chunk>>,
+    cached_bytes: usize,
+    /// `end_offset` at the previous sweep.
+    swept_offset: StreamOffset,
+}
+
+impl Window {
+    pub fn get_byte_count(&self) -> usize {
+        self.append_bytes + self.cached_bytes
+    }
+
+    /// Adds the new part of `data`. After a gap, the window restarts at `offset`.
+    pub fn add_bytes(&mut self, offset: StreamOffset, mut data: Bytes) {
+        let end_offset = offset + data.len() as u64;
+        if data.is_empty() || end_offset <= self.end_offset {
+            return;
+        }
+        if offset > self.end_offset {
+            self.evict_before(offset);
+        } else if offset < self.end_offset {
+            data = data.slice((self.end_offset - offset) as usize..);
+        }
+        let byte_count = ENTRY_OVERHEAD_BYTES + data.len();
+        while self.append_bytes + byte_count > MAX_WINDOW_BYTES && self.evict_oldest() {}
+        self.append_bytes += byte_count;
+        self.appends.push_back((end_offset - data.len() as u64, data));
+        self.end_offset = end_offset;
+    }
+
+    fn evict_oldest(&mut self) -> bool {
+        let Some((_, data)) = self.appends.pop_front() else { return false };
+        self.append_bytes -= ENTRY_OVERHEAD_BYTES + data.len();
+        true
+    }
+
+    /// Evicts the appends that end at or before `offset`.
+    pub fn evict_before(&mut self, offset: StreamOffset) {
+        while self.appends.front().is_some_and(|(start, data)| start + data.len() as u64 <= offset) {
+            self.evict_oldest();
+        }
+    }
+
+    pub fn clear(&mut self) {
+        self.evict_before(self.end_offset);
+        self.clear_cache();
+    }
+
+    fn clear_cache(&mut self) {
+        self.cached_chunks.clear();
+        self.cached_bytes = 0;
+    }
+
+    /// Evicts the cache and the appends that the previous sweep saw. Returns whether any append was
+    /// added since then.
+    pub fn sweep_old_bytes(&mut self) -> bool {
+        self.evict_before(self.swept_offset);
+        self.clear_cache();
+        std::mem::replace(&mut self.swept_offset, self.end_offset) != self.end_offset
+    }
+
+    /// Returns the bytes from `offset` on. They are copied only if they span several appends.
+    pub fn read_bytes(&self, offset: StreamOffset) -> Option<Bytes> {
+        let index = self.appends.partition_point(|(start, _)| *start <= offset).checked_sub(1)?;
+        let available_bytes = self.end_offset.checked_sub(offset).filter(|count| *count > 0)?;
+        let byte_count = available_bytes.min(MAX_CHUNK_BYTES as u64) as usize;
+        let (start, first) = &self.appends[index];
+        let skip_count = (offset - start) as usize;
+        if skip_count + byte_count <= first.len() {
+            return Some(first.slice(skip_count..skip_count + byte_count));
+        }
+        let mut coalesced = Vec::with_capacity(byte_count);
+        coalesced.extend_from_slice(&first[skip_count..]);
+        for (_, data) in self.appends.range(index + 1..) {
+            coalesced.extend_from_slice(&data[..data.len().min(byte_count - coalesced.len())]);
+        }
+        Some(coalesced.into())
+    }
+
+    pub fn find_chunk(&self, info: &StreamInfo, offset: StreamOffset) -> Option<Rc<Chunk>> {
+        let mut newest_first = self.cached_chunks.iter().rev();
+        newest_first.find(|chunk| chunk.offset == offset && is_chunk_current(info, chunk)).cloned()
+    }
+
+    pub fn cache_chunk(&mut self, chunk: Rc<Chunk>) {
+        self.cached_bytes += ENTRY_OVERHEAD_BYTES + chunk.data.len();
+        self.cached_chunks.push_back(chunk);
+        while (self.cached_bytes > MAX_CACHED_BYTES || self.cached_chunks.len() > MAX_CACHED_CHUNK_COUNT)
+            && let Some(evicted) = self.cached_chunks.pop_front()
+        {
+            self.cached_bytes -= ENTRY_OVERHEAD_BYTES + evicted.data.len();
+        }
+    }
+}
