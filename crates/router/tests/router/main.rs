@@ -1,0 +1,7 @@
+//! Tests of the router against scripted peers and a seeded model of a cluster.
+
+mod harness;
+mod model;
+mod random_faults;
+mod routing;
+mod tails;

@@ -1,0 +1,213 @@
+//! Leader discovery, retries, sessions and admission.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use tailwater_router::{RouteError, RouterStats, UnavailableCause};
+use tailwater_types::*;
+
+use crate::harness::*;
+
+type WriteResult = Result<Outcome, RouteError>;
+
+fn start_write(
+    harness: &Harness,
+    producer_sequence: Option<u64>,
+) -> Task<impl Future<Output = WriteResult> + Unpin + use<>> {
+    let mut task = Task::new(harness.router.write(build_name("s"), build_append("abc", producer_sequence)));
+    assert_eq!(task.poll_output(), None);
+    task
+}
+
+fn build_applied(outcome: Outcome, index: LogIndex) -> Reply {
+    Reply::Applied { outcome, index }
+}
+
+/// Loses the outstanding attempt in a link reset, and returns the retry on the second node.
+fn fail_over(harness: &mut Harness) -> SentRequest {
+    harness.router.handle_link_reset(NODES[0], harness.now);
+    harness.answer_probes(NODES[1]);
+    harness.take_request()
+}
+
+#[test]
+fn wake_node_when_request_is_queued() {
+    let harness = Harness::new();
+    let mut node = Task::new(());
+    node.poll_with(|_, _| Poll::<()>::Pending);
+    harness.router.set_waker(node.get_waker());
+    assert!(!node.is_woken());
+    let _write = start_write(&harness, None);
+    assert!(node.is_woken());
+}
+
+#[test]
+fn follow_and_cache_hint_with_higher_term() {
+    let mut harness = Harness::new();
+    let mut write = start_write(&harness, Some(0));
+    let first = harness.take_request();
+    harness.send_reply(&first, build_hint(Some(NODES[2]), 5));
+    let second = harness.take_request();
+    assert_eq!((first.node, second.node, &second.request), (NODES[0], NODES[2], &first.request));
+    let outcome = Outcome::Appended(build_acknowledgement(3));
+    harness.send_reply(&second, build_applied(outcome.clone(), 1));
+    assert_eq!(write.poll_output(), Some(Ok(outcome)));
+
+    let _next_write = start_write(&harness, Some(1));
+    assert_eq!(harness.take_request().node, NODES[2]);
+}
+
+#[test]
+fn probe_voters_learned_from_hint() {
+    let mut harness = Harness::new();
+    let _write = start_write(&harness, None);
+    let first = harness.take_request();
+    harness.send_reply(&first, Reply::NotLeader { leader: None, term: 2, voters: [NodeId(7)][..].into() });
+    harness.answer_probes(NodeId(7));
+    assert_eq!(harness.take_request().node, NodeId(7));
+}
+
+#[test]
+fn limit_probes_when_hints_form_cycle_and_report_unavailable() {
+    let mut harness = Harness::new();
+    let mut writes: Vec<_> = (0..1000).map(|sequence| start_write(&harness, Some(sequence))).collect();
+    harness.take_requests().iter().for_each(|request| harness.send_reply(request, build_hint(None, 3)));
+    let mut probe_count = 0;
+    while harness.now < Duration::from_millis(20_100) {
+        let probes = harness.take_requests();
+        for probe in &probes {
+            assert_eq!(probe.get_read().max_bytes, 0);
+            harness.send_reply(probe, build_hint(Some(NODES[probe.node.0 as usize % 3]), 3));
+            probe_count += 1;
+        }
+        if probes.is_empty() {
+            harness.advance_time(20);
+        }
+    }
+    assert!((100..500).contains(&probe_count), "{probe_count} probes");
+    for write in &mut writes {
+        assert_eq!(write.poll_output(), Some(Err(RouteError::Unavailable(UnavailableCause::NoLeader))));
+    }
+}
+
+#[test]
+fn resend_pipeline_in_order_after_link_reset() {
+    let mut harness = Harness::new();
+    let _writes: Vec<_> = (0..5).map(|sequence| start_write(&harness, Some(sequence))).collect();
+    let originals = harness.take_requests();
+    harness.router.handle_link_reset(NODES[0], harness.now);
+    harness.answer_probes(NODES[1]);
+    let retries = harness.take_requests();
+    assert!(
+        retries.iter().map(|retry| &retry.request).eq(originals.iter().map(|original| &original.request))
+    );
+}
+
+#[test]
+fn keep_duplicate_outcome_and_ignore_reply_to_earlier_attempt() {
+    let mut harness = Harness::new();
+    let mut write = start_write(&harness, Some(0));
+    let first = harness.take_request();
+    let retry = fail_over(&mut harness);
+    harness.send_reply(&first, Reply::Refused(Refusal::Overloaded));
+    assert_eq!(write.poll_output(), None);
+    let outcome = Outcome::Duplicate(build_acknowledgement(3));
+    harness.send_reply(&retry, build_applied(outcome.clone(), 1));
+    assert_eq!(write.poll_output(), Some(Ok(outcome)));
+}
+
+#[test]
+fn report_unknown_instead_of_not_stored_after_ambiguous_attempt() {
+    let fenced = Outcome::Rejected(Rejection::StaleEpoch { current_epoch: 1 });
+    let expired = Outcome::Rejected(Rejection::SessionExpired);
+    for (producer_sequence, reply) in [
+        (Some(0), Reply::Refused(Refusal::HotBudgetExhausted)),
+        (Some(0), build_applied(fenced, 1)),
+        (None, build_applied(expired, 1)),
+    ] {
+        let mut harness = Harness::new();
+        let mut write = start_write(&harness, producer_sequence);
+        harness.take_request();
+        let retry = fail_over(&mut harness);
+        harness.send_reply(&retry, reply);
+        assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));
+    }
+}
+
+#[test]
+fn retry_expired_session_as_new_request() {
+    let mut harness = Harness::new();
+    let older_write = start_write(&harness, None);
+    let older_tag = harness.take_request().get_session();
+    let _write = start_write(&harness, None);
+    let first = harness.take_request();
+    assert_eq!(first.get_session().low_water, older_tag.sequence);
+
+    drop(older_write);
+    harness.send_reply(&first, build_applied(Outcome::Rejected(Rejection::SessionExpired), 77));
+    let tag = harness.take_request().get_session();
+    assert!(tag.sequence > first.get_session().sequence);
+    assert_eq!((tag.known_index, tag.low_water), (77, tag.sequence));
+}
+
+#[test]
+fn detect_silence_and_ping_only_nodes_in_use() {
+    let mut harness = Harness::new();
+    harness.responsive_nodes.clear();
+    harness.advance_time(5_000);
+    let _write = start_write(&harness, None);
+    harness.take_request();
+    harness.advance_time(680);
+    assert!(harness.take_requests().is_empty());
+    assert_eq!(harness.ping_counts, [0, 3, 0, 0]);
+    harness.advance_time(20);
+    harness.answer_probes(NODES[2]);
+    assert_eq!(harness.take_request().node, NODES[2]);
+}
+
+#[test]
+fn retry_after_restart_or_attempt_timeout() {
+    for (run_id, delay) in [(RunId(2), 200), (RunId(1), 2_820)] {
+        let mut harness = Harness::new();
+        let _write = start_write(&harness, None);
+        let first = harness.take_request();
+        harness.advance_time(200);
+        harness.run_id = run_id;
+        harness.advance_time(delay);
+        harness.answer_probes(NODES[0]);
+        assert_eq!(harness.take_request().request, first.request);
+    }
+}
+
+#[test]
+fn ignore_pause_of_own_process() {
+    let mut harness = Harness::new();
+    let mut write = start_write(&harness, None);
+    harness.take_request();
+    harness.now += Duration::from_secs(60);
+    harness.advance_time(20);
+    assert!(harness.take_requests().is_empty());
+    assert_eq!(write.poll_output(), None);
+}
+
+#[test]
+fn refuse_over_budget_and_release_on_drop() {
+    let harness = Harness::with_config(1, 1 << 20, 1);
+    let start_large_write =
+        || Task::new(harness.router.write(build_name("s"), build_append(vec![0; 500_000], None)));
+    let (mut first, mut second) = (start_large_write(), start_large_write());
+    assert_eq!(first.poll_output(), None);
+    assert_eq!(second.poll_output(), Some(Err(RouteError::Unavailable(UnavailableCause::Overloaded))));
+    drop((first, second));
+    assert_eq!(harness.router.get_stats(), RouterStats::default());
+}
+
+#[test]
+fn refuse_before_initialization() {
+    let harness = Harness::with_config(0, 1 << 20, 1);
+    let error = RouteError::Unavailable(UnavailableCause::NotInitialized);
+    let mut write = Task::new(harness.router.write(build_name("s"), Operation::Delete));
+    assert_eq!(write.poll_output(), Some(Err(error)));
+    let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Tail));
+    assert_eq!(join.poll_output().unwrap().unwrap_err(), error);
+}

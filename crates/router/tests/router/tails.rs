@@ -1,0 +1,274 @@
+//! Joins, fan-out, fetches and resubscription.
+
+use std::rc::Rc;
+
+use tailwater_router::{Chunk, RouterStats, Tail, TailItem};
+use tailwater_types::*;
+
+use crate::harness::*;
+
+fn build_page(info: StreamInfo, offset: StreamOffset, data: &'static str) -> Reply {
+    Reply::Read(Ok(ReadPage { info, offset, data: data.into() }))
+}
+
+fn push_bytes(harness: &Harness, offset: StreamOffset, data: &'static str) {
+    let event = TailEvent::Appended { offset, data: data.into(), close_reason: None };
+    harness.deliver_message(NODES[0], build_push(GROUP, 1, event));
+}
+
+/// Opens `count` tails at the tail of the stream `name`, and polls each until it is pending.
+fn open_tails(harness: &mut Harness, name: &str, info: &StreamInfo, count: usize) -> Vec<Task<Tail>> {
+    let joins: Vec<_> =
+        (0..count).map(|_| harness.router.open_tail(build_name(name), ReadStart::Tail)).collect();
+    for _ in 0..2 {
+        for request in harness.take_requests() {
+            harness.send_reply(&request, build_page(info.clone(), info.tail_offset, ""));
+        }
+    }
+    let finish_join =
+        |join| Task::new(Task::new(join).poll_output().map(Result::unwrap).map(Result::unwrap).unwrap());
+    let mut tails: Vec<Task<Tail>> = joins.into_iter().map(finish_join).collect();
+    assert!(tails.iter_mut().all(|tail| tail.poll_item().is_none()));
+    tails
+}
+
+fn open_tail(harness: &mut Harness) -> Task<Tail> {
+    open_tails(harness, "s", &build_info(1, 0), 1).remove(0)
+}
+
+#[track_caller]
+fn take_chunk(tail: &mut Task<Tail>) -> Rc<Chunk> {
+    match tail.poll_item() {
+        Some(TailItem::Chunk(chunk)) => chunk,
+        other => panic!("expected a chunk: {other:?}"),
+    }
+}
+
+#[test]
+fn answer_join_only_with_read_issued_after_its_arrival() {
+    let mut harness = Harness::new();
+    let router = harness.router.clone();
+    let mut joins: Vec<_> =
+        (0..4).map(|_| Task::new(router.open_tail(build_name("s"), ReadStart::Tail))).collect();
+    let early_reads = harness.take_requests();
+    assert_eq!(early_reads.len(), 2);
+    early_reads.iter().for_each(|read| harness.send_reply(read, build_page(build_info(1, 3), 3, "")));
+    assert!(joins[2].poll_output().is_none() && joins[3].poll_output().is_none());
+
+    let shared_read = harness.take_request();
+    harness.send_reply(&shared_read, build_page(build_info(1, 8), 8, ""));
+    let offsets: Vec<_> =
+        joins.iter_mut().map(|join| join.poll_output().unwrap().unwrap().unwrap().get_offset()).collect();
+    assert_eq!(offsets, [3, 3, 8, 8]);
+    assert_eq!(router.get_stats().subscription_count, 1);
+}
+
+#[test]
+fn let_leader_reject_start_of_shared_join() {
+    let mut harness = Harness::new();
+    let _first_join = harness.router.open_tail(build_name("s"), ReadStart::Tail);
+    let start = ReadStart::At(build_token(1, 99));
+    let mut join = Task::new(harness.router.open_tail(build_name("s"), start));
+    harness
+        .take_requests()
+        .iter()
+        .for_each(|read| harness.send_reply(read, build_page(build_info(1, 3), 3, "")));
+    let read = harness.take_request();
+    assert_eq!(read.get_read().start, start);
+    let rejection = Rejection::OffsetBeyondTail(build_token(1, 3));
+    harness.send_reply(&read, Reply::Read(Err(rejection.clone())));
+    assert_eq!(join.poll_output().unwrap().unwrap().unwrap_err(), rejection);
+}
+
+#[test]
+fn share_chunks_and_coalesce_for_slow_reader() {
+    let mut harness = Harness::new();
+    let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 3);
+    push_bytes(&harness, 0, "abc");
+    assert!(Rc::ptr_eq(&take_chunk(&mut tails[0]), &take_chunk(&mut tails[1])));
+    push_bytes(&harness, 0, "abc");
+    push_bytes(&harness, 3, "de");
+    let chunk = take_chunk(&mut tails[2]);
+    assert_eq!((&chunk.data[..], chunk.is_up_to_date), (&b"abcde"[..], true));
+    assert_eq!(take_chunk(&mut tails[0]).data, "de");
+}
+
+#[test]
+fn fill_gap_with_one_shared_read() {
+    let mut harness = Harness::new();
+    let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 3);
+    push_bytes(&harness, 3, "de");
+    assert!(tails.iter_mut().all(|tail| tail.poll_item().is_none()));
+    let fetch = harness.take_request();
+    assert_eq!(fetch.get_read().start, ReadStart::At(build_token(1, 0)));
+    harness.send_reply(&fetch, build_page(build_info(1, 5), 0, "abc"));
+    for tail in &mut tails {
+        let (first, second) = (take_chunk(tail), take_chunk(tail));
+        assert_eq!((&first.data[..], first.is_up_to_date), (&b"abc"[..], false));
+        assert_eq!((&second.data[..], second.is_up_to_date), (&b"de"[..], true));
+    }
+}
+
+#[test]
+fn resubscribe_when_push_precedes_first_reply() {
+    let mut harness = Harness::new();
+    let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Beginning));
+    let read = harness.take_request();
+    push_bytes(&harness, 3, "de");
+    assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
+    harness.send_reply(&read, build_page(build_info(1, 3), 0, "abc"));
+    let mut tail = Task::new(join.poll_output().unwrap().unwrap().unwrap());
+    assert_eq!(take_chunk(&mut tail).data, "abc");
+
+    let refresh = harness.take_request();
+    assert!(refresh.get_read().subscribes);
+    harness.send_reply(&refresh, build_page(build_info(1, 5), 3, ""));
+    assert!(tail.poll_item().is_none());
+    let fetch = harness.take_request();
+    harness.send_reply(&fetch, build_page(build_info(1, 5), 3, "de"));
+    assert_eq!(take_chunk(&mut tail).data, "de");
+}
+
+#[test]
+fn learn_closure_or_recreation_by_resubscribing() {
+    let closed_info = StreamInfo { close_reason: Some(CloseReason::Cancelled), ..build_info(1, 0) };
+    for (reply, is_recreated) in
+        [(build_page(closed_info, 0, ""), false), (Reply::Read(Err(Rejection::IncarnationMismatch)), true)]
+    {
+        let mut harness = Harness::new();
+        let mut tail = open_tail(&mut harness);
+        harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+        let refresh = harness.take_request();
+        assert_eq!(refresh.get_read().start, ReadStart::At(build_token(1, 0)));
+        harness.send_reply(&refresh, reply);
+        if is_recreated {
+            assert!(matches!(tail.poll_item(), Some(TailItem::Deleted)));
+        } else {
+            assert_eq!(take_chunk(&mut tail).close_reason, Some(CloseReason::Cancelled));
+        }
+    }
+}
+
+#[test]
+fn report_trimmed_position_after_resubscribing() {
+    let mut harness = Harness::new();
+    let mut tail = open_tail(&mut harness);
+    harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+    for _ in 0..2 {
+        let read = harness.take_request();
+        harness.send_reply(&read, Reply::Read(Err(Rejection::OffsetTrimmed(build_token(1, 7)))));
+        if let Some(item) = tail.poll_item() {
+            assert!(matches!(item, TailItem::Trimmed));
+            harness.advance_time(20);
+            assert_eq!(harness.take_request().get_read().start, ReadStart::At(build_token(1, 7)));
+            return;
+        }
+    }
+    panic!("tail did not end");
+}
+
+#[test]
+fn linger_then_unsubscribe() {
+    let mut harness = Harness::new();
+    drop(open_tail(&mut harness));
+    harness.advance_time(1_000);
+    drop(open_tail(&mut harness));
+    harness.advance_time(1_900);
+    assert!(harness.take_messages().is_empty());
+    harness.advance_time(200);
+    assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
+    assert_eq!(harness.router.get_stats(), RouterStats::default());
+}
+
+#[test]
+fn send_keepalives_while_busy_and_free_window_when_idle() {
+    let mut harness = Harness::new();
+    let _blocked_tail = open_tail(&mut harness);
+    for offset in 0..100 {
+        push_bytes(&harness, offset, "x");
+        harness.advance_time(100);
+    }
+    assert_eq!(harness.ping_counts, [0, 2, 0, 0]);
+    assert!(harness.router.get_stats().window_bytes > 0);
+    harness.advance_time(4_100);
+    assert_eq!(harness.router.get_stats().window_bytes, 0);
+}
+
+#[test]
+fn renew_ttl_while_attached() {
+    let mut harness = Harness::new();
+    let info = StreamInfo { expiry: Expiry::IdleSeconds(3), ..build_info(1, 0) };
+    let _tails = open_tails(&mut harness, "s", &info, 1);
+    for _ in 0..3 {
+        harness.advance_time(1_000);
+        let renewal = harness.take_request();
+        assert!(renewal.get_read().renews_ttl);
+        harness.send_reply(&renewal, build_page(info.clone(), 0, ""));
+    }
+}
+
+#[test]
+fn wake_large_stream_in_slices_and_small_stream_at_once() {
+    let mut harness = Harness::new();
+    let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 5_000);
+    let small_stream_tail = open_tails(&mut harness, "small", &build_info(2, 0), 1).remove(0);
+    push_bytes(&harness, 0, "abc");
+    harness.flush_router();
+    assert!((1..64).contains(&tails.iter().filter(|tail| tail.is_woken()).count()));
+    harness.deliver_message(NODES[0], build_push(GROUP, 2, TailEvent::Deleted));
+    assert!(small_stream_tail.is_woken());
+
+    for _ in 0..110 {
+        tails.swap_remove(7);
+        harness.flush_router();
+    }
+    assert!(tails.iter_mut().all(|tail| take_chunk(tail).data == "abc"));
+}
+
+#[test]
+fn pace_resubscription_with_active_streams_first() {
+    let mut harness = Harness::new();
+    let _tails: Vec<_> = (1..=3_000)
+        .rev()
+        .map(|id| open_tails(&mut harness, &format!("s{id}"), &build_info(id, 0), 1))
+        .collect();
+    harness.advance_time(11_000);
+    push_bytes(&harness, 0, "abc");
+    harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+    for tick in 0..3 {
+        let refreshes: Vec<_> = (0..50).flat_map(|_| harness.take_requests()).collect();
+        assert_eq!(refreshes.len(), 1_000);
+        assert_eq!(refreshes[0].get_read().name.as_str() == "s1", tick == 0);
+        harness.advance_time(20);
+    }
+}
+
+#[test]
+fn resubscribe_other_groups_while_one_has_no_leader() {
+    let mut harness = Harness::with_config(1024, 64 << 20, 1);
+    let _tails: Vec<_> =
+        (1..=10_000).map(|id| open_tails(&mut harness, &format!("s{id}"), &build_info(id, 0), 1)).collect();
+    (0..1024).for_each(|group| {
+        harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GroupId(group) })
+    });
+    let mut refresh_count = 0;
+    for _ in 0..100 {
+        for refresh in harness.take_requests().iter().filter(|refresh| refresh.group.0 % 2 == 0) {
+            let ReadStart::At(token) = refresh.get_read().start else { panic!("stream ID is not pinned") };
+            harness.send_reply(refresh, build_page(build_info(token.stream_id.0, 0), 0, ""));
+            refresh_count += 1;
+        }
+        harness.advance_time(20);
+    }
+    let has_even_group = |id: &u64| build_name(&format!("s{id}")).get_group(1024).0.is_multiple_of(2);
+    assert_eq!(refresh_count, (1..=10_000).filter(has_even_group).count());
+}
+
+#[test]
+fn end_tails_when_draining() {
+    let mut harness = Harness::new();
+    let mut tail = open_tail(&mut harness);
+    harness.router.begin_drain();
+    harness.flush_router();
+    assert!(matches!(tail.poll_item(), Some(TailItem::Draining)));
+}
