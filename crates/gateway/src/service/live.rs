@@ -53,11 +53,7 @@ impl StreamService {
             _ => return self.read_range(query, ReadStart::At(build_token(&info, offset))).await,
         };
         let chunk = extract_chunk(item, &tail)?;
-        let info = if chunk.is_up_to_date || chunk.close_reason.is_some() {
-            StreamInfo { tail_offset: chunk.get_end_offset(), close_reason: chunk.close_reason, ..info }
-        } else {
-            tail.get_info()
-        };
+        let info = tail.get_info();
         if chunk.data.is_empty() {
             return Ok(build_empty_poll_response(info, offset));
         }

@@ -1,1 +1,114 @@
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
 
+use super::*;
+
+const STREAM_ID: StreamId = StreamId(7);
+
+fn build_chunk(offset: usize, data: &[u8], is_up_to_date: bool) -> Chunk {
+    Chunk {
+        offset: offset as u64,
+        data: Bytes::copy_from_slice(data),
+        is_up_to_date,
+        close_reason: None,
+        encodings: Default::default(),
+    }
+}
+
+/// Decodes a frame by the rules of `EventSource`. Returns the data and the control event.
+fn decode_frame(frame: &[u8]) -> (Option<String>, serde_json::Value) {
+    let text = str::from_utf8(frame).unwrap();
+    assert!(!text.contains('\r'));
+    let mut payloads: Vec<String> = text
+        .split_terminator("\n\n")
+        .map(|event| {
+            let lines = event.split('\n').filter_map(|line| line.strip_prefix("data:"));
+            lines.map(|line| line.strip_prefix(' ').unwrap_or(line)).collect::<Vec<_>>().join("\n")
+        })
+        .collect();
+    assert!(payloads.len() <= 2, "{text:?}");
+    let control = serde_json::from_str(&payloads.pop().unwrap()).unwrap();
+    (payloads.pop(), control)
+}
+
+fn get_next_offset(control: &serde_json::Value) -> usize {
+    OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap().offset as usize
+}
+
+/// Encodes `stored` in chunks of `chunk_size`. Returns each data event with its next offset.
+fn encode_in_chunks(framing: Framing, stored: &[u8], chunk_size: usize) -> Vec<(String, usize)> {
+    let mut encoder = EventEncoder::new(STREAM_ID, framing);
+    let mut events = Vec::new();
+    for (index, data) in stored.chunks(chunk_size).enumerate() {
+        let offset = index * chunk_size;
+        let encoded =
+            encoder.encode_chunk(&build_chunk(offset, data, offset + data.len() == stored.len()), 1);
+        assert!(!encoded.needs_base64);
+        if let Some((Some(data), control)) = encoded.frame.map(|frame| decode_frame(&frame)) {
+            events.push((data, get_next_offset(&control)));
+        }
+    }
+    events
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn preserve_text_in_any_chunks(text in "( |\n|a|:|é|€|😀|data:|event: control){1,40}", chunk_size in 1..20usize) {
+        let mut decoded = String::new();
+        for (data, next_offset) in encode_in_chunks(Framing::Text, text.as_bytes(), chunk_size) {
+            decoded += &data;
+            prop_assert_eq!(next_offset, decoded.len());
+        }
+        prop_assert_eq!(decoded, text);
+    }
+
+    #[test]
+    fn preserve_bytes_in_any_chunks(stored in prop::collection::vec(any::<u8>(), 1..100), chunk_size in 1..20usize) {
+        let events = encode_in_chunks(Framing::Base64, &stored, chunk_size);
+        let decoded: Vec<u8> = events.iter().flat_map(|(data, _)| BASE64.decode(data).unwrap()).collect();
+        prop_assert_eq!(decoded, stored);
+    }
+
+    #[test]
+    fn emit_whole_messages_in_any_chunks(messages in prop::collection::vec(any::<String>(), 1..8), chunk_size in 1..60usize) {
+        let stored = json::encode_messages(&serde_json::to_vec_pretty(&messages).unwrap()).unwrap();
+        let mut decoded = Vec::new();
+        for (data, next_offset) in encode_in_chunks(Framing::Json, &stored, chunk_size) {
+            decoded.extend(serde_json::from_str::<Vec<String>>(&data).unwrap());
+            prop_assert!(json::check_message_start(&stored[next_offset..]).is_ok());
+        }
+        prop_assert_eq!(decoded, messages);
+    }
+}
+
+#[test]
+fn convert_carriage_returns_to_line_breaks() {
+    let events = encode_in_chunks(Framing::Text, b"a\r\nb\r\revent: control\r", 100);
+    assert_eq!(events, [("a\nb\n\nevent: control\n".to_owned(), 21)]);
+}
+
+#[test]
+fn share_frame_and_replace_only_its_cursor() {
+    let chunk = build_chunk(5, b"hello", true);
+    let encode_frame =
+        |cursor| EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, cursor).frame.unwrap();
+    assert_eq!(encode_frame(99).as_ptr(), encode_frame(99).as_ptr());
+    let (data, control) = decode_frame(&encode_frame(1099));
+    assert_eq!(data.as_deref(), Some("hello"));
+    assert_eq!((control["streamCursor"].as_str(), get_next_offset(&control)), (Some("1099"), 10));
+}
+
+#[test]
+fn stop_before_invalid_text_and_withhold_closure() {
+    for data in [&b"ab\xffc"[..], b"ab\xe2\x82"] {
+        let chunk = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(0, data, true) };
+        assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&chunk)), Framing::Base64);
+        let encoded = EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, 1);
+        assert!(encoded.needs_base64);
+        let (data, control) = decode_frame(&encoded.frame.unwrap());
+        assert_eq!((data.as_deref(), get_next_offset(&control)), (Some("ab"), 2));
+        assert!(control["streamClosed"].is_null() && control["upToDate"].is_null());
+    }
+}

@@ -1,0 +1,138 @@
+//! Oversized, aborted and slow requests.
+
+use std::time::Duration;
+
+use tailwater_gateway::GatewayConfig;
+use tailwater_types::limits::MAX_APPEND_BYTES;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use crate::client::{TEXT, read_until_closed};
+use crate::server::{run_test, run_test_with_config, wait_until};
+
+const APPEND_HEAD: &str =
+    "POST /v1/stream/s HTTP/1.1\r\nhost: test\r\ncontent-type: text/plain\r\nconnection: close\r\n";
+
+fn build_short_timeout_config() -> GatewayConfig {
+    GatewayConfig { client_timeout: Duration::from_millis(500), ..GatewayConfig::default() }
+}
+
+#[test]
+fn refuse_oversized_body_and_head() {
+    run_test(async |server| {
+        let body = "x".repeat(MAX_APPEND_BYTES + 1);
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "").await;
+        for client in [&client, &server.create_http2_client().await] {
+            client.send("POST", "s", &[TEXT], &body).await.assert_problem(413, "body_too_large").await;
+        }
+        let chunked = [TEXT, ("transfer-encoding", "chunked")];
+        client.send("POST", "s", &chunked, &body).await.assert_problem(413, "body_too_large").await;
+
+        let announced = format!("{APPEND_HEAD}expect: 100-continue\r\ncontent-length: 99999999999\r\n\r\n");
+        assert!(read_until_closed(server.send_raw(announced).await).await.starts_with("HTTP/1.1 413"));
+        let long_head = format!("{APPEND_HEAD}x: {}", &body[..64 << 10]);
+        assert!(read_until_closed(server.send_raw(long_head).await).await.starts_with("HTTP/1.1 431"));
+        assert_eq!(client.send_get("s").await.get_next_offset(), 0);
+    });
+}
+
+#[test]
+fn store_nothing_from_aborted_uploads() {
+    run_test(async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        client.create_stream("s", &[TEXT], "").await;
+        let wait_for_buffered =
+            async |count| wait_until(|| metrics.buffered_request_bytes.get_value() == count).await;
+        for rest in ["content-length: 9\r\n\r\nabc", "transfer-encoding: chunked\r\n\r\n3\r\nabc\r\n"] {
+            let socket = server.send_raw(format!("{APPEND_HEAD}{rest}")).await;
+            wait_for_buffered(3).await;
+            drop(socket);
+            wait_for_buffered(0).await;
+        }
+        let (mut sender, connection) = h2::client::handshake(server.send_raw("").await).await.unwrap();
+        tokio::spawn(connection);
+        for reason in [h2::Reason::CANCEL, h2::Reason::NO_ERROR] {
+            let request =
+                http::Request::post("http://test/v1/stream/s").header(TEXT.0, TEXT.1).body(()).unwrap();
+            let (_response, mut upload) = sender.send_request(request, false).unwrap();
+            upload.send_data("abc".into(), false).unwrap();
+            wait_for_buffered(3).await;
+            upload.send_reset(reason);
+            wait_for_buffered(0).await;
+        }
+        assert_eq!(client.send("POST", "s", &[TEXT], "x").await.get_next_offset(), 1);
+    });
+}
+
+#[test]
+fn keep_room_for_small_appends_when_uploads_fill_budget() {
+    let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        client.create_stream("s", &[TEXT], "").await;
+        let body = vec![b'x'; MAX_APPEND_BYTES];
+        let mut socket =
+            server.send_raw(format!("{APPEND_HEAD}content-length: {MAX_APPEND_BYTES}\r\n\r\n")).await;
+        socket.write_all(&body[1..]).await.unwrap();
+        wait_until(|| metrics.buffered_request_bytes.get_value() >= MAX_APPEND_BYTES as u64 - 1).await;
+
+        client.send("POST", "s", &[TEXT], &body).await.assert_problem(503, "overloaded").await;
+        client.append_bytes("s", &[TEXT], "small").await;
+        socket.write_all(b"x").await.unwrap();
+        assert!(read_until_closed(socket).await.starts_with("HTTP/1.1 204"));
+    });
+}
+
+#[test]
+fn disconnect_slow_and_idle_clients_but_not_idle_tails() {
+    let config = GatewayConfig { idle_timeout: Duration::from_millis(500), ..build_short_timeout_config() };
+    run_test_with_config(config, async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "a").await;
+        let mut tail = client.send_get("s?offset=0&live=sse").await;
+        let slow_head = server.send_raw(APPEND_HEAD).await;
+        let slow_body = server.send_raw(format!("{APPEND_HEAD}content-length: 9\r\n\r\nabc")).await;
+        let silent = server.send_raw("").await;
+        assert_eq!(read_until_closed(slow_head).await, "");
+        assert!(read_until_closed(slow_body).await.starts_with("HTTP/1.1 408"));
+        assert_eq!(read_until_closed(silent).await, "");
+
+        client.append_bytes("s", &[TEXT], "b").await;
+        assert_eq!([tail.read_frame().await, tail.read_frame().await], [("a".into(), 1), ("b".into(), 2)]);
+    });
+}
+
+#[test]
+fn release_pages_of_blocked_readers() {
+    run_test_with_config(build_short_timeout_config(), async |server| {
+        let (client, metrics) = (server.create_http2_client().await, server.gateway.get_metrics());
+        let body = vec![b'x'; MAX_APPEND_BYTES];
+        client.create_stream("s", &[TEXT], &body).await;
+        client.append_bytes("s", &[TEXT], &body).await;
+
+        let unread = client.send_get("s").await;
+        assert!(metrics.buffered_response_bytes.get_value() > 0);
+        wait_until(|| metrics.buffered_response_bytes.get_value() == 0).await;
+        assert!(unread.try_read_body().await.is_err());
+
+        let _blocked =
+            server.send_raw("GET /v1/stream/s?offset=0&live=sse HTTP/1.1\r\nhost: test\r\n\r\n").await;
+        wait_until(|| metrics.timed_out_connections.get_value() == 1).await;
+        assert_eq!(metrics.open_tails.get_value(), 0);
+    });
+}
+
+#[test]
+fn limit_connections_and_tails() {
+    let config = GatewayConfig { max_connection_count: 1, max_tail_count: 1, ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("s", &[TEXT], "").await;
+        let _tail = client.send_get("s?offset=0&live=sse").await;
+        client.send_get("s?offset=0&live=long-poll").await.assert_problem(503, "overloaded").await;
+        let refused = TcpStream::connect(server.address).await.unwrap();
+        assert!(read_until_closed(refused).await.starts_with("HTTP/1.1 503"));
+        client.append_bytes("s", &[TEXT], "x").await;
+    });
+}

@@ -1,0 +1,124 @@
+//! Long-poll and SSE.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tailwater_gateway::GatewayConfig;
+
+use crate::client::{CLOSED, TEXT};
+use crate::server::{run_test, run_test_with_config, wait_until};
+
+#[test]
+fn answer_long_poll_on_append_closure_and_deletion() {
+    run_test(async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        let poll_during = async |name: &str, method, headers, body| {
+            let target = format!("{name}?offset=1&live=long-poll");
+            client.create_stream(name, &[TEXT], "a").await;
+            let write = async {
+                wait_until(|| metrics.open_tails.get_value() == 1).await;
+                client.send(method, name, headers, body).await
+            };
+            tokio::join!(client.send_get(&target), write).0
+        };
+        let appended = poll_during("a", "POST", &[TEXT], "bc").await;
+        assert!(appended.get_header("stream-cursor").is_some());
+        assert_eq!((appended.get_next_offset(), appended.read_body().await), (3, "bc".into()));
+        let closed = poll_during("b", "POST", &[CLOSED], "").await;
+        assert_eq!((closed.get_status(), closed.get_header("stream-closed")), (204, Some("true")));
+        poll_during("c", "DELETE", &[], "").await.assert_problem(404, "stream_not_found").await;
+    });
+}
+
+#[test]
+fn time_out_long_poll_with_advanced_cursor() {
+    let config = GatewayConfig { long_poll_timeout: Duration::from_millis(20), ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "a").await;
+        let reply = client.send_get("s?offset=now&live=long-poll&cursor=900000000").await;
+        assert_eq!((reply.get_status(), reply.get_next_offset()), (204, 1));
+        assert!(reply.get_header("stream-cursor").unwrap().parse::<u64>().unwrap() > 900_000_000);
+    });
+}
+
+#[test]
+fn deliver_exact_text_and_resume_from_last_event_id() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "Hello").await;
+        let mut tail = client.send_get("s?offset=-1&live=sse").await;
+        assert_eq!(tail.read_frame().await, ("Hello".into(), 5));
+        client.append_bytes("s", &[TEXT], b" w\xe2\x82").await;
+        assert_eq!(tail.read_frame().await, (" w".into(), 7));
+        client.append_bytes("s", &[TEXT], b"\xac").await;
+        let event = tail.read_event().await.unwrap();
+        let (lines, event_id) = event.split_once("\nid:").unwrap();
+        assert_eq!(lines, "event: data\ndata:€");
+
+        client.append_bytes("s", &[TEXT, CLOSED], "!").await;
+        let mut resumed =
+            client.send("GET", "s?offset=-1&live=sse", &[("last-event-id", event_id)], "").await;
+        assert_eq!(resumed.read_event_data("data").await, "!");
+        assert_eq!(resumed.read_control().await["streamClosed"], true);
+        assert_eq!(resumed.read_event().await, None);
+    });
+}
+
+#[test]
+fn switch_to_base64_after_invalid_text() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], b"a\xe2").await;
+        let mut tail = client.send_get("s?offset=0&live=sse").await;
+        assert_eq!(tail.read_frame().await, ("a".into(), 1));
+        client.append_bytes("s", &[TEXT], "b").await;
+        assert_eq!(tail.read_event().await, None);
+
+        let mut resumed = client.send_get("s?offset=1&live=sse").await;
+        assert_eq!(resumed.get_header("stream-sse-data-encoding"), Some("base64"));
+        assert_eq!(resumed.read_frame().await, ("4mI=".into(), 3));
+        let mut requested = client.send_get("s?offset=2&live=sse&encoding=base64").await;
+        assert_eq!(requested.read_frame().await, ("Yg==".into(), 3));
+    });
+}
+
+#[test]
+fn send_heartbeats_and_rotate() {
+    let heartbeat_config =
+        GatewayConfig { sse_heartbeat_interval: Duration::from_millis(10), ..GatewayConfig::default() };
+    let rotation_config =
+        GatewayConfig { sse_rotation_interval: Some(Duration::from_millis(10)), ..GatewayConfig::default() };
+    for (config, expected_event) in [(heartbeat_config, Some(":")), (rotation_config, None)] {
+        run_test_with_config(config, async |server| {
+            let client = server.create_http1_client();
+            client.create_stream("s", &[TEXT], "").await;
+            let mut tail = client.send_get("s?offset=now&live=sse").await;
+            assert_eq!(tail.read_control().await["upToDate"], true);
+            assert_eq!(tail.read_event().await.as_deref(), expected_event);
+        });
+    }
+}
+
+#[test]
+fn serve_thousands_of_tails_on_one_http2_connection_and_drain() {
+    run_test(async |server| {
+        let (client, metrics) = (server.create_http2_client().await, server.gateway.get_metrics());
+        client.create_stream("s", &[TEXT], "a").await;
+        let mut tails = join_all((0..2500).map(|_| client.send_get("s?offset=0&live=sse"))).await;
+        client.append_bytes("s", &[TEXT], "b").await;
+        for tail in &mut tails {
+            assert_eq!(
+                [tail.read_frame().await, tail.read_frame().await],
+                [("a".into(), 1), ("b".into(), 2)]
+            );
+        }
+        tails.truncate(500);
+        wait_until(|| metrics.open_tails.get_value() == 500).await;
+        server.gateway.begin_drain();
+        for tail in &mut tails {
+            assert_eq!(tail.read_event().await, None);
+        }
+        wait_until(|| metrics.open_connections.get_value() == 0).await;
+    });
+}

@@ -1,0 +1,8 @@
+//! The gateway over loopback sockets, with the real router and state machine and no replication.
+
+mod client;
+mod limits;
+mod live;
+mod reads;
+mod server;
+mod writes;

@@ -1,0 +1,103 @@
+//! Catch-up reads.
+
+use tailwater_types::Refusal;
+
+use crate::client::{CLOSED, Client, JSON, TEXT};
+use crate::server::run_test;
+
+/// Follows `Stream-Next-Offset` to the tail, and returns each response's body.
+async fn read_all_responses(client: &Client, name: &str) -> Vec<bytes::Bytes> {
+    let (mut offset, mut bodies) = (0, Vec::new());
+    loop {
+        let reply = client.send_get(&format!("{name}?offset={offset}")).await;
+        let is_up_to_date = reply.get_header("stream-up-to-date").is_some();
+        assert_eq!(reply.get_header("stream-closed").is_some(), is_up_to_date);
+        offset = reply.get_next_offset();
+        bodies.push(reply.read_body().await);
+        if is_up_to_date {
+            return bodies;
+        }
+    }
+}
+
+#[test]
+fn end_large_text_responses_between_characters() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        let text: String = (0..6 << 20).map(|index| char::from_u32(0x4e00 + index % 9973).unwrap()).collect();
+        client.create_stream("s", &[TEXT], "").await;
+        for part in text.as_bytes().chunks(8 << 20) {
+            client.append_bytes("s", &[TEXT], part).await;
+        }
+        client.append_bytes("s", &[CLOSED], "").await;
+        let bodies = read_all_responses(&client, "s").await;
+        assert_eq!(bodies.len(), 2);
+        assert!(bodies.iter().map(|body| str::from_utf8(body).unwrap()).collect::<String>() == text);
+    });
+}
+
+#[test]
+fn end_large_json_responses_between_messages() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        let messages = ["a", "b", "c", "d", "e"].map(|letter| letter.repeat(5 << 20));
+        client.create_stream("s", &[JSON], "").await;
+        for message in &messages {
+            client.append_bytes("s", &[JSON], format!("\"{message}\"")).await;
+        }
+        client.append_bytes("s", &[CLOSED], "").await;
+        let bodies = read_all_responses(&client, "s").await;
+        let arrays: Vec<Vec<String>> =
+            bodies.iter().map(|body| serde_json::from_slice(body).unwrap()).collect();
+        assert_eq!(arrays.len(), 2);
+        assert!(arrays.concat() == messages);
+    });
+}
+
+#[test]
+fn refuse_offset_inside_json_message_in_every_mode() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[JSON], "[123, 456]").await;
+        assert_eq!(client.send_get("s?offset=4").await.read_body().await, "[456]");
+        for mode in ["", "&live=long-poll", "&live=sse"] {
+            client
+                .send_get(&format!("s?offset=2{mode}"))
+                .await
+                .assert_problem(400, "offset_inside_message")
+                .await;
+        }
+    });
+}
+
+#[test]
+fn change_entity_tag_on_closure_and_recreation() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "old").await;
+        let first = client.send_get("s").await;
+        let tags = format!("\"other\", W/{}", first.get_header("etag").unwrap());
+        let revalidate = async || client.send("GET", "s", &[("if-none-match", &tags)], "").await.get_status();
+        assert_eq!(revalidate().await, 304);
+        client.append_bytes("s", &[CLOSED], "").await;
+        assert_eq!(revalidate().await, 200);
+
+        client.send("DELETE", "s", &[], "").await;
+        client.create_stream("s", &[TEXT], "new").await;
+        assert_eq!(revalidate().await, 200);
+        let target = format!("s?offset={}", first.get_header("stream-next-offset").unwrap());
+        client.send_get(&target).await.assert_problem(410, "stream_recreated").await;
+    });
+}
+
+#[test]
+fn abort_response_when_later_page_fails() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("s", &[TEXT], vec![b'x'; 8 << 20]).await;
+        let reply = client.send_get("s").await;
+        server.refusal.set(Some(Refusal::StorageCorrupt));
+        assert!(reply.try_read_body().await.is_err());
+        client.send_get("s").await.assert_problem(500, "storage_corrupt").await;
+    });
+}

@@ -1,0 +1,153 @@
+//! A gateway whose router talks to one in-memory group.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::task::Poll;
+use std::time::Duration;
+
+use tailwater_gateway::{AdminRequest, AdminResponse, Gateway, GatewayConfig};
+use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
+use tailwater_streams::{ApplyResult, Command, LogRecord, MachineConfig, ReadPlan, RowMiss, StateMachines};
+use tailwater_types::*;
+use tokio::net::TcpListener;
+use tokio::task::{LocalSet, spawn_local};
+use tokio::time::Instant;
+
+const NODE: NodeId = NodeId(1);
+const GROUP: GroupId = GroupId(0);
+/// Turns a hung test into a failure.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+pub struct TestServer {
+    pub address: SocketAddr,
+    pub gateway: Gateway,
+    /// While set, the leader refuses every request.
+    pub refusal: Rc<Cell<Option<Refusal>>>,
+}
+
+pub fn run_test(test: impl AsyncFnOnce(TestServer)) {
+    run_test_with_config(GatewayConfig::default(), test);
+}
+
+pub fn run_test_with_config(config: GatewayConfig, test: impl AsyncFnOnce(TestServer)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    LocalSet::new().block_on(&runtime, async {
+        tokio::time::timeout(TEST_TIMEOUT, test(start_server(config).await)).await.expect("the test hangs");
+    });
+}
+
+pub async fn wait_until(condition: impl Fn() -> bool) {
+    while !condition() {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+}
+
+async fn start_server(config: GatewayConfig) -> TestServer {
+    let router = RouterHandle::new(RouterConfig {
+        node_id: NODE,
+        worker: 0,
+        group_count: 1,
+        seed: 1,
+        memory_budget_bytes: 256 << 20,
+    });
+    router.set_replicas(GROUP, &[NODE]);
+    let refusal = Rc::<Cell<_>>::default();
+    spawn_local(run_leader(router.clone(), refusal.clone()));
+    let echo_body = |request: AdminRequest| {
+        (request.path == "/echo").then(|| AdminResponse {
+            status: 200,
+            content_type: "text/plain",
+            body: request.body,
+        })
+    };
+    let gateway =
+        Gateway::new(router, config, Box::new(move |request| Box::pin(async move { echo_body(request) })));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = TestServer { address: listener.local_addr().unwrap(), gateway: gateway.clone(), refusal };
+    spawn_local(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            spawn_local(gateway.clone().serve_connection(socket));
+        }
+    });
+    server
+}
+
+async fn run_leader(router: RouterHandle, refusal: Rc<Cell<Option<Refusal>>>) {
+    let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 64 << 20 });
+    machines.open_group(GROUP, None);
+    let mut leader = Leader { machines, index: 0, refusal, output: Vec::new() };
+    let (start, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
+    poll_fn(|context| {
+        router.set_waker(context.waker().clone());
+        while ticks.poll_tick(context).is_ready() {
+            router.tick(start.elapsed());
+        }
+        let mut messages = Vec::new();
+        router.flush(&mut messages);
+        if !messages.is_empty() {
+            context.waker().wake_by_ref();
+        }
+        messages.into_iter().for_each(|(_, message)| leader.handle_message(message));
+        leader.output.drain(..).for_each(|message| router.receive(NODE, message, start.elapsed()));
+        Poll::Pending
+    })
+    .await
+}
+
+struct Leader {
+    machines: StateMachines,
+    index: LogIndex,
+    refusal: Rc<Cell<Option<Refusal>>>,
+    output: Vec<Message>,
+}
+
+impl Leader {
+    fn handle_message(&mut self, message: Message) {
+        match message {
+            Message::Request { worker, request_id, request, .. } => {
+                let reply = match (self.refusal.get(), request) {
+                    (Some(refusal), _) => Reply::Refused(refusal),
+                    (None, Request::Read(request)) => Reply::Read(self.read_page(&request)),
+                    (None, Request::Write(command)) => self.apply_command(command),
+                };
+                self.output.push(Message::Reply { worker, request_id, reply });
+            }
+            Message::Ping { worker } => self.output.push(Message::Pong { worker, run_id: RunId(1) }),
+            _ => {}
+        }
+    }
+
+    fn read_page(&mut self, request: &ReadRequest) -> ReadResult {
+        match self.retry_row_misses(|machines| machines.plan_read(GROUP, request, QuorumTime::default())) {
+            ReadPlan::Ready(result) => result,
+            plan => panic!("expected a read from memory, got {plan:?}"),
+        }
+    }
+
+    fn apply_command(&mut self, command: StreamCommand) -> Reply {
+        self.index += 1;
+        let position = LogPosition { term: 1, index: self.index };
+        let record = LogRecord { time: QuorumTime::default(), command: Command::Stream(command) };
+        let applied = self.retry_row_misses(|machines| machines.apply(GROUP, position, &record));
+        if let Some((stream_id, event)) = applied.event {
+            self.output.push(Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event });
+        }
+        match applied.result {
+            ApplyResult::Outcome(outcome) => Reply::Applied { outcome, index: self.index },
+            result => panic!("expected an outcome, got {result:?}"),
+        }
+    }
+
+    fn retry_row_misses<T>(&mut self, operation: impl Fn(&mut StateMachines) -> Result<T, RowMiss>) -> T {
+        loop {
+            if let Ok(result) = operation(&mut self.machines) {
+                return result;
+            }
+            for load in self.machines.take_row_loads() {
+                self.machines.complete_row_load(load, None);
+            }
+        }
+    }
+}

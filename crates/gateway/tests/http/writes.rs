@@ -1,0 +1,122 @@
+//! Create, append, close and delete.
+
+use tailwater_types::Refusal;
+
+use crate::client::{CLOSED, Client, Headers, JSON, Reply, TEXT};
+use crate::server::run_test;
+
+async fn send_as_producer(client: &Client, epoch: &str, sequence: &str, body: &str) -> Reply {
+    let headers = [TEXT, ("producer-id", "p"), ("producer-epoch", epoch), ("producer-seq", sequence)];
+    client.send("POST", "s", &headers, body).await
+}
+
+#[test]
+fn run_stream_life_cycle_on_both_http_versions() {
+    run_test(async |server| {
+        for client in [server.create_http1_client(), server.create_http2_client().await] {
+            let created = client.send("PUT", "a/b%20c", &[TEXT, ("stream-ttl", "60")], "ab").await;
+            assert_eq!((created.get_status(), created.get_next_offset()), (201, 2));
+            assert_eq!(created.get_header("location"), Some("http://test/v1/stream/a/b%20c"));
+            client
+                .send("PUT", "a/b%20c", &[JSON], "")
+                .await
+                .assert_problem(409, "configuration_mismatch")
+                .await;
+            client.append_bytes("a%2Fb%20c/", &[TEXT, ("stream-closed", "yes")], "cd").await;
+            client
+                .append_bytes(
+                    "a/b%20c",
+                    &[CLOSED, ("stream-close-reason", "cancelled"), ("content-type", "?")],
+                    "",
+                )
+                .await;
+
+            let head = client.send("HEAD", "a/b%20c", &[], "").await;
+            assert_eq!((head.get_next_offset(), head.get_header("stream-ttl")), (4, Some("60")));
+            assert_eq!(head.get_header("stream-close-reason"), Some("cancelled"));
+            assert_eq!(client.send_get("a/b%20c").await.read_body().await, "abcd");
+
+            assert_eq!(client.send("DELETE", "a/b%20c", &[], "").await.get_status(), 204);
+            client.send_get("a/b%20c").await.assert_problem(404, "stream_not_found").await;
+        }
+    });
+}
+
+#[test]
+fn answer_producers_by_sequence_and_epoch() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "").await;
+        assert_eq!(send_as_producer(&client, "1", "0", "ab").await.get_status(), 200);
+        assert_eq!(send_as_producer(&client, "1", "1", "cde").await.get_next_offset(), 5);
+
+        let duplicate = send_as_producer(&client, "1", "0", "ab").await;
+        assert_eq!((duplicate.get_status(), duplicate.get_next_offset()), (204, 2));
+        assert_eq!(duplicate.get_header("producer-seq"), Some("1"));
+
+        let gap = send_as_producer(&client, "1", "5", "x").await;
+        assert_eq!(gap.get_header("producer-expected-seq"), Some("2"));
+        assert_eq!(gap.get_header("producer-received-seq"), Some("5"));
+        let fenced = send_as_producer(&client, "0", "0", "x").await;
+        assert_eq!((fenced.get_status(), fenced.get_header("producer-epoch")), (403, Some("1")));
+
+        client.append_bytes("s", &[CLOSED], "").await;
+        let closed = send_as_producer(&client, "1", "7", "x").await;
+        assert_eq!((closed.get_header("stream-closed"), closed.get_next_offset()), (Some("true"), 5));
+        assert_eq!(closed.get_header("producer-expected-seq"), Some("7"));
+        closed.assert_problem(409, "stream_closed").await;
+    });
+}
+
+#[test]
+fn reject_malformed_requests_without_storing() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("s", &[JSON], "").await;
+        let long_value = "x".repeat(1025);
+        let cases: &[(&str, &str, Headers, &str, u16, &str)] = &[
+            ("POST", "s", &[JSON], "", 400, "empty_append"),
+            ("POST", "s", &[JSON], "[]", 400, "empty_append"),
+            ("POST", "s", &[JSON], "[1,", 400, "invalid_json"),
+            ("POST", "s", &[], "1", 400, "invalid_header"),
+            ("POST", "s", &[TEXT], "1", 409, "content_type_mismatch"),
+            ("POST", "s", &[JSON, TEXT], "1", 400, "invalid_header"),
+            ("POST", "s", &[JSON, ("producer-id", "p")], "1", 400, "invalid_header"),
+            ("POST", "s", &[JSON, ("stream-seq", &long_value)], "1", 400, "invalid_header"),
+            ("POST", "s", &[CLOSED, ("stream-close-reason", "x")], "", 400, "invalid_header"),
+            ("PUT", "t", &[("stream-ttl", "060")], "", 400, "invalid_header"),
+            ("PUT", "t", &[("stream-ttl", "18446744073709551615")], "", 400, "invalid_header"),
+            ("PUT", "t", &[("stream-expires-at", "2030-01-01")], "", 400, "invalid_header"),
+            ("PUT", "t", &[("content-type", "text")], "", 400, "invalid_header"),
+            ("PUT", "t", &[("stream-forked-from", "/v1/stream/s")], "", 501, "not_implemented"),
+            ("PUT", &long_value, &[], "", 400, "invalid_name"),
+            ("PUT", "a%0Ab", &[], "", 400, "invalid_name"),
+            ("PUT", "%FF", &[], "", 400, "invalid_name"),
+            ("PUT", "", &[], "", 400, "invalid_name"),
+            ("PATCH", "s", &[], "", 405, "method_not_allowed"),
+            ("GET", "s?offset=", &[], "", 400, "invalid_offset"),
+            ("GET", "s?offset=0&offset=1", &[], "", 400, "invalid_query"),
+            ("GET", "s?live=sse", &[], "", 400, "invalid_query"),
+            ("GET", "s?offset=1", &[], "", 400, "offset_beyond_tail"),
+            ("GET", "/unknown", &[], "", 404, "path_not_found"),
+        ];
+        for &(method, target, headers, body, status, code) in cases {
+            client.send(method, target, headers, body).await.assert_problem(status, code).await;
+        }
+        assert_eq!(client.send_get("s").await.read_body().await, "[]");
+        assert_eq!(client.send_get("t").await.get_status(), 404);
+        assert_eq!(client.send("POST", "/echo", &[], "body").await.read_body().await, "body");
+    });
+}
+
+#[test]
+fn report_refusal_as_retryable() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "").await;
+        server.refusal.set(Some(Refusal::HotBudgetExhausted));
+        let reply = client.send("POST", "s", &[TEXT], "x").await;
+        assert_eq!(reply.get_header("retry-after"), Some("1"));
+        reply.assert_problem(503, "hot_budget_exhausted").await;
+    });
+}
