@@ -1,0 +1,244 @@
+//! The stream semantics without rows, caches, segments or bounds.
+
+use std::collections::BTreeMap;
+
+use tailwater_streams::{Applied, ApplyResult, Command, LogRecord, ReadPlan};
+use tailwater_types::*;
+
+pub struct ModelStream {
+    pub info: StreamInfo,
+    pub data: Vec<u8>,
+    /// Each producer's epoch and the end offset of each of its sequence numbers.
+    pub producers: BTreeMap<ByteString, (u64, Vec<StreamOffset>)>,
+    stream_sequence: Option<Bytes>,
+    last_append_time: UnixMillis,
+    last_renewal_time: UnixMillis,
+}
+
+impl ModelStream {
+    fn build_token(&self, offset: StreamOffset) -> OffsetToken {
+        OffsetToken { stream_id: self.info.stream_id, offset }
+    }
+
+    fn is_expired(&self, time: QuorumTime, retention_ms: Option<u64>) -> bool {
+        match self.info.expiry {
+            Expiry::Retention => retention_ms.is_some_and(|ms| time.earliest >= self.last_append_time + ms),
+            Expiry::IdleSeconds(seconds) => time.earliest >= self.last_renewal_time + seconds * 1100,
+            Expiry::At(deadline) => time.earliest >= deadline,
+        }
+    }
+
+    fn check_token(&self, token: OffsetToken) -> Result<StreamOffset, Rejection> {
+        if ![StreamId(0), self.info.stream_id].contains(&token.stream_id) {
+            return Err(Rejection::IncarnationMismatch);
+        }
+        if token.offset > self.info.tail_offset {
+            return Err(Rejection::OffsetBeyondTail(self.build_token(self.info.tail_offset)));
+        }
+        Ok(token.offset)
+    }
+
+    fn build_acknowledgement(&self, append: &Append, offset: StreamOffset) -> Acknowledgement {
+        let producer = append.producer.as_ref().map(|tuple| {
+            let (epoch, receipts) = &self.producers[&tuple.id];
+            ProducerPosition { epoch: *epoch, sequence: receipts.len() as u64 - 1 }
+        });
+        Acknowledgement { end: self.build_token(offset), close_reason: self.info.close_reason, producer }
+    }
+
+    fn apply_append(
+        &mut self,
+        append: &Append,
+        time: QuorumTime,
+        event: &mut Event,
+    ) -> Result<Outcome, Rejection> {
+        let offset = self.info.tail_offset;
+        let mut sequence_error = None;
+        if let Some(tuple) = &append.producer {
+            sequence_error = match self.producers.get(&tuple.id) {
+                Some(&(current_epoch, _)) if tuple.epoch < current_epoch => {
+                    return Err(Rejection::StaleEpoch { current_epoch });
+                }
+                Some((epoch, receipts)) if tuple.epoch == *epoch => {
+                    if let Some(&end_offset) = receipts.get(tuple.sequence as usize) {
+                        return Ok(Outcome::Duplicate(self.build_acknowledgement(append, end_offset)));
+                    }
+                    let expected_sequence = receipts.len() as u64;
+                    (tuple.sequence > expected_sequence)
+                        .then_some(Rejection::SequenceGap { expected_sequence })
+                }
+                Some(_) => (tuple.sequence > 0).then_some(Rejection::EpochMustStartAtZero),
+                None => (tuple.sequence > 0).then_some(Rejection::SequenceGap { expected_sequence: 0 }),
+            };
+        }
+        if let Some(reason) = self.info.close_reason {
+            return match append.producer.is_none() && append.data.is_empty() {
+                true => Ok(Outcome::Appended(self.build_acknowledgement(append, offset))),
+                false => Err(Rejection::Closed { end: self.build_token(offset), reason }),
+            };
+        }
+        if !append.data.is_empty() && append.media_type != Some(MediaType::parse(&self.info.content_type)) {
+            return Err(Rejection::MediaTypeMismatch);
+        }
+        sequence_error.map_or(Ok(()), Err)?;
+        if append.stream_sequence.is_some() && append.stream_sequence <= self.stream_sequence {
+            return Err(Rejection::StreamSequenceRegression);
+        }
+        self.store_append(append, time);
+        let data = append.data.clone();
+        *event =
+            Some((self.info.stream_id, TailEvent::Appended { offset, data, close_reason: append.close }));
+        Ok(Outcome::Appended(self.build_acknowledgement(append, self.info.tail_offset)))
+    }
+
+    fn store_append(&mut self, append: &Append, time: QuorumTime) {
+        self.data.extend_from_slice(&append.data);
+        self.info.tail_offset = self.data.len() as u64;
+        self.info.close_reason = append.close;
+        self.stream_sequence = append.stream_sequence.clone().or(self.stream_sequence.take());
+        self.last_append_time = self.last_append_time.max(time.get_latest());
+        self.last_renewal_time = self.last_renewal_time.max(time.get_latest());
+        if let Some(tuple) = &append.producer {
+            let (epoch, receipts) = self.producers.entry(tuple.id.clone()).or_default();
+            *epoch = tuple.epoch;
+            receipts.truncate(tuple.sequence as usize);
+            receipts.push(self.info.tail_offset);
+        }
+    }
+}
+
+type Event = Option<(StreamId, TailEvent)>;
+
+#[derive(Default)]
+pub struct Model {
+    pub streams: BTreeMap<StreamName, ModelStream>,
+    pub last_stream_id: u64,
+    outcomes: BTreeMap<(u64, u64), Outcome>,
+    low_waters: BTreeMap<u64, u64>,
+}
+
+impl Model {
+    /// Returns `None` for the commands that change no stream.
+    pub fn apply_record(&mut self, record: &LogRecord) -> Option<Applied> {
+        let (time, mut event) = (record.time, None);
+        let result = match &record.command {
+            Command::Stream(command) => ApplyResult::Outcome(self.apply_command(command, time, &mut event)),
+            Command::Renew { name } => {
+                event = self.remove_if_expired(name, time, None);
+                let stream = self.streams.get_mut(name);
+                let is_accepted = stream.is_some();
+                if let Some(stream) = stream {
+                    stream.last_renewal_time = stream.last_renewal_time.max(time.get_latest());
+                }
+                ApplyResult::Maintenance { is_accepted }
+            }
+            Command::Expire { name, retention_ms } => {
+                event = self.remove_if_expired(name, time, *retention_ms);
+                ApplyResult::Maintenance { is_accepted: event.is_some() }
+            }
+            _ => return None,
+        };
+        Some(Applied { result, event })
+    }
+
+    pub fn read_page(&self, request: &ReadRequest, time: QuorumTime) -> ReadPlan {
+        let Some(stream) = self.streams.get(&request.name) else {
+            return ReadPlan::Ready(Err(Rejection::NotFound));
+        };
+        if stream.is_expired(time, None) {
+            return ReadPlan::Propose(Command::Expire { name: request.name.clone(), retention_ms: None });
+        }
+        let offset = match request.start {
+            ReadStart::Beginning => Ok(stream.info.start_offset),
+            ReadStart::Tail => Ok(stream.info.tail_offset),
+            ReadStart::At(token) => stream.check_token(token),
+        };
+        ReadPlan::Ready(offset.and_then(|offset| {
+            if offset < stream.info.start_offset {
+                return Err(Rejection::OffsetTrimmed(stream.build_token(stream.info.start_offset)));
+            }
+            let data =
+                stream.data[offset as usize..].iter().take(request.max_bytes as usize).copied().collect();
+            Ok(ReadPage { info: stream.info.clone(), offset, data })
+        }))
+    }
+
+    fn remove_if_expired(&mut self, name: &StreamName, time: QuorumTime, retention_ms: Option<u64>) -> Event {
+        let is_expired = self.streams.get(name)?.is_expired(time, retention_ms);
+        is_expired.then(|| (self.streams.remove(name).unwrap().info.stream_id, TailEvent::Deleted))
+    }
+
+    fn apply_command(&mut self, command: &StreamCommand, time: QuorumTime, event: &mut Event) -> Outcome {
+        if let Some(tag) = command.session {
+            let low_water = self.low_waters.entry(tag.session_id).or_default();
+            *low_water = tag.low_water.max(*low_water);
+            if tag.sequence < *low_water {
+                return Outcome::Rejected(Rejection::SessionExpired);
+            }
+            if let Some(outcome) = self.outcomes.get(&(tag.session_id, tag.sequence)) {
+                return outcome.clone();
+            }
+        }
+        *event = self.remove_if_expired(&command.name, time, None);
+        let outcome = self.apply_operation(command, time, event).unwrap_or_else(Outcome::Rejected);
+        self.outcomes.extend(command.session.map(|tag| ((tag.session_id, tag.sequence), outcome.clone())));
+        outcome
+    }
+
+    fn apply_operation(
+        &mut self,
+        command: &StreamCommand,
+        time: QuorumTime,
+        event: &mut Event,
+    ) -> Result<Outcome, Rejection> {
+        let Some(stream) = self.streams.get_mut(&command.name) else {
+            let Operation::Create(create) = &command.operation else { return Err(Rejection::NotFound) };
+            return Ok(Outcome::Created(self.create_stream(&command.name, create, time)));
+        };
+        match &command.operation {
+            Operation::Create(create) => {
+                let info = stream.info.clone();
+                let requested =
+                    (MediaType::parse(&create.content_type), create.expiry, create.close.is_some());
+                let actual = (MediaType::parse(&info.content_type), info.expiry, info.close_reason.is_some());
+                if requested == actual {
+                    Ok(Outcome::Exists(info))
+                } else {
+                    Err(Rejection::ConfigurationMismatch)
+                }
+            }
+            Operation::Append(append) => stream.apply_append(append, time, event),
+            Operation::Trim(token) => {
+                stream.info.start_offset = stream.info.start_offset.max(stream.check_token(*token)?);
+                Ok(Outcome::Trimmed(stream.info.clone()))
+            }
+            Operation::Delete => {
+                *event = Some((stream.info.stream_id, TailEvent::Deleted));
+                self.streams.remove(&command.name);
+                Ok(Outcome::Deleted)
+            }
+        }
+    }
+
+    fn create_stream(&mut self, name: &StreamName, create: &Create, time: QuorumTime) -> StreamInfo {
+        self.last_stream_id += 1;
+        let info = StreamInfo {
+            stream_id: StreamId(self.last_stream_id),
+            content_type: create.content_type.clone(),
+            start_offset: 0,
+            tail_offset: create.data.len() as u64,
+            close_reason: create.close,
+            expiry: create.expiry,
+        };
+        let stream = ModelStream {
+            info: info.clone(),
+            data: create.data.to_vec(),
+            producers: BTreeMap::new(),
+            stream_sequence: None,
+            last_append_time: time.get_latest(),
+            last_renewal_time: time.get_latest(),
+        };
+        self.streams.insert(name.clone(), stream);
+        info
+    }
+}

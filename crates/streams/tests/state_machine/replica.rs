@@ -1,0 +1,204 @@
+//! A replica of one group, with in-memory checkpoints.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use tailwater_streams::*;
+use tailwater_types::*;
+
+pub const GROUP: GroupId = GroupId(5);
+pub const TERM: Term = 3;
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Rows(pub BTreeMap<Bytes, Bytes>);
+
+impl RowSource for Rows {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
+        let rows = self.0.range(Bytes::copy_from_slice(range.start)..Bytes::copy_from_slice(range.end));
+        Ok(rows.take(limit).map(|(key, value)| (key.clone(), value.clone())).collect())
+    }
+}
+
+/// One stream's merged runs in one segment.
+#[derive(Debug, Default, PartialEq)]
+pub struct SavedRun {
+    pub start_offset: StreamOffset,
+    pub data: Vec<u8>,
+    pub receipts: BTreeMap<(ByteString, u64, u64), StreamOffset>,
+    pub descriptor: Bytes,
+}
+
+/// Everything that survives a restart.
+#[derive(Debug, Default, PartialEq)]
+pub struct SavedState {
+    pub header: Option<GroupHeader>,
+    pub rows: Rows,
+    pub runs: BTreeMap<(StreamId, SegmentId), SavedRun>,
+    pub applied_index: LogIndex,
+}
+
+impl SavedState {
+    fn save_changes(&mut self, changes: GroupChanges) {
+        assert!(changes.rows.is_sorted_by(|left, right| left.0 < right.0));
+        assert!(changes.fragments.is_sorted_by(|left, right| left.segment_id < right.segment_id));
+        self.header = Some(changes.header);
+        for (key, value) in changes.rows {
+            match value {
+                Some(value) => self.rows.0.insert(key, value),
+                None => self.rows.0.remove(&key),
+            };
+        }
+        for fragment in changes.fragments {
+            assert!(fragment.runs.is_sorted_by(|left, right| left.stream_id < right.stream_id));
+            fragment.runs.into_iter().for_each(|run| self.save_run(fragment.segment_id, run));
+        }
+    }
+
+    fn save_run(&mut self, segment_id: SegmentId, run: StreamRun) {
+        let saved = (self.runs.entry((run.stream_id, segment_id)))
+            .or_insert_with(|| SavedRun { start_offset: run.start_offset, ..SavedRun::default() });
+        assert_eq!(saved.start_offset + saved.data.len() as u64, run.start_offset);
+        saved.data.extend_from_slice(&run.data);
+        saved.descriptor = run.descriptor;
+        for receipts in run.receipts {
+            for (sequence, end_offset) in (receipts.first_sequence..).zip(receipts.end_offsets) {
+                let tuple = (receipts.producer_id.clone(), receipts.epoch, sequence);
+                assert_eq!(saved.receipts.insert(tuple, end_offset), None);
+            }
+        }
+    }
+}
+
+pub struct Replica {
+    pub machines: StateMachines,
+    pub saved: SavedState,
+    pub applied_index: LogIndex,
+    /// The time of the entries that [`Self::execute_command`] creates, and of reads.
+    pub time: QuorumTime,
+    pub stored_read_count: usize,
+    pub stored_receipt_count: usize,
+    capture: Option<(LogIndex, Option<CapturedChanges>)>,
+    /// Loads that have read their value but not yet completed.
+    loads: Vec<(RowLoad, Option<Bytes>)>,
+}
+
+impl Replica {
+    pub fn new(cache_budget_bytes: usize) -> Self {
+        let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes });
+        machines.open_group(GROUP, None);
+        Self {
+            machines,
+            saved: SavedState::default(),
+            applied_index: 0,
+            time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 0 },
+            stored_read_count: 0,
+            stored_receipt_count: 0,
+            capture: None,
+            loads: Vec::new(),
+        }
+    }
+
+    /// Returns to the last written checkpoint. Pending loads stay, and are now stale.
+    pub fn reopen_group(&mut self) {
+        self.capture = None;
+        self.applied_index = self.saved.applied_index;
+        self.machines.open_group(GROUP, self.saved.header.clone());
+        assert_eq!(self.machines.get_unsaved_bytes(), 0);
+    }
+
+    /// Performs the next of a checkpoint's steps: capture, write or finish.
+    pub fn advance_checkpoint(&mut self) {
+        self.capture = match self.capture.take() {
+            None => Some((self.applied_index, self.machines.capture_changes(GROUP))),
+            Some((index, Some(changes))) => {
+                self.saved.save_changes(changes.encode());
+                self.saved.applied_index = index;
+                Some((index, None))
+            }
+            Some((index, None)) => {
+                self.saved.applied_index = index;
+                self.machines.finish_checkpoint(GROUP);
+                None
+            }
+        };
+    }
+
+    /// Checkpoints everything applied.
+    pub fn write_checkpoint(&mut self) {
+        while self.capture.is_some() || self.saved.applied_index < self.applied_index {
+            self.advance_checkpoint();
+        }
+        assert_eq!(self.machines.get_unsaved_bytes(), 0);
+    }
+
+    pub fn start_loads(&mut self) {
+        for load in self.machines.take_row_loads() {
+            let value = self.saved.rows.get(&load.key).unwrap();
+            self.loads.push((load, value));
+        }
+    }
+
+    /// Retries `operation`, completing only one load between attempts.
+    fn retry_until_loaded<T>(&mut self, operation: impl Fn(&mut StateMachines) -> Result<T, RowMiss>) -> T {
+        for attempt in 0..1000 {
+            if let Ok(result) = operation(&mut self.machines) {
+                return result;
+            }
+            self.start_loads();
+            assert!(!self.loads.is_empty(), "an operation missed without a pending load");
+            let (load, value) = self.loads.swap_remove(attempt % self.loads.len());
+            self.machines.complete_row_load(load, value);
+        }
+        panic!("the operation still misses after 1000 loads");
+    }
+
+    /// Applies the next entry, and resolves a receipt query from the saved state.
+    pub fn apply_record(&mut self, record: &LogRecord) -> Applied {
+        self.applied_index += 1;
+        let position = LogPosition { term: TERM, index: self.applied_index };
+        let mut applied = self.retry_until_loaded(|machines| machines.apply(GROUP, position, record));
+        if let ApplyResult::NeedsReceipt(query) = &applied.result {
+            self.stored_receipt_count += 1;
+            let segment_id = locate_receipt(&self.saved.rows, query).unwrap().unwrap();
+            let tuple = (query.producer.id.clone(), query.producer.epoch, query.producer.sequence);
+            let end_offset = self.saved.runs[&(query.stream_id, segment_id)].receipts[&tuple];
+            applied.result = ApplyResult::Outcome(query.build_outcome(end_offset));
+        }
+        applied
+    }
+
+    pub fn execute_command(&mut self, command: Command) -> ApplyResult {
+        self.apply_record(&LogRecord { time: self.time, command }).result
+    }
+
+    pub fn seal_segment(&mut self) -> ApplyResult {
+        let segment_id = self.machines.get_tiering_status(GROUP).open_segment;
+        self.execute_command(Command::Seal { segment_id })
+    }
+
+    /// Plans a read, and resolves a stored read from the saved state.
+    pub fn read_page(&mut self, request: &ReadRequest) -> ReadPlan {
+        let time = self.time;
+        let read = match self.retry_until_loaded(|machines| machines.plan_read(GROUP, request, time)) {
+            ReadPlan::Stored(read) => read,
+            plan => return plan,
+        };
+        self.stored_read_count += 1;
+        let stream_id = read.info.stream_id;
+        let parts =
+            locate_range(&self.saved.rows, &read.name, stream_id, read.range.clone()).unwrap().unwrap();
+        let mut data = Vec::new();
+        for (segment_id, range) in parts {
+            let run = &self.saved.runs[&(stream_id, segment_id)];
+            let (start, end) = (range.start - run.start_offset, range.end - run.start_offset);
+            data.extend_from_slice(&run.data[start as usize..end as usize]);
+        }
+        data.extend_from_slice(&read.suffix);
+        ReadPlan::Ready(Ok(ReadPage { info: read.info, offset: read.range.start, data: data.into() }))
+    }
+}
