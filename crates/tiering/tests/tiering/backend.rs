@@ -1,0 +1,51 @@
+//! Object store settings. No test here sends a network request.
+
+use object_store::ObjectStoreExt;
+use tailwater_tiering::{BackendError, ObjectStoreConfig, build_object_store};
+
+fn build_config(url: &str) -> ObjectStoreConfig {
+    ObjectStoreConfig { url: url.into(), endpoint: Some("http://127.0.0.1:1".into()), ..Default::default() }
+}
+
+#[test]
+fn require_static_keys_by_default() {
+    for url in ["s3://bucket/prefix", "gs://bucket", "az://container/"] {
+        assert!(
+            matches!(build_object_store(&build_config(url)), Err(BackendError::MissingCredential(_))),
+            "{url}"
+        );
+    }
+}
+
+#[test]
+fn accept_static_keys_and_reject_malformed_addresses() {
+    let add_keys = |config| ObjectStoreConfig {
+        access_key_id: Some("account".into()),
+        secret_access_key: Some("c2VjcmV0".into()),
+        ..config
+    };
+    for url in ["s3://bucket", "S3://bucket/a/b/", "az://container/prefix"] {
+        build_object_store(&add_keys(build_config(url))).unwrap();
+    }
+    for url in ["bucket", "s3:///prefix", "ftp://bucket", "file://relative/path"] {
+        assert!(
+            matches!(build_object_store(&add_keys(build_config(url))), Err(BackendError::Url(_))),
+            "{url}"
+        );
+    }
+    let config = add_keys(ObjectStoreConfig {
+        endpoint: Some("localhost:9000".into()),
+        ..build_config("s3://bucket")
+    });
+    assert!(matches!(build_object_store(&config), Err(BackendError::Endpoint(_))));
+    assert!(!format!("{config:?}").contains("c2VjcmV0"));
+}
+
+#[tokio::test]
+async fn create_local_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let store =
+        build_object_store(&build_config(&format!("file://{}/a/b", directory.path().display()))).unwrap();
+    store.put(&"group/object".into(), "content".into()).await.unwrap();
+    assert_eq!(std::fs::read(directory.path().join("a/b/group/object")).unwrap(), b"content");
+}

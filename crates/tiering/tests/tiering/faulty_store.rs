@@ -1,0 +1,101 @@
+//! An in-memory object store with injected faults.
+
+use std::fmt;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream, StreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::*;
+use parking_lot::Mutex;
+
+/// The active faults, and a record of requests.
+#[derive(Debug, Default)]
+pub struct StoreState {
+    pub latency: Duration,
+    /// Requests that start while this is set never finish.
+    pub is_stalled: bool,
+    /// This many PUTs take effect and then fail.
+    pub ambiguous_put_count: usize,
+    /// This many GETs return changed bytes.
+    pub corrupt_get_count: usize,
+    /// The path and size of every PUT.
+    pub puts: Vec<(Path, usize)>,
+}
+
+#[derive(Debug, Default)]
+pub struct FaultyStore {
+    pub objects: InMemory,
+    pub state: Mutex<StoreState>,
+}
+
+impl FaultyStore {
+    async fn delay_request(&self) {
+        let (latency, is_stalled) = {
+            let state = self.state.lock();
+            (state.latency, state.is_stalled)
+        };
+        if is_stalled { std::future::pending().await } else { tokio::time::sleep(latency).await }
+    }
+}
+
+/// Returns whether `count` was above zero, and decrements it.
+pub fn take_fault(count: &mut usize) -> bool {
+    std::mem::replace(count, count.saturating_sub(1)) > 0
+}
+
+impl fmt::Display for FaultyStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("FaultyStore")
+    }
+}
+
+#[async_trait]
+impl ObjectStore for FaultyStore {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        self.state.lock().puts.push((path.clone(), payload.content_length()));
+        self.delay_request().await;
+        let result = self.objects.put_opts(path, payload, options).await;
+        if take_fault(&mut self.state.lock().ambiguous_put_count) {
+            return Err(Error::Generic { store: "FaultyStore", source: "injected error".into() });
+        }
+        result
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.delay_request().await;
+        let mut result = self.objects.get_opts(path, options.clone()).await?;
+        if take_fault(&mut self.state.lock().corrupt_get_count) {
+            let mut bytes = self.objects.get_opts(path, options).await?.bytes().await?.to_vec();
+            let index = bytes.len() / 2;
+            bytes[index] ^= 1;
+            result.payload = GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed());
+        }
+        Ok(result)
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        path: &Path,
+        options: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        self.objects.put_multipart_opts(path, options).await
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        self.objects.delete_stream(paths)
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.objects.list(prefix)
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        self.objects.list_with_delimiter(prefix).await
+    }
+
+    async fn copy_opts(&self, from: &Path, to: &Path, options: CopyOptions) -> Result<()> {
+        self.objects.copy_opts(from, to, options).await
+    }
+}

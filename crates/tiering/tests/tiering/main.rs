@@ -1,0 +1,7 @@
+//! Tiering against the real state machine and replica store, on simulated time, disk and object store.
+
+mod backend;
+mod faulty_store;
+mod node;
+mod read;
+mod upload;

@@ -1,0 +1,268 @@
+//! A node that commits every proposal at once. Each group has one stream.
+
+use std::cell::{Cell, RefCell};
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, ReplicaStore, StoreConfig};
+use tailwater_storage::{MemoryDisk, MemoryRowStore};
+use tailwater_streams::*;
+use tailwater_tiering::*;
+use tailwater_types::*;
+use tokio::time::{Instant, timeout};
+
+use crate::faulty_store::{FaultyStore, take_fault};
+
+pub const GROUP: GroupId = GroupId(0);
+
+/// The state that the test and the tiering loop share.
+pub struct Shard {
+    machines: RefCell<StateMachines>,
+    replicas: Arc<ReplicaStore>,
+    group_count: u32,
+    start: Instant,
+    last_index: Cell<u64>,
+    pub term: Cell<Term>,
+    /// This many `CommitObject` proposals are applied and answered `Unknown`.
+    pub lost_reply_count: RefCell<usize>,
+    pub ignores_checkpoint_requests: Cell<bool>,
+}
+
+impl Shard {
+    fn list_groups(&self) -> impl Iterator<Item = GroupId> {
+        (0..self.group_count).map(GroupId)
+    }
+
+    fn get_time(&self) -> QuorumTime {
+        QuorumTime { earliest: 1_800_000_000_000 + self.start.elapsed().as_millis() as u64, spread_ms: 0 }
+    }
+
+    fn run_with_rows<T>(&self, operation: impl Fn(&mut StateMachines) -> Result<T, RowMiss>) -> T {
+        let machines = &mut *self.machines.borrow_mut();
+        loop {
+            if let Ok(result) = operation(machines) {
+                return result;
+            }
+            let loads = machines.take_row_loads();
+            let values = self.replicas.load_rows(&loads).unwrap();
+            loads.into_iter().zip(values).for_each(|(load, value)| machines.complete_row_load(load, value));
+        }
+    }
+
+    pub fn apply_command(&self, group: GroupId, command: Command) -> ApplyResult {
+        self.last_index.set(self.last_index.get() + 1);
+        let position = LogPosition { term: self.term.get(), index: self.last_index.get() };
+        let record = LogRecord { time: self.get_time(), command };
+        self.run_with_rows(|machines| machines.apply(group, position, &record)).result
+    }
+
+    pub fn apply_operation(&self, group: GroupId, operation: Operation) -> ApplyResult {
+        self.apply_command(
+            group,
+            Command::Stream(StreamCommand { name: get_name(), session: None, operation }),
+        )
+    }
+
+    pub fn get_status(&self, group: GroupId) -> TieringStatus {
+        self.machines.borrow().get_tiering_status(group)
+    }
+
+    pub fn write_checkpoint(&self) {
+        let machines = &mut *self.machines.borrow_mut();
+        let groups = self.list_groups().filter_map(|group| {
+            let action = GroupAction::Update(Some(machines.capture_changes(group)?.encode()));
+            Some(GroupCheckpoint { group, raft_state: Bytes::new(), action })
+        });
+        let checkpoint = Checkpoint { groups: groups.collect(), ..Checkpoint::default() };
+        let changed_groups: Vec<_> = checkpoint.groups.iter().map(|entry| entry.group).collect();
+        self.replicas.write_checkpoint(checkpoint, self.get_time().earliest).unwrap();
+        changed_groups.into_iter().for_each(|group| machines.finish_checkpoint(group));
+    }
+}
+
+struct Host(Rc<Shard>);
+
+impl TieringHost for Host {
+    async fn list_led_groups(&self) -> Vec<LedGroup> {
+        let term = self.0.term.get();
+        self.0.list_groups().map(|group| LedGroup { group, term, status: self.0.get_status(group) }).collect()
+    }
+
+    async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
+        if term != self.0.term.get() {
+            return ProposalResult::Rejected;
+        }
+        let is_commit = matches!(command, Command::CommitObject(_));
+        match self.0.apply_command(group, command) {
+            _ if is_commit && take_fault(&mut self.0.lost_reply_count.borrow_mut()) => {
+                ProposalResult::Unknown
+            }
+            ApplyResult::Maintenance { is_accepted: true } => ProposalResult::Accepted,
+            _ => ProposalResult::Rejected,
+        }
+    }
+
+    fn get_time(&self) -> QuorumTime {
+        self.0.get_time()
+    }
+
+    fn request_checkpoint(&self) {
+        if !self.0.ignores_checkpoint_requests.get() {
+            self.0.write_checkpoint();
+        }
+    }
+}
+
+fn get_name() -> StreamName {
+    StreamName::parse("chat").unwrap()
+}
+
+/// Returns the default settings with a `flush_interval` of one second.
+pub fn build_config() -> TieringConfig {
+    TieringConfig { flush_interval: Duration::from_secs(1), ..TieringConfig::default() }
+}
+
+pub struct TestNode {
+    pub shard: Rc<Shard>,
+    pub store: Arc<FaultyStore>,
+    pub reader: StoredReader,
+    /// Each group's expected stream content.
+    pub contents: Vec<Vec<u8>>,
+    /// Each group's end offset after each append.
+    pub end_offsets: Vec<Vec<StreamOffset>>,
+    context: Arc<TieringContext>,
+    tiering: Pin<Box<dyn Future<Output = ()>>>,
+    random: SmallRng,
+}
+
+impl TestNode {
+    /// Starts a node with a `hot_retention` of zero.
+    pub fn start(group_count: u32, config: TieringConfig) -> Self {
+        let store_config = StoreConfig { hot_retention: Duration::ZERO, ..StoreConfig::default() };
+        let (disk, rows) = (Arc::new(MemoryDisk::default()), Arc::new(MemoryRowStore::default()));
+        let (replicas, _) = ReplicaStore::open(disk, rows, store_config).unwrap();
+        let store = Arc::new(FaultyStore::default());
+        let context = TieringContext::new(
+            config,
+            ClusterId(1),
+            store.clone(),
+            replicas.clone(),
+            Arc::new(InlineExecutor),
+        );
+        let shard = Rc::new(Shard {
+            machines: RefCell::new(StateMachines::new(MachineConfig { cache_budget_bytes: 1 << 20 })),
+            replicas,
+            group_count,
+            start: Instant::now(),
+            last_index: Cell::new(0),
+            term: Cell::new(1),
+            lost_reply_count: RefCell::new(0),
+            ignores_checkpoint_requests: Cell::new(false),
+        });
+        for group in shard.list_groups() {
+            shard.machines.borrow_mut().open_group(group, None);
+            let create = Create {
+                content_type: "text/plain".into(),
+                expiry: Expiry::Retention,
+                data: Bytes::new(),
+                close: None,
+            };
+            shard.apply_operation(group, Operation::Create(create));
+        }
+        Self {
+            tiering: Box::pin(run_tiering(Host(shard.clone()), context.clone())),
+            reader: StoredReader::new(context.clone()),
+            contents: vec![Vec::new(); group_count as usize],
+            end_offsets: vec![Vec::new(); group_count as usize],
+            random: SmallRng::seed_from_u64(1),
+            shard,
+            store,
+            context,
+        }
+    }
+
+    pub fn get_metrics(&self) -> &TieringMetrics {
+        self.context.get_metrics()
+    }
+
+    pub fn send_append(&self, group: GroupId, sequence: u64, data: Bytes) -> ApplyResult {
+        let producer = Some(ProducerTuple { id: "model".into(), epoch: 0, sequence });
+        let media_type = Some(MediaType::PlainText);
+        let append = Append { media_type, data, producer, stream_sequence: None, close: None };
+        self.shard.apply_operation(group, Operation::Append(append))
+    }
+
+    /// Appends `byte_count` incompressible bytes to every group's stream.
+    pub fn append_bytes(&mut self, byte_count: usize) {
+        for index in 0..self.contents.len() {
+            let mut data = vec![0; byte_count];
+            self.random.fill(&mut data[..]);
+            self.contents[index].extend(&data);
+            let result =
+                self.send_append(GroupId(index as u32), self.end_offsets[index].len() as u64, data.into());
+            assert!(matches!(result, ApplyResult::Outcome(Outcome::Appended(_))), "{result:?}");
+            self.end_offsets[index].push(self.contents[index].len() as u64);
+        }
+    }
+
+    /// Runs the tiering loop for this much simulated time.
+    pub async fn run_for(&mut self, milliseconds: u64) {
+        timeout(Duration::from_millis(milliseconds), &mut self.tiering).await.unwrap_err();
+    }
+
+    /// Runs until every byte is in a committed object and has left the local disk.
+    pub async fn drain_to_store(&mut self) {
+        let is_drained = |status: TieringStatus| {
+            status.open_since.is_none() && status.first_uncommitted_segment == status.open_segment
+        };
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !self.shard.list_groups().all(|group| is_drained(self.shard.get_status(group))) {
+            assert!(Instant::now() < deadline, "tiering did not drain");
+            self.run_for(100).await;
+        }
+        self.shard.write_checkpoint();
+        self.shard.write_checkpoint();
+        assert_eq!(self.shard.replicas.get_stats().untiered_bytes, 0);
+    }
+
+    pub fn plan_stored_read(&self, group: GroupId, offset: StreamOffset, max_bytes: u32) -> StoredRead {
+        let start = ReadStart::At(OffsetToken { stream_id: StreamId(0), offset });
+        let request =
+            ReadRequest { name: get_name(), start, max_bytes, renews_ttl: false, subscribes: false };
+        match self.shard.run_with_rows(|machines| machines.plan_read(group, &request, self.shard.get_time()))
+        {
+            ReadPlan::Stored(read) => read,
+            plan => panic!("expected a stored read, got {plan:?}"),
+        }
+    }
+
+    /// Reads one page, compares it with the expected content, and returns its size.
+    pub async fn verify_page(
+        &self,
+        group: GroupId,
+        offset: usize,
+        max_bytes: u32,
+    ) -> Result<usize, StoredReadError> {
+        let page = self.reader.read(group, self.plan_stored_read(group, offset as u64, max_bytes)).await?;
+        assert!(page.offset == offset as u64 && !page.data.is_empty());
+        assert!(
+            self.contents[group.0 as usize][offset..].starts_with(&page.data),
+            "wrong bytes at offset {offset}"
+        );
+        Ok(page.data.len())
+    }
+
+    /// Reads every stream completely. All their bytes must be checkpointed.
+    pub async fn verify_streams(&self) {
+        for group in self.shard.list_groups() {
+            let mut offset = 0;
+            while offset < self.contents[group.0 as usize].len() {
+                offset += self.verify_page(group, offset, 1 << 20).await.unwrap();
+            }
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Reads and receipt lookups across the tiers.
+
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use tailwater_streams::ApplyResult;
+use tailwater_tiering::StoredReadError;
+use tailwater_types::{Operation, Outcome};
+use tokio::time::Instant;
+
+use crate::node::{GROUP, TestNode, build_config};
+
+async fn start_with_objects(object_count: usize, object_bytes: usize) -> TestNode {
+    let mut node = TestNode::start(1, build_config());
+    for _ in 0..object_count {
+        node.append_bytes(object_bytes);
+        node.drain_to_store().await;
+    }
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_objects_disk_and_memory_in_one_page() {
+    let mut node = start_with_objects(3, 100).await;
+    node.append_bytes(100);
+    node.shard.write_checkpoint();
+    node.append_bytes(100);
+    for offset in 0..400 {
+        assert_eq!(node.verify_page(GROUP, offset, 1000).await, Ok(500 - offset));
+        assert_eq!(node.verify_page(GROUP, offset, 7).await, Ok(7));
+    }
+    let metrics = node.get_metrics();
+    assert_eq!((metrics.cold_reads.get_value(), metrics.hot_reads.get_value()), (600, 200));
+}
+
+#[tokio::test(start_paused = true)]
+async fn need_two_round_trips_for_large_objects_and_one_otherwise() {
+    for (object_bytes, expected_round_trips) in [(200_000, [2, 1]), (1000, [1, 1])] {
+        let node = start_with_objects(4, object_bytes).await;
+        node.store.state.lock().latency = Duration::from_secs(1);
+        for expected_count in expected_round_trips {
+            let start = Instant::now();
+            assert_eq!(node.verify_page(GROUP, 5, 1 << 20).await, Ok(4 * object_bytes - 5));
+            assert_eq!(start.elapsed().as_secs(), expected_count, "simulated seconds");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn end_page_at_object_limit_without_suffix() {
+    let mut node = start_with_objects(40, 10).await;
+    node.append_bytes(10);
+    assert_eq!(node.verify_page(GROUP, 0, 1000).await, Ok(320));
+    assert_eq!(node.verify_page(GROUP, 320, 1000).await, Ok(90));
+}
+
+#[tokio::test(start_paused = true)]
+async fn follow_range_that_moves_after_planning() {
+    let mut node = TestNode::start(1, build_config());
+    node.append_bytes(100);
+    node.shard.write_checkpoint();
+    let read = node.plan_stored_read(GROUP, 0, 1000);
+    node.drain_to_store().await;
+    assert_eq!(node.reader.read(GROUP, read.clone()).await.unwrap().data, node.contents[0]);
+    node.shard.apply_operation(GROUP, Operation::Delete);
+    node.drain_to_store().await;
+    assert_eq!(node.reader.read(GROUP, read).await, Err(StoredReadError::Replan));
+}
+
+#[tokio::test(start_paused = true)]
+async fn retry_corrupt_response_then_report_it() {
+    for object_bytes in [1000, 200_000] {
+        let node = start_with_objects(1, object_bytes).await;
+        for _ in 0..2 {
+            node.store.state.lock().corrupt_get_count = 100;
+            assert_eq!(node.verify_page(GROUP, 0, 1 << 20).await, Err(StoredReadError::Corrupt));
+            node.store.state.lock().corrupt_get_count = 2;
+            assert_eq!(node.verify_page(GROUP, 0, 1 << 20).await, Ok(object_bytes));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_substituted_missing_or_stalled_object() {
+    let node = start_with_objects(3, 100).await;
+    let paths: Vec<_> = node.store.state.lock().puts.iter().map(|(path, _)| path.clone()).collect();
+    node.store.objects.rename(&paths[1], &paths[0]).await.unwrap();
+    assert_eq!(node.verify_page(GROUP, 0, 10).await, Err(StoredReadError::Corrupt));
+    assert_eq!(node.verify_page(GROUP, 100, 10).await, Err(StoredReadError::Unavailable));
+    node.store.state.lock().is_stalled = true;
+    assert_eq!(node.verify_page(GROUP, 200, 10).await, Err(StoredReadError::Unavailable));
+    node.store.state.lock().is_stalled = false;
+    assert_eq!(node.verify_page(GROUP, 200, 10).await, Ok(10));
+}
+
+#[tokio::test(start_paused = true)]
+async fn return_original_offset_for_every_earlier_sequence() {
+    let mut node = TestNode::start(1, build_config());
+    for sequence in 0..400 {
+        node.append_bytes(1 + sequence % 50);
+        if [99, 199].contains(&sequence) {
+            node.drain_to_store().await;
+        }
+    }
+    node.shard.write_checkpoint();
+    for (sequence, &expected_offset) in node.end_offsets[0].iter().enumerate() {
+        let outcome = match node.send_append(GROUP, sequence as u64, "retry".into()) {
+            ApplyResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
+            ApplyResult::Outcome(outcome) => outcome,
+            result => panic!("unexpected {result:?}"),
+        };
+        let Outcome::Duplicate(acknowledgement) = outcome else { panic!("unexpected {outcome:?}") };
+        assert_eq!(acknowledgement.end.offset, expected_offset, "sequence {sequence}");
+    }
+    assert_eq!(node.get_metrics().cold_reads.get_value(), 200);
+    assert!(node.get_metrics().hot_reads.get_value() > 0);
+}
