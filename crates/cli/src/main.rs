@@ -19,12 +19,18 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a local cluster and an S3 server
+    Dev(commands::dev::Args),
+    /// Run an S3-compatible server with fault injection, for development and tests
+    ObjectStore(commands::object_store::Args),
     /// Create or inspect a cluster
     Cluster(commands::cluster::Args),
 }
 
 fn main() -> ExitCode {
     let result = match CommandLine::parse().command {
+        Command::Dev(args) => commands::dev::run(args),
+        Command::ObjectStore(args) => commands::object_store::run(args),
         Command::Cluster(args) => commands::cluster::run(args),
     };
     match result {

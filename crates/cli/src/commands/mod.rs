@@ -1,3 +1,5 @@
 //! One module for each subcommand.
 
 pub mod cluster;
+pub mod dev;
+pub mod object_store;

@@ -1,0 +1,269 @@
+//! A `tailwater dev` cluster with process and object store faults.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::process::Process;
+use crate::{HttpResponse, PortRange, send_request, wait_until};
+
+const LOG_TAIL_LINE_COUNT: usize = 40;
+
+/// The shape and the settings of a [`TestCluster`].
+#[derive(Debug, Clone)]
+pub struct ClusterOptions {
+    /// Number of nodes.
+    pub node_count: u16,
+    /// Number of groups.
+    pub group_count: u32,
+    /// Further arguments of `tailwater dev`.
+    pub arguments: Vec<String>,
+}
+
+impl Default for ClusterOptions {
+    /// Three nodes of two threads, and 24 groups.
+    fn default() -> Self {
+        Self { node_count: 3, group_count: 24, arguments: Vec::new() }.with_setting("node.threads", "2")
+    }
+}
+
+impl ClusterOptions {
+    /// Adds a setting for every node. It overrides an earlier one with the same key.
+    pub fn with_setting(mut self, key: &str, value: &str) -> Self {
+        self.arguments.extend(["--set".into(), format!("{key}={value}")]);
+        self
+    }
+}
+
+/// The object store's `/_stats`. Request counts start at zero with each run of its process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
+pub struct StoreStats {
+    /// Number of stored objects.
+    pub object_count: u64,
+    /// Total size of the stored objects.
+    pub stored_bytes: u64,
+    /// PUT requests.
+    pub put_count: u64,
+    /// GET requests.
+    pub get_count: u64,
+    /// LIST requests.
+    pub list_count: u64,
+    /// DELETE requests.
+    pub delete_count: u64,
+}
+
+#[derive(Deserialize)]
+struct ClusterFile {
+    nodes: Vec<Process>,
+    object_store: Process,
+}
+
+/// The `tailwater dev` process. It leads a process group that has every process of the cluster.
+struct Supervisor(Child);
+
+impl Drop for Supervisor {
+    fn drop(&mut self) {
+        let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
+        let _ = self.0.wait();
+    }
+}
+
+/// A running cluster. Nodes are addressed by index, from zero. Dropping it kills every process.
+pub struct TestCluster {
+    supervisor: Supervisor,
+    nodes: Vec<Process>,
+    object_store: Process,
+    directory: TempDir,
+    _ports: PortRange,
+}
+
+impl TestCluster {
+    /// Starts a cluster with the `tailwater` executable at `program`, and waits until it is ready.
+    pub fn start(program: impl AsRef<Path>, options: ClusterOptions) -> Self {
+        assert!(3 * options.node_count + 9 < PortRange::PORT_COUNT, "node_count exceeds the port range");
+        let (directory, ports) = (TempDir::new().expect("cannot create a directory"), PortRange::reserve());
+        let log_path = directory.path().join("dev.log");
+        let mut command = Command::new(program.as_ref());
+        command.args(["dev", "--exit-with-stdin", "--port", &ports.get_first_port().to_string()]);
+        command.args([
+            "--nodes",
+            &options.node_count.to_string(),
+            "--groups",
+            &options.group_count.to_string(),
+        ]);
+        command.arg("--data-dir").arg(directory.path()).args(&options.arguments).process_group(0);
+        command.stdin(Stdio::piped()).stderr(File::create(&log_path).expect("cannot create the log"));
+        let mut supervisor = Supervisor(command.spawn().expect("cannot run tailwater dev"));
+        let cluster_path = directory.path().join("cluster.json");
+        wait_until("tailwater dev has written cluster.json", || {
+            let status = supervisor.0.try_wait().expect("cannot wait for tailwater dev");
+            assert!(
+                status.is_none(),
+                "tailwater dev failed: {}",
+                fs::read_to_string(&log_path).unwrap_or_default()
+            );
+            cluster_path.exists()
+        });
+        let content = fs::read(cluster_path).expect("cannot read cluster.json");
+        let ClusterFile { nodes, object_store } =
+            serde_json::from_slice(&content).expect("invalid cluster.json");
+        Self { supervisor, nodes, object_store, directory, _ports: ports }
+    }
+
+    /// Returns the cluster's temporary directory.
+    pub fn get_directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Returns the number of nodes, running or not.
+    pub fn get_node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// Returns a node's base URL, without a trailing slash.
+    pub fn get_node_url(&self, index: usize) -> &str {
+        &self.nodes[index].url
+    }
+
+    /// Returns the URL of stream `name` on a node.
+    pub fn get_stream_url(&self, index: usize, name: &str) -> String {
+        format!("{}/v1/stream/{name}", self.get_node_url(index))
+    }
+
+    /// Returns a node's data directory.
+    pub fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.nodes[index].data_dir.clone()
+    }
+
+    /// Returns a node's log, over all its runs.
+    pub fn read_node_log(&self, index: usize) -> String {
+        self.nodes[index].read_log()
+    }
+
+    /// Sends SIGKILL to a node, and waits until it has ended.
+    pub fn kill_node(&mut self, index: usize) {
+        self.nodes[index].stop(Signal::KILL);
+    }
+
+    /// Kills every running node, leaving none of them time to react to the others' end.
+    pub fn kill_all_nodes(&mut self) {
+        let running_indexes: Vec<_> =
+            (0..self.nodes.len()).filter(|&index| self.nodes[index].pid.is_some()).collect();
+        running_indexes.iter().for_each(|&index| self.pause_node(index));
+        running_indexes.iter().for_each(|&index| self.kill_node(index));
+    }
+
+    /// Sends SIGTERM to a node, and waits until it has ended.
+    pub fn terminate_node(&mut self, index: usize) {
+        self.nodes[index].stop(Signal::TERM);
+    }
+
+    /// Sends SIGSTOP to a node.
+    pub fn pause_node(&self, index: usize) {
+        self.nodes[index].send_signal(Signal::STOP);
+    }
+
+    /// Sends SIGCONT to a node.
+    pub fn resume_node(&self, index: usize) {
+        self.nodes[index].send_signal(Signal::CONT);
+    }
+
+    /// Empties the data directory of a stopped node.
+    pub fn erase_node_data(&self, index: usize) {
+        let Process { pid, data_dir, .. } = &self.nodes[index];
+        assert!(pid.is_none(), "node index {index} is still running");
+        fs::remove_dir_all(data_dir)
+            .and_then(|()| fs::create_dir(data_dir))
+            .expect("cannot empty the directory");
+    }
+
+    /// Starts a stopped node, and waits until it accepts requests. It may not be ready yet.
+    pub fn restart_node(&mut self, index: usize) {
+        restart_process(&mut self.nodes[index], &self.supervisor, "/healthz");
+    }
+
+    /// Waits until every running node is ready and sees a leader for every group. None may be paused.
+    pub fn wait_until_ready(&self) {
+        for node in self.nodes.iter().filter(|node| node.pid.is_some()) {
+            wait_until("a node is ready", || fetch_path(node, "/readyz").is_some());
+            wait_until("every group is available", || {
+                let status: Option<Value> = fetch_json(node, "/v1/cluster/status");
+                status.is_some_and(|status| status["groups_available"] == status["groups_total"])
+            });
+        }
+    }
+
+    /// Returns a node's answer to `/v1/cluster/status`.
+    pub fn get_cluster_status(&self, index: usize) -> Value {
+        fetch_json(&self.nodes[index], "/v1/cluster/status").expect("cannot get the cluster status")
+    }
+
+    /// Returns the sum of all series of the metric `name` on a node. Panics if there is none.
+    pub fn get_metric(&self, index: usize, name: &str) -> f64 {
+        let text = fetch_path(&self.nodes[index], "/metrics").expect("cannot get metrics").get_text();
+        let values = text.lines().filter_map(|line| {
+            let series = line.strip_prefix(name).filter(|series| series.starts_with([' ', '{']))?;
+            series.rsplit(' ').next()?.parse::<f64>().ok()
+        });
+        values.reduce(|sum, value| sum + value).unwrap_or_else(|| panic!("no metric {name} in:\n{text}"))
+    }
+
+    /// Replaces the object store's faults with the JSON object `faults`. `{}` clears them.
+    pub fn set_store_faults(&self, faults: &str) {
+        let (url, headers) =
+            (format!("{}/_faults", self.object_store.url), [("content-type", "application/json")]);
+        let response = send_request("PUT", &url, &headers, faults.as_bytes()).expect("cannot set faults");
+        assert!(response.status < 300, "faults {faults} were refused: {}", response.get_text());
+    }
+
+    /// Returns the object store's counters.
+    pub fn get_store_stats(&self) -> StoreStats {
+        fetch_json(&self.object_store, "/_stats").expect("cannot get the object store's stats")
+    }
+
+    /// Sends SIGKILL to the object store, and waits until it has ended.
+    pub fn kill_store(&mut self) {
+        self.object_store.stop(Signal::KILL);
+    }
+
+    /// Starts the killed object store, and waits until it accepts requests.
+    pub fn restart_store(&mut self) {
+        restart_process(&mut self.object_store, &self.supervisor, "/_stats");
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        for process in self.nodes.iter().chain([&self.object_store]).filter(|_| std::thread::panicking()) {
+            let log = process.read_log();
+            let lines: Vec<_> = log.lines().collect();
+            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+            eprintln!("--- log of {} ---\n{tail}", process.url);
+        }
+    }
+}
+
+fn restart_process(process: &mut Process, supervisor: &Supervisor, health_path: &str) {
+    process.restart(Pid::from_child(&supervisor.0));
+    wait_until("the restarted process accepts requests", || {
+        process.assert_running();
+        fetch_path(process, health_path).is_some()
+    });
+}
+
+/// Returns the response if its status is 200.
+fn fetch_path(process: &Process, path: &str) -> Option<HttpResponse> {
+    send_request("GET", &format!("{}{path}", process.url), &[], &[])
+        .ok()
+        .filter(|response| response.status == 200)
+}
+
+fn fetch_json<T: for<'a> Deserialize<'a>>(process: &Process, path: &str) -> Option<T> {
+    Some(serde_json::from_slice(&fetch_path(process, path)?.body).expect("unexpected JSON response"))
+}

@@ -1,0 +1,76 @@
+//! A node or object store process that is listed in `cluster.json`.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process, test_kill_process};
+use serde::Deserialize;
+
+use crate::wait_until;
+
+/// One entry of `cluster.json`, kept up to date through kills and restarts.
+#[derive(Debug, Deserialize)]
+pub(crate) struct Process {
+    pub url: String,
+    /// Absent after the process was killed.
+    pub pid: Option<i32>,
+    pub data_dir: PathBuf,
+    command: Vec<String>,
+    log: PathBuf,
+    /// Present if the test restarted the process. Otherwise `tailwater dev` is its parent.
+    #[serde(skip)]
+    child: Option<Child>,
+}
+
+impl Process {
+    pub fn send_signal(&self, signal: Signal) {
+        kill_process(self.get_pid(), signal)
+            .unwrap_or_else(|error| panic!("cannot signal {}: {error}", self.url));
+    }
+
+    /// Sends `signal` and waits until the process has ended.
+    pub fn stop(&mut self, signal: Signal) {
+        self.send_signal(signal);
+        let pid = self.get_pid();
+        wait_until("the process has ended", || match &mut self.child {
+            Some(child) => child.try_wait().expect("cannot wait for a child process").is_some(),
+            None => test_kill_process(pid).is_err(),
+        });
+        (self.pid, self.child) = (None, None);
+    }
+
+    /// Runs the process's command again, in `process_group`.
+    pub fn restart(&mut self, process_group: Pid) {
+        assert!(self.pid.is_none(), "{} is still running", self.url);
+        let log = File::options().append(true).open(&self.log).expect("cannot open the log");
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
+        let child = command.process_group(process_group.as_raw_nonzero().get()).spawn();
+        let child = self.child.insert(child.expect("cannot restart the process"));
+        self.pid = Some(child.id() as i32);
+    }
+
+    /// Panics if a process that the test restarted has ended.
+    pub fn assert_running(&mut self) {
+        let status = self.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        assert!(status.is_none(), "{} exited with {status:?}", self.url);
+    }
+
+    pub fn read_log(&self) -> String {
+        fs::read_to_string(&self.log).unwrap_or_default()
+    }
+
+    fn get_pid(&self) -> Pid {
+        self.pid.and_then(Pid::from_raw).unwrap_or_else(|| panic!("{} is not running", self.url))
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        if let Some(child) = &mut self.child {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}
