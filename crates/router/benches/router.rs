@@ -130,5 +130,12 @@ fn main() {
 
     let start_time = Instant::now();
     router.handle_link_reset(LEADER, Duration::ZERO);
-    print_time("link reset, for each subscription", start_time, IDLE_TAIL_COUNT);
+    print_time("link reset with all subscriptions", start_time, 1);
+
+    let (start_time, mut outbox, mut flush_count) = (Instant::now(), Vec::new(), 0);
+    while !outbox.iter().any(|(_, message)| matches!(message, Message::Request { .. })) {
+        router.flush(&mut outbox);
+        flush_count += 1;
+    }
+    print_time(&format!("each of {flush_count} flushes until the first probe"), start_time, flush_count);
 }

@@ -9,20 +9,34 @@ use std::collections::{BTreeMap, VecDeque};
 use rustc_hash::FxHashMap;
 use tailwater_types::{GroupId, Message, NodeId};
 
+use super::subscription::Subscription;
 use super::{StreamKey, Tails};
 use crate::config::Millis;
 use crate::requests::{Attempt, MAX_ATTEMPT_TIMEOUT};
 
 /// An ending is remembered until every earlier attempt has ended.
 const ENDING_RETENTION: Millis = MAX_ATTEMPT_TIMEOUT + 1_000;
+const MAX_DETACHMENTS_PER_SLICE: usize = 1024;
 
-/// A subscription's index in the list for its node and group.
+/// A subscription's position in a list. It is void once that list has been lost.
 #[derive(Clone, Copy)]
-pub(super) struct Attachment(u32);
+pub(super) struct Attachment {
+    list_id: u32,
+    index: u32,
+}
+
+/// The subscriptions that one node pushes to in one group.
+struct AttachmentList {
+    id: u32,
+    subscription_slots: Vec<u32>,
+}
 
 #[derive(Default)]
 pub(super) struct Attachments {
-    subscription_slots: BTreeMap<(NodeId, GroupId), Vec<u32>>,
+    lists: BTreeMap<(NodeId, GroupId), AttachmentList>,
+    last_list_id: u32,
+    /// Lists whose subscriptions are yet to be queued for a refresh. Their slots may be stale.
+    lost_lists: Vec<AttachmentList>,
     /// The latest attempt number when each group last reported `SubscriptionsLost`.
     group_losses: FxHashMap<GroupId, u64>,
     /// The latest attempt number when each stream's subscription last ended.
@@ -39,6 +53,26 @@ impl Attachments {
         }
     }
 
+    pub fn has_lost_lists(&self) -> bool {
+        !self.lost_lists.is_empty()
+    }
+
+    /// Returns the list that `subscription` is attached through.
+    fn find_list(&mut self, subscription: &Subscription) -> Option<&mut AttachmentList> {
+        let list_id = subscription.attachment?.list_id;
+        self.lists.get_mut(&(subscription.node, subscription.group)).filter(|list| list.id == list_id)
+    }
+
+    fn add_subscription(&mut self, node: NodeId, group: GroupId, slot: usize) -> Attachment {
+        let list = self.lists.entry((node, group)).or_insert_with(|| {
+            self.last_list_id = self.last_list_id.wrapping_add(1);
+            AttachmentList { id: self.last_list_id, subscription_slots: Vec::new() }
+        });
+        let index = list.subscription_slots.len() as u32;
+        list.subscription_slots.push(slot as u32);
+        Attachment { list_id: list.id, index }
+    }
+
     fn is_superseded(&self, stream: StreamKey, attempt: Attempt) -> bool {
         let last_loss = self.group_losses.get(&stream.group).max(self.endings.get(&stream));
         last_loss.is_some_and(|number| attempt.number <= *number)
@@ -49,7 +83,7 @@ impl Tails {
     /// Handles the success of a subscribing read.
     pub(super) fn attach_subscription(&mut self, slot: usize, attempt: Attempt) {
         let subscription = &self.subscriptions[slot];
-        let is_attached = subscription.attachment.is_some();
+        let is_attached = self.attachments.find_list(subscription).is_some();
         if subscription.is_deleted || (is_attached && subscription.node == attempt.node) {
             return;
         }
@@ -58,25 +92,22 @@ impl Tails {
         if self.attachments.is_superseded(subscription.get_stream_key(), attempt) {
             return self.request_refresh(slot);
         }
-        let slots =
-            self.attachments.subscription_slots.entry((attempt.node, subscription.group)).or_default();
         subscription.node = attempt.node;
-        subscription.attachment = Some(Attachment(slots.len() as u32));
-        slots.push(slot as u32);
+        subscription.attachment =
+            Some(self.attachments.add_subscription(attempt.node, subscription.group, slot));
         self.requests.peers.add_subscription(attempt.node, self.requests.now);
     }
 
     pub(super) fn detach_subscription(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
-        let Some(Attachment(index)) = subscription.attachment.take() else { return };
+        let list = self.attachments.find_list(subscription);
+        let Some((attachment, list)) = subscription.attachment.take().zip(list) else { return };
         let (node, group) = (subscription.node, subscription.group);
-        let slots =
-            self.attachments.subscription_slots.get_mut(&(node, group)).expect("attachment is listed");
-        slots.swap_remove(index as usize);
-        if let Some(moved_slot) = slots.get(index as usize) {
-            self.subscriptions[*moved_slot as usize].attachment = Some(Attachment(index));
-        } else if slots.is_empty() {
-            self.attachments.subscription_slots.remove(&(node, group));
+        list.subscription_slots.swap_remove(attachment.index as usize);
+        if let Some(moved_slot) = list.subscription_slots.get(attachment.index as usize) {
+            self.subscriptions[*moved_slot as usize].attachment = Some(attachment);
+        } else if list.subscription_slots.is_empty() {
+            self.attachments.lists.remove(&(node, group));
         }
         self.requests.peers.remove_subscriptions(node, 1);
     }
@@ -101,26 +132,37 @@ impl Tails {
 
     pub fn handle_subscriptions_lost(&mut self, node: NodeId, group: GroupId) {
         self.attachments.group_losses.insert(group, self.requests.get_last_attempt_number());
-        self.resubscribe_group(node, group);
+        self.mark_list_lost(node, group);
     }
 
     /// Retries the attempts on `node` and replaces its subscriptions.
     pub fn handle_node_failure(&mut self, node: NodeId) {
         self.requests.handle_node_failure(node);
         let node_range = (node, GroupId(0))..=(node, GroupId(u32::MAX));
-        while let Some((&(_, group), _)) =
-            self.attachments.subscription_slots.range(node_range.clone()).next()
-        {
-            self.resubscribe_group(node, group);
+        while let Some((&(_, group), _)) = self.attachments.lists.range(node_range.clone()).next() {
+            self.mark_list_lost(node, group);
         }
     }
 
-    fn resubscribe_group(&mut self, node: NodeId, group: GroupId) {
-        let Some(slots) = self.attachments.subscription_slots.remove(&(node, group)) else { return };
-        self.requests.peers.remove_subscriptions(node, slots.len());
-        for slot in slots {
-            self.subscriptions[slot as usize].attachment = None;
-            self.request_refresh(slot as usize);
+    fn mark_list_lost(&mut self, node: NodeId, group: GroupId) {
+        let Some(list) = self.attachments.lists.remove(&(node, group)) else { return };
+        self.requests.peers.remove_subscriptions(node, list.subscription_slots.len());
+        self.attachments.lost_lists.push(list);
+    }
+
+    /// Queues a refresh for some of the subscriptions in lost lists.
+    pub(super) fn detach_lost_subscriptions(&mut self) {
+        for _ in 0..MAX_DETACHMENTS_PER_SLICE {
+            let Some(list) = self.attachments.lost_lists.last_mut() else { return };
+            let Some(slot) = list.subscription_slots.pop() else {
+                self.attachments.lost_lists.pop();
+                continue;
+            };
+            if let Some(subscription) = self.subscriptions.get_mut(slot as usize)
+                && subscription.attachment.take_if(|attachment| attachment.list_id == list.id).is_some()
+            {
+                self.request_refresh(slot as usize);
+            }
         }
     }
 }

@@ -112,7 +112,10 @@ impl Tails {
                 self.mark_deleted(slot);
                 TailItem::Deleted
             }
-            Ok(Err(Rejection::OffsetTrimmed(_))) => TailItem::Trimmed,
+            Ok(Err(Rejection::OffsetTrimmed(start))) => {
+                self.advance_start(slot, start.offset);
+                TailItem::Trimmed
+            }
             // The leader contradicts the committed tail offset that caused this fetch.
             Ok(_) => TailItem::Failed(RouteError::Corrupt),
             Err(error) => TailItem::Failed(error),

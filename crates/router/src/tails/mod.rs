@@ -128,11 +128,17 @@ impl Tails {
 
     /// Runs a bounded part of the deferred work.
     pub fn run_time_slice(&mut self) {
-        self.submit_refreshes();
+        self.detach_lost_subscriptions();
+        // The active streams can go first only once all lost subscriptions are queued.
+        if !self.attachments.has_lost_lists() {
+            self.submit_refreshes();
+        }
         self.wake_next_readers();
     }
 
     pub fn has_deferred_work(&self) -> bool {
-        !self.wake_queue.is_empty() || self.refresh_queue.has_ready_work()
+        !self.wake_queue.is_empty()
+            || self.refresh_queue.has_ready_work()
+            || self.attachments.has_lost_lists()
     }
 }

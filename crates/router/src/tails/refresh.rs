@@ -72,8 +72,7 @@ impl Tails {
             }
             Ok((Err(Rejection::NotFound | Rejection::IncarnationMismatch), _)) => self.mark_deleted(slot),
             Ok((Err(Rejection::OffsetTrimmed(start)), _)) => {
-                self.advance_tail(slot, start.offset, None);
-                self.subscriptions[slot].info.start_offset = start.offset;
+                self.advance_start(slot, start.offset);
                 self.schedule_refresh(slot, 0);
             }
             Ok((Err(_), _)) | Err(_) => self.schedule_refresh(slot, RETRY_DELAY),

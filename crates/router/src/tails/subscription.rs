@@ -26,7 +26,7 @@ pub(super) struct Subscription {
     pub reader_slots: SmallVec<[u32; 4]>,
     /// Absent while the stream is idle.
     pub window: Option<Box<Window>>,
-    /// Present while a leader is believed to push every event after `info`.
+    /// Valid while a leader is believed to push every event after `info`.
     pub attachment: Option<Attachment>,
     /// The node of the latest attachment.
     pub node: NodeId,
@@ -105,12 +105,14 @@ impl Tails {
         self.advance_tail(slot, info.tail_offset, info.close_reason);
     }
 
-    pub(super) fn advance_tail(
-        &mut self,
-        slot: usize,
-        tail_offset: StreamOffset,
-        close_reason: Option<CloseReason>,
-    ) {
+    /// Records a trim, which also shows that the tail is at or after `start_offset`.
+    pub(super) fn advance_start(&mut self, slot: usize, start_offset: StreamOffset) {
+        let info = &mut self.subscriptions[slot].info;
+        info.start_offset = info.start_offset.max(start_offset);
+        self.advance_tail(slot, start_offset, None);
+    }
+
+    fn advance_tail(&mut self, slot: usize, tail_offset: StreamOffset, close_reason: Option<CloseReason>) {
         let subscription = &mut self.subscriptions[slot];
         let info = &mut subscription.info;
         if tail_offset > info.tail_offset || (close_reason.is_some() && info.close_reason.is_none()) {
