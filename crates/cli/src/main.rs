@@ -23,6 +23,8 @@ enum Command {
     Dev(commands::dev::Args),
     /// Run an S3-compatible server with fault injection, for development and tests
     ObjectStore(commands::object_store::Args),
+    /// Generate open-loop load and verify every byte
+    Bench(Box<commands::bench::Args>),
     /// Create or inspect a cluster
     Cluster(commands::cluster::Args),
 }
@@ -31,6 +33,7 @@ fn main() -> ExitCode {
     let result = match CommandLine::parse().command {
         Command::Dev(args) => commands::dev::run(args),
         Command::ObjectStore(args) => commands::object_store::run(args),
+        Command::Bench(args) => commands::bench::run(*args),
         Command::Cluster(args) => commands::cluster::run(args),
     };
     match result {

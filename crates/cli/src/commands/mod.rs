@@ -1,5 +1,6 @@
 //! One module for each subcommand.
 
+pub mod bench;
 pub mod cluster;
 pub mod dev;
 pub mod object_store;

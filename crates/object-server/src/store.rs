@@ -1,0 +1,156 @@
+//! Durable objects: one file each, named by a hash of the object's name, and an index in memory.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use tailwater_storage::{Disk, DiskFile};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::listing::{ListPage, ListQuery};
+use crate::object_file::{self, ObjectInfo, ObjectName};
+
+const DIRECTORY: &str = "objects";
+const LOCK_STRIPE_COUNT: usize = 4096;
+
+#[derive(Default)]
+struct Index {
+    objects: BTreeMap<ObjectName, ObjectInfo>,
+    stored_bytes: u64,
+}
+
+impl Index {
+    fn insert_object(&mut self, name: ObjectName, info: ObjectInfo) {
+        self.stored_bytes += info.size;
+        self.stored_bytes -= self.objects.insert(name, info).map_or(0, |previous| previous.size);
+    }
+
+    fn remove_object(&mut self, name: &ObjectName) {
+        self.stored_bytes -= self.objects.remove(name).map_or(0, |previous| previous.size);
+    }
+}
+
+/// All methods block. A change is durable when its method returns.
+pub struct Store {
+    disk: Arc<dyn Disk>,
+    index: RwLock<Index>,
+    /// An object's stripe is locked while its file and index entry may disagree.
+    lock_stripes: Vec<Mutex<()>>,
+}
+
+impl Store {
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        disk.create_directory(DIRECTORY)?;
+        let mut index = Index::default();
+        for file_name in disk.list_files(DIRECTORY)? {
+            let path = format!("{DIRECTORY}/{file_name}");
+            if file_name.ends_with(".tmp") {
+                disk.remove_file(&path)?;
+                continue;
+            }
+            let (name, info) = object_file::read_header(&*disk.open_file(&path)?)
+                .map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}")))?;
+            index.insert_object(name, info);
+        }
+        disk.sync_directory(DIRECTORY)?;
+        let lock_stripes = (0..LOCK_STRIPE_COUNT).map(|_| Mutex::default()).collect();
+        Ok(Self { disk, index: RwLock::new(index), lock_stripes })
+    }
+
+    /// Locks the object and returns the path of its file.
+    fn lock_object(&self, (bucket, key): &ObjectName) -> (MutexGuard<'_, ()>, String) {
+        let hash = xxh3_128(format!("{bucket}/{key}").as_bytes());
+        let guard = self.lock_stripes[hash as usize % LOCK_STRIPE_COUNT].lock();
+        (guard, format!("{DIRECTORY}/{hash:032x}"))
+    }
+
+    pub fn find_object(&self, name: &ObjectName) -> Option<ObjectInfo> {
+        self.index.read().objects.get(name).copied()
+    }
+
+    /// Stores the object if `is_allowed` accepts its current state; otherwise returns `None`.
+    pub fn put_object(
+        &self,
+        name: ObjectName,
+        content: &[u8],
+        is_allowed: impl FnOnce(Option<ObjectInfo>) -> bool,
+    ) -> io::Result<Option<ObjectInfo>> {
+        let info = ObjectInfo {
+            size: content.len() as u64,
+            content_hash: xxh3_128(content),
+            modification_time: SystemTime::now(),
+        };
+        let (_guard, path) = self.lock_object(&name);
+        if !is_allowed(self.find_object(&name)) {
+            return Ok(None);
+        }
+        self.disk.replace_file(&path, &object_file::encode_object(&name, &info, content))?;
+        self.index.write().insert_object(name, info);
+        Ok(Some(info))
+    }
+
+    /// Opens the current version, which stays readable if the object is replaced or deleted.
+    pub fn open_object(&self, name: &ObjectName) -> io::Result<Option<(Arc<dyn DiskFile>, ObjectInfo)>> {
+        let (_guard, path) = self.lock_object(name);
+        if self.find_object(name).is_none() {
+            return Ok(None);
+        }
+        // The header, unlike the index, also matches the file after a failed `put_object`.
+        let file = self.disk.open_file(&path)?;
+        let (_, info) = object_file::read_header(&*file)?;
+        Ok(Some((file, info)))
+    }
+
+    /// Deletes those of `names` that exist.
+    pub fn delete_objects(&self, names: &[ObjectName]) -> io::Result<()> {
+        for name in names {
+            let (_guard, path) = self.lock_object(name);
+            match self.disk.remove_file(&path) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => self.index.write().remove_object(name),
+            }
+        }
+        self.disk.sync_directory(DIRECTORY)
+    }
+
+    pub fn list_objects(&self, query: &ListQuery) -> ListPage {
+        query.list_page(&self.index.read().objects)
+    }
+
+    /// Returns the object count and the total size of their content.
+    pub fn get_usage(&self) -> (usize, u64) {
+        let index = self.index.read();
+        (index.objects.len(), index.stored_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_storage::{DiskOperation, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn retain_acknowledged_changes_after_power_loss() {
+        let build_name = |key: &str| ("bucket".to_owned(), key.to_owned());
+        for seed in 0..100 {
+            let disk = Arc::new(MemoryDisk::new());
+            let store = Store::open(disk.clone()).unwrap();
+            for key in ["kept", "deleted"] {
+                store.put_object(build_name(key), b"old", |_| true).unwrap();
+            }
+            store.delete_objects(&[build_name("deleted")]).unwrap();
+            disk.inject_error(DiskOperation::Any, seed % 6);
+            let is_acknowledged = store.put_object(build_name("kept"), b"newer", |_| true).is_ok();
+            disk.lose_power(seed);
+
+            let store = Store::open(disk).unwrap();
+            let (file, info) = store.open_object(&build_name("kept")).unwrap().unwrap();
+            let content = object_file::read_content(&*file, &info, 0..info.size).unwrap();
+            assert!(content == b"newer" || (content == b"old" && !is_acknowledged), "seed {seed}");
+            assert_eq!(store.get_usage(), (1, info.size));
+        }
+    }
+}
