@@ -1,1 +1,23 @@
-//! Open-loop load generator that verifies every byte.
+//! An open-loop load generator for Durable Streams servers that verifies every byte.
+//!
+//! Each thread runs one independent worker with its own connections, streams and timers. The workers'
+//! [`Report`]s are merged at the end, in the same way as those of separate machines.
+
+mod content;
+mod error;
+mod histogram;
+mod http;
+mod options;
+mod record;
+mod report;
+mod report_text;
+mod run;
+mod sse;
+mod stream_key;
+mod worker;
+
+pub use error::BenchError;
+pub use histogram::LatencyHistogram;
+pub use options::{ClientOptions, WorkloadOptions};
+pub use report::Report;
+pub use run::{run_workload, verify_record};

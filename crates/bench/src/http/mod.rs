@@ -1,0 +1,172 @@
+//! A minimal event-driven HTTP/1.1 and HTTP/2 client.
+//!
+//! There is no task, timer or allocation per request. [`Client::send`] appends to a connection's output
+//! buffer, [`Client::flush`] makes one write per connection, and [`Client::poll`] reports responses as
+//! [`Event`]s.
+
+mod client;
+mod connection;
+mod hpack;
+mod http1;
+mod http2;
+mod huffman;
+
+use std::net::SocketAddr;
+use std::ops::Range;
+
+pub use client::{Client, ClientConfig, RequestHandle};
+use smallvec::SmallVec;
+
+/// A header value that is usually short enough to be stored inline.
+pub type HeaderValue = SmallVec<[u8; 40]>;
+
+/// Identifies a request in events. Chosen by the caller.
+pub type RequestId = u64;
+
+/// A server address.
+#[derive(Clone, Debug)]
+pub struct Endpoint {
+    pub authority: String,
+    pub address: SocketAddr,
+}
+
+/// How a response body is consumed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReceiveMode {
+    /// With HTTP/2's default flow-control window.
+    Normal,
+    /// With a large flow-control window.
+    Bulk,
+    /// Never: the flow-control window or the socket buffer fills up.
+    Blocked,
+}
+
+pub struct Request<'a> {
+    pub id: RequestId,
+    pub method: &'static str,
+    pub path: &'a [u8],
+    pub headers: &'a [(&'a str, &'a [u8])],
+    pub body: &'a [u8],
+    pub receive_mode: ReceiveMode,
+}
+
+impl Request<'_> {
+    fn is_write(&self) -> bool {
+        matches!(self.method, "POST" | "PUT")
+    }
+}
+
+/// The response headers that the generator interprets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum HeaderName {
+    Status,
+    NextOffset,
+    Cursor,
+    Location,
+    UpToDate,
+    Closed,
+    DataEncoding,
+    ExpectedSequence,
+    Other,
+}
+
+impl HeaderName {
+    fn parse(name: &[u8]) -> Self {
+        const NAMES: [(&str, HeaderName); 8] = [
+            (":status", HeaderName::Status),
+            ("stream-next-offset", HeaderName::NextOffset),
+            ("stream-cursor", HeaderName::Cursor),
+            ("location", HeaderName::Location),
+            ("stream-up-to-date", HeaderName::UpToDate),
+            ("stream-closed", HeaderName::Closed),
+            ("stream-sse-data-encoding", HeaderName::DataEncoding),
+            ("producer-expected-seq", HeaderName::ExpectedSequence),
+        ];
+        let entry = NAMES.iter().find(|(known_name, _)| name.eq_ignore_ascii_case(known_name.as_bytes()));
+        entry.map_or(Self::Other, |(_, header_name)| *header_name)
+    }
+}
+
+/// A response's status and protocol headers. Absent headers are empty.
+#[derive(Debug, Default)]
+pub struct ResponseHead {
+    pub status: u16,
+    pub next_offset: HeaderValue,
+    pub cursor: HeaderValue,
+    pub location: HeaderValue,
+    pub is_up_to_date: bool,
+    pub is_closed: bool,
+    pub is_base64: bool,
+    pub is_sequence_gap: bool,
+}
+
+impl ResponseHead {
+    fn set_header(&mut self, name: HeaderName, value: &[u8]) {
+        match name {
+            HeaderName::Status => self.status = parse_decimal(value).unwrap_or(0),
+            HeaderName::NextOffset => self.next_offset = HeaderValue::from_slice(value),
+            HeaderName::Cursor => self.cursor = HeaderValue::from_slice(value),
+            HeaderName::Location => self.location = HeaderValue::from_slice(value),
+            HeaderName::UpToDate => self.is_up_to_date = value.eq_ignore_ascii_case(b"true"),
+            HeaderName::Closed => self.is_closed = value.eq_ignore_ascii_case(b"true"),
+            HeaderName::DataEncoding => self.is_base64 = value.eq_ignore_ascii_case(b"base64"),
+            HeaderName::ExpectedSequence => self.is_sequence_gap = true,
+            HeaderName::Other => {}
+        }
+    }
+}
+
+pub fn parse_decimal<T: std::str::FromStr>(digits: &[u8]) -> Option<T> {
+    std::str::from_utf8(digits).ok()?.parse().ok()
+}
+
+/// Why a request ended without a complete response. The text is the error kind in reports.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum TransportError {
+    #[error("io_error ({0})")]
+    Io(std::io::ErrorKind),
+    #[error("open_file_limit")]
+    OpenFileLimit,
+    #[error("connection_closed")]
+    ConnectionClosed,
+    #[error("stream_reset")]
+    StreamReset,
+    #[error("protocol_error ({0})")]
+    Protocol(&'static str),
+}
+
+impl From<std::io::Error> for TransportError {
+    fn from(error: std::io::Error) -> Self {
+        if error.raw_os_error() == Some(libc::EMFILE) { Self::OpenFileLimit } else { Self::Io(error.kind()) }
+    }
+}
+
+#[derive(Debug)]
+pub enum Event {
+    Head(ResponseHead),
+    /// A range of [`EventBatch::data`].
+    Data(Range<usize>),
+    End,
+    Failed(TransportError),
+}
+
+/// The events of one turn of the event loop.
+#[derive(Default)]
+pub struct EventBatch {
+    pub events: Vec<(RequestId, Event)>,
+    pub data: Vec<u8>,
+}
+
+impl EventBatch {
+    fn push(&mut self, id: RequestId, event: Event) {
+        self.events.push((id, event));
+    }
+
+    fn push_data(&mut self, id: RequestId, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            let start = self.data.len();
+            self.data.extend_from_slice(bytes);
+            self.push(id, Event::Data(start..self.data.len()));
+        }
+    }
+}

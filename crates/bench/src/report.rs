@@ -1,0 +1,198 @@
+//! The measurements of one worker, one process, or many merged processes.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::options::require;
+use crate::{BenchError, LatencyHistogram};
+
+const FORMAT_VERSION: u32 = 1;
+const MAX_VIOLATION_MESSAGES: usize = 20;
+
+/// The appends of one class of streams. Counts cover the whole run, and histograms the measured interval.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TrafficReport {
+    pub scheduled_appends: u64,
+    pub acknowledged_appends: u64,
+    pub acknowledged_bytes: u64,
+    /// One for each append and each of its readers.
+    pub delivered_appends: u64,
+    pub longest_write_pause_ms: f64,
+    pub creation: LatencyHistogram,
+    pub acknowledgement: LatencyHistogram,
+    pub delivery: LatencyHistogram,
+    pub resume: LatencyHistogram,
+}
+
+impl TrafficReport {
+    fn merge(&mut self, other: &Self) {
+        self.scheduled_appends += other.scheduled_appends;
+        self.acknowledged_appends += other.acknowledged_appends;
+        self.acknowledged_bytes += other.acknowledged_bytes;
+        self.delivered_appends += other.delivered_appends;
+        self.longest_write_pause_ms = self.longest_write_pause_ms.max(other.longest_write_pause_ms);
+        self.creation.merge(&other.creation);
+        self.acknowledgement.merge(&other.acknowledgement);
+        self.delivery.merge(&other.delivery);
+        self.resume.merge(&other.resume);
+    }
+}
+
+/// What happened within one second, without the viral stream.
+#[derive(Default, Serialize, Deserialize)]
+pub struct TimelineSecond {
+    pub scheduled_appends: u64,
+    pub error_count: u64,
+    pub acknowledgement: LatencyHistogram,
+    pub delivery: LatencyHistogram,
+}
+
+/// Evidence of whether the generator was the limit.
+#[derive(Default, Serialize, Deserialize)]
+pub struct GeneratorReport {
+    pub thread_count: u64,
+    pub peak_connection_count: u64,
+    /// User and system time of all threads in the measured interval.
+    pub cpu_seconds: f64,
+    pub busiest_thread_cpu_seconds: f64,
+    /// From an append's scheduled time until the generator processed it.
+    pub scheduling_lag: LatencyHistogram,
+}
+
+/// The result of a run. The fields are described in `docs/benchmarking.md`.
+#[derive(Default, Serialize, Deserialize)]
+#[allow(missing_docs)]
+pub struct Report {
+    pub format_version: u32,
+    pub run_id: u32,
+    pub shard_count: u16,
+    pub shard_indexes: Vec<u16>,
+    pub warmup_seconds: f64,
+    pub duration_seconds: f64,
+    pub setup_seconds: f64,
+    pub setup_stream_count: u64,
+    /// Readers that were connected at the end of the measured interval.
+    pub tail_count: u64,
+    pub main: TrafficReport,
+    pub viral: TrafficReport,
+    pub history_first_byte: LatencyHistogram,
+    pub history_complete: LatencyHistogram,
+    pub verified_bytes: u64,
+    pub read_back_stream_count: u64,
+    pub redirect_count: u64,
+    /// Failed attempts by kind, including those that succeeded on retry.
+    pub errors: BTreeMap<String, u64>,
+    /// Appends and stream creations that were rejected or never acknowledged.
+    pub failed_write_count: u64,
+    /// Wrong bytes, wrong offsets, and acknowledged bytes that could not be read.
+    pub violation_count: u64,
+    pub violation_messages: Vec<String>,
+    pub generator: GeneratorReport,
+    pub timeline: Vec<TimelineSecond>,
+}
+
+impl Report {
+    pub(crate) fn new(run_id: u32) -> Self {
+        Self { format_version: FORMAT_VERSION, run_id, ..Self::default() }
+    }
+
+    pub(crate) fn add_violation(&mut self, message: String) {
+        self.violation_count += 1;
+        if self.violation_messages.len() < MAX_VIOLATION_MESSAGES {
+            self.violation_messages.push(message);
+        }
+    }
+
+    pub(crate) fn get_timeline_second(&mut self, second: usize) -> &mut TimelineSecond {
+        if self.timeline.len() <= second {
+            self.timeline.resize_with(second + 1, TimelineSecond::default);
+        }
+        &mut self.timeline[second]
+    }
+
+    /// Adds the measurements of another part of the same run.
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.shard_indexes.extend(other.shard_indexes);
+        self.setup_seconds = self.setup_seconds.max(other.setup_seconds);
+        self.setup_stream_count += other.setup_stream_count;
+        self.tail_count += other.tail_count;
+        self.main.merge(&other.main);
+        self.viral.merge(&other.viral);
+        self.history_first_byte.merge(&other.history_first_byte);
+        self.history_complete.merge(&other.history_complete);
+        self.verified_bytes += other.verified_bytes;
+        self.read_back_stream_count += other.read_back_stream_count;
+        self.redirect_count += other.redirect_count;
+        for (kind, count) in other.errors {
+            *self.errors.entry(kind).or_default() += count;
+        }
+        self.failed_write_count += other.failed_write_count;
+        self.violation_count += other.violation_count;
+        self.violation_messages.extend(other.violation_messages);
+        self.violation_messages.truncate(MAX_VIOLATION_MESSAGES);
+        let generator = &mut self.generator;
+        generator.thread_count += other.generator.thread_count;
+        generator.peak_connection_count += other.generator.peak_connection_count;
+        generator.cpu_seconds += other.generator.cpu_seconds;
+        generator.busiest_thread_cpu_seconds =
+            generator.busiest_thread_cpu_seconds.max(other.generator.busiest_thread_cpu_seconds);
+        generator.scheduling_lag.merge(&other.generator.scheduling_lag);
+        for (second, other_row) in other.timeline.iter().enumerate() {
+            let row = self.get_timeline_second(second);
+            row.scheduled_appends += other_row.scheduled_appends;
+            row.error_count += other_row.error_count;
+            row.acknowledgement.merge(&other_row.acknowledgement);
+            row.delivery.merge(&other_row.delivery);
+        }
+    }
+
+    /// Merges the JSON reports of all shards of one run.
+    pub fn merge_files(paths: &[PathBuf]) -> Result<Self, BenchError> {
+        let (first_path, other_paths) =
+            paths.split_first().ok_or(BenchError::InvalidOptions("no report to merge".to_owned()))?;
+        let mut merged = Self::load(first_path)?;
+        for path in other_paths {
+            let report = Self::load(path)?;
+            if (report.run_id, report.duration_seconds) != (merged.run_id, merged.duration_seconds) {
+                return Err(BenchError::for_file(
+                    path,
+                    format!("not the same run as {}", first_path.display()),
+                ));
+            }
+            merged.merge(report);
+        }
+        merged.shard_indexes.sort_unstable();
+        let message =
+            format!("expected each of {} shards once, got {:?}", merged.shard_count, merged.shard_indexes);
+        require(merged.shard_indexes.iter().copied().eq(0..merged.shard_count), &message)?;
+        Ok(merged)
+    }
+
+    fn load(path: &Path) -> Result<Self, BenchError> {
+        #[derive(Deserialize)]
+        struct Header {
+            format_version: u32,
+        }
+        let bytes = std::fs::read(path).map_err(|error| BenchError::for_file(path, error))?;
+        match serde_json::from_slice(&bytes) {
+            Ok(Header { format_version }) if format_version != FORMAT_VERSION => Err(BenchError::for_file(
+                path,
+                format!("report format version {format_version} is not supported"),
+            )),
+            _ => serde_json::from_slice(&bytes).map_err(|error| BenchError::for_file(path, error)),
+        }
+    }
+
+    /// Writes the report as JSON.
+    pub fn save(&self, path: &Path) -> Result<(), BenchError> {
+        let bytes = serde_json::to_vec(self).map_err(|error| BenchError::for_file(path, error))?;
+        std::fs::write(path, bytes).map_err(|error| BenchError::for_file(path, error))
+    }
+
+    /// Whether every write was acknowledged and every byte was read correctly.
+    pub fn is_successful(&self) -> bool {
+        self.violation_count == 0 && self.failed_write_count == 0
+    }
+}

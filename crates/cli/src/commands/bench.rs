@@ -1,0 +1,56 @@
+//! `tailwater bench`: the load generator.
+
+use std::io::Write;
+use std::path::PathBuf;
+
+use clap::Subcommand;
+use tailwater_bench::{ClientOptions, Report, WorkloadOptions, run_workload, verify_record};
+
+#[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Option<Command>,
+    /// Also write the report to this file as JSON
+    #[arg(long, global = true, value_name = "FILE")]
+    json: Option<PathBuf>,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Read back and verify the streams of an earlier run
+    Verify {
+        /// File written by --save-record
+        record: PathBuf,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
+    /// Combine the reports of all shards of a run
+    Merge {
+        /// Files written by --json
+        #[arg(required = true)]
+        reports: Vec<PathBuf>,
+    },
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let report = match &args.command {
+        None => run_workload(&args.client, &args.workload)?,
+        Some(Command::Verify { record, client }) => verify_record(client, record)?,
+        Some(Command::Merge { reports }) => Report::merge_files(reports)?,
+    };
+    let save_result = args.json.as_deref().map_or(Ok(()), |path| report.save(path));
+    write!(std::io::stdout(), "{report}")?;
+    save_result?;
+    anyhow::ensure!(
+        report.is_successful(),
+        "{} violations and {} failed writes",
+        report.violation_count,
+        report.failed_write_count
+    );
+    Ok(())
+}
