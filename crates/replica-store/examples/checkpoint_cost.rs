@@ -2,6 +2,7 @@
 //!
 //! Usage: `checkpoint_cost PARENT_DIRECTORY APPENDS_PER_CHECKPOINT CHECKPOINT_COUNT CHECKPOINTS_PER_SEGMENT`.
 //! A segment's object is committed in the checkpoint that seals it. Compaction runs between checkpoints.
+//! The environment variable `COMPRESSION_LEVEL` overrides the zstd level.
 
 use std::error::Error;
 use std::path::Path;
@@ -95,7 +96,10 @@ impl Workload {
 fn open_store(directory: &Path) -> Result<(Arc<ReplicaStore>, Arc<LsmRowStore>)> {
     let disk = Arc::new(LocalDisk::open(directory)?);
     let rows = Arc::new(LsmRowStore::open(directory.join("rows"), LsmConfig { cache_bytes: 32 << 20 })?);
-    let config = StoreConfig { hot_retention: Duration::ZERO, ..StoreConfig::default() };
+    let mut config = StoreConfig { hot_retention: Duration::ZERO, ..StoreConfig::default() };
+    if let Ok(level) = std::env::var("COMPRESSION_LEVEL") {
+        config.compression_level = level.parse()?;
+    }
     Ok((ReplicaStore::open(disk, rows.clone(), config)?.0, rows))
 }
 

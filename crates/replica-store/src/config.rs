@@ -11,6 +11,10 @@ pub struct StoreConfig {
     pub hot_budget_bytes: u64,
     /// Below this much free disk space, uploaded fragments are trimmed early and snapshots are refused.
     pub min_available_bytes: u64,
+    /// The zstd level of fragments. Level -1000 halves a checkpoint's CPU time on text, but writes and
+    /// stores 2.3 times the bytes on the WAL's disk, so the default is 1. Use it where CPU is scarcer
+    /// than disk bandwidth and space. See journal/checkpoints.md.
+    pub compression_level: i32,
     /// The size at which the next hot file is started.
     pub hot_file_bytes: u64,
     /// A mostly trimmed hot file is rewritten once nothing in it was trimmed for this long.
@@ -29,6 +33,7 @@ impl Default for StoreConfig {
             hot_retention: Duration::from_secs(600),
             hot_budget_bytes: u64::MAX,
             min_available_bytes: 256 << 20,
+            compression_level: 1,
             hot_file_bytes: 64 << 20,
             straggler_delay: Duration::from_secs(120),
             max_trimmed_age: Duration::from_secs(3600),

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tailwater_segment::{SegmentIdentity, SegmentWriter};
+use tailwater_segment::{SegmentIdentity, SegmentWriter, WriterOptions};
 use tailwater_types::{Bytes, Fragment, GroupId, ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::StoreError;
@@ -82,12 +82,17 @@ pub(crate) fn read_fragment(hot_files: &HotFiles, fragment: &FragmentRecord) -> 
 }
 
 /// Lazily encodes `fragment` as any number of stored fragments, in order.
-pub(crate) fn encode_fragment(group: GroupId, fragment: Fragment) -> impl Iterator<Item = EncodedFragment> {
+pub(crate) fn encode_fragment(
+    group: GroupId,
+    fragment: Fragment,
+    compression_level: i32,
+) -> impl Iterator<Item = EncodedFragment> {
     let identity = SegmentIdentity::for_fragment(group, fragment.segment_id);
+    let options = WriterOptions { compression_level, ..WriterOptions::default() };
     let mut runs = fragment.runs.into_iter().flat_map(split_run).peekable();
     std::iter::from_fn(move || {
         runs.peek()?;
-        let mut writer = SegmentWriter::new(identity);
+        let mut writer = SegmentWriter::with_options(identity, options);
         let mut index = Vec::new();
         let (mut previous_id, mut content_bytes) = (0, 0);
         for run in runs.by_ref().take(MAX_RUN_COUNT) {

@@ -3,6 +3,7 @@
 //! All of it joins a checkpoint's transaction. A trim is therefore never durable before the object
 //! commit that permits it, and maintenance costs no commit of its own.
 
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tailwater_types::{Bytes, UnixMillis, codec};
@@ -21,7 +22,7 @@ const COPIED_BYTES_PER_ROW: usize = 512;
 
 /// A timer on the wall clock. It also expires when the clock is set back by more than its duration.
 #[derive(Debug, Clone, Copy)]
-pub(crate) struct Timer {
+struct Timer {
     start: UnixMillis,
     duration: Duration,
 }
@@ -29,12 +30,26 @@ pub(crate) struct Timer {
 impl Timer {
     const EXPIRED: Self = Self { start: 0, duration: Duration::ZERO };
 
-    pub(crate) fn is_expired(self, now: UnixMillis) -> bool {
+    fn is_expired(self, now: UnixMillis) -> bool {
         Duration::from_millis(now.abs_diff(self.start)) >= self.duration
     }
 
     fn get_deadline(&self) -> Duration {
         Duration::from_millis(self.start).saturating_add(self.duration)
+    }
+}
+
+/// Tells, without the writer's lock, whether a checkpoint would free space.
+pub(crate) struct MaintenanceSchedule {
+    timer: Option<Timer>,
+    retired_files: Vec<Weak<FileId>>,
+}
+
+impl MaintenanceSchedule {
+    pub(crate) fn is_due(&self, now: UnixMillis) -> bool {
+        // The writer itself holds one pin of each retired file.
+        self.timer.is_some_and(|timer| timer.is_expired(now))
+            || self.retired_files.iter().any(|pin| pin.strong_count() == 1)
     }
 }
 
@@ -47,9 +62,14 @@ impl Writer {
         self.copy_stragglers(now, is_disk_low)
     }
 
+    pub(crate) fn build_maintenance_schedule(&self) -> Result<MaintenanceSchedule, StoreError> {
+        let retired_files = self.retired_files.iter().map(Arc::downgrade).collect();
+        Ok(MaintenanceSchedule { timer: self.get_maintenance_timer()?, retired_files })
+    }
+
     /// Returns when [`Self::run_maintenance`] next has work.
-    pub(crate) fn get_maintenance_timer(&self) -> Result<Option<Timer>, StoreError> {
-        if !self.garbage.is_empty() || !self.retired_files.is_empty() {
+    fn get_maintenance_timer(&self) -> Result<Option<Timer>, StoreError> {
+        if !self.garbage.is_empty() {
             return Ok(Some(Timer::EXPIRED));
         }
         let is_disk_low = self.is_disk_low()?;

@@ -9,7 +9,7 @@ use tailwater_types::{Bytes, GroupId, UnixMillis};
 
 use crate::hot_files::HotFiles;
 use crate::layout::{GroupRecord, build_replicated_key};
-use crate::maintenance::Timer;
+use crate::maintenance::MaintenanceSchedule;
 use crate::recovery::recover_writer;
 use crate::staging::AbandonedGenerations;
 use crate::writer::{FilePin, Writer};
@@ -58,7 +58,7 @@ pub struct ReplicaStore {
     /// The writer, or the message of the error that ended it.
     writer: Mutex<Result<Writer, String>>,
     committed: Mutex<Arc<CommittedState>>,
-    maintenance_timer: Mutex<Option<Timer>>,
+    maintenance_schedule: Mutex<MaintenanceSchedule>,
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
     pub(crate) abandoned_generations: AbandonedGenerations,
@@ -86,7 +86,7 @@ impl ReplicaStore {
         };
         let store = Self {
             committed: Mutex::new(Arc::new(writer.build_committed_state())),
-            maintenance_timer: Mutex::new(writer.get_maintenance_timer()?),
+            maintenance_schedule: Mutex::new(writer.build_maintenance_schedule()?),
             config,
             hot_files: writer.hot_files.clone(),
             abandoned_generations: AbandonedGenerations::default(),
@@ -109,9 +109,7 @@ impl ReplicaStore {
 
     /// Returns whether a checkpoint would free space, even if no group has changed. Does not block.
     pub fn is_maintenance_due(&self, wall_time: UnixMillis) -> bool {
-        let timer = *self.maintenance_timer.lock();
-        timer.is_some_and(|timer| timer.is_expired(wall_time))
-            || !self.abandoned_generations.lock().is_empty()
+        self.maintenance_schedule.lock().is_due(wall_time) || !self.abandoned_generations.lock().is_empty()
     }
 
     /// Returns the checkpointed value of each row in `loads`.
@@ -147,8 +145,8 @@ impl ReplicaStore {
         let previous_state = std::mem::replace(&mut *self.committed.lock(), state);
         drop(previous_state);
         writer.remove_retired_files()?;
-        let timer = writer.get_maintenance_timer()?;
-        *self.maintenance_timer.lock() = timer;
+        let schedule = writer.build_maintenance_schedule()?;
+        *self.maintenance_schedule.lock() = schedule;
         Ok(())
     }
 }

@@ -104,7 +104,7 @@ impl Writer {
                 (machine.header.open_segment..=changes.header.open_segment).contains(&segment_id),
                 "group {group}: segment {segment_id} was not open since the last checkpoint"
             );
-            for encoded in encode_fragment(group, fragment) {
+            for encoded in encode_fragment(group, fragment, self.config.compression_level) {
                 machine.untiered_bytes += encoded.data.len() as u64;
                 self.add_fragment(generation, segment_id, encoded.get_summary(), &encoded.data)?;
             }

@@ -69,6 +69,7 @@ fn keep_files_until_their_views_are_dropped() {
     assert_eq!((store.get_stats().hot_file_count, storage.list_hot_files().len()), (0, 1));
     assert!(view.is_segment_local(SegmentId(0)));
     model.assert_matches(&view);
+    assert!(!store.is_maintenance_due(61_000), "a pinned file must not cause continuous checkpoints");
     drop(view);
     finish_maintenance(&store, 61_000);
     assert!(storage.list_hot_files().is_empty());
