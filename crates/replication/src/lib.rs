@@ -1,1 +1,38 @@
 //! Sans-I/O shard that runs many Raft groups over one write-ahead log.
+//!
+//! The owner of a [`Shard`] repeats one turn:
+//!
+//! 1. Pass in all input that is ready: [`Shard::receive`], [`Shard::handle_link_reset`],
+//!    [`Shard::handle_wal_synced`], job results, and [`Shard::tick`] every [`TICK_INTERVAL`].
+//! 2. Call [`Shard::flush`]. It submits at most one WAL batch and emits the messages of all groups.
+//! 3. Start the [`Job`]s from [`Shard::take_jobs`]. If [`Shard::has_pending_work`], do not sleep.
+//!
+//! A checkpoint is [`Shard::begin_checkpoint`], [`Shard::capture_checkpoint`] until it returns
+//! nothing, the owner's write, and [`Shard::finish_checkpoint`]. At startup, [`Recovery`] turns the
+//! last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
+
+mod apply;
+mod checkpoint;
+mod config;
+mod group;
+mod group_table;
+mod job;
+mod leadership;
+mod liveness;
+mod log_cache;
+mod peers;
+mod reads;
+mod recovery;
+mod shard;
+mod status;
+mod subscriptions;
+mod wal;
+mod writes;
+
+pub use checkpoint::{CheckpointAction, GroupCapture};
+pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
+pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
+pub use recovery::{FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_founder_state};
+pub use shard::Shard;
+pub use status::{GroupStatus, LedGroup, ShardStats};
+pub use wal::WalSink;

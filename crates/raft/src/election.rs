@@ -1,0 +1,145 @@
+//! Pre-vote and election, by a quorum of verified voters or unanimously.
+
+use smallvec::SmallVec;
+use tailwater_types::{
+    LogPosition, Membership, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term, VotePhase,
+};
+
+use crate::quorum::{has_any_majority, is_unanimous};
+use crate::replica::Role;
+use crate::{Environment, Replica, get_members, has_quorum, is_voter};
+
+/// The grants of one election phase, the candidate's own included.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Election {
+    phase: VotePhase,
+    grants: SmallVec<[(NodeId, Option<Rejoin>); 5]>,
+}
+
+impl Election {
+    fn get_grant(&self, node: NodeId) -> Option<Option<Rejoin>> {
+        self.grants.iter().find(|(voter, _)| *voter == node).map(|(_, rejoin)| *rejoin)
+    }
+
+    fn has_verified_quorum(&self, membership: &Membership) -> bool {
+        has_quorum(membership, |node| self.get_grant(node) == Some(None))
+    }
+
+    fn is_won_unanimously(&self, membership: &Membership) -> bool {
+        let is_lost = |node| self.get_grant(node).flatten().is_some_and(|rejoin| rejoin.is_lost);
+        is_unanimous(membership, |node| self.get_grant(node).is_some())
+            && !has_any_majority(membership, is_lost)
+    }
+}
+
+impl Replica {
+    /// Starts a pre-vote. A replica that cannot lead only asks the members whether it was removed.
+    pub fn campaign(&mut self, environment: &mut impl Environment) {
+        if self.can_campaign() {
+            self.start_election(VotePhase::PreVote, environment);
+        } else if !self.is_leader() {
+            self.role = Role::Follower { leader: None };
+            self.request_votes(VotePhase::PreVote, environment);
+        }
+    }
+
+    /// A voter of the committed membership may have to lead in order to commit its own removal.
+    pub(crate) fn can_campaign(&self) -> bool {
+        let (_, committed_membership) = self.log.get_membership_at(self.commit_index);
+        !self.is_leader()
+            && (is_voter(self.log.get_membership(), self.node) || is_voter(committed_membership, self.node))
+    }
+
+    pub(crate) fn start_election(&mut self, phase: VotePhase, environment: &mut impl Environment) {
+        if phase == VotePhase::Vote {
+            self.update_hard_state(|hard_state| {
+                (hard_state.term, hard_state.has_voted) = (hard_state.term + 1, true)
+            });
+        }
+        self.role = Role::Candidate(Box::new(Election { phase, grants: SmallVec::new() }));
+        self.request_votes(phase, environment);
+        // The own grant is a message too, so that it counts only after the new term is durable.
+        let body = RaftBody::VoteResponse {
+            phase,
+            is_granted: true,
+            run_id: self.run_id,
+            rejoin: self.get_rejoin(),
+        };
+        environment.send(self.node, RaftMessage { term: self.get_election_term(phase), body });
+    }
+
+    fn get_election_term(&self, phase: VotePhase) -> Term {
+        self.get_term() + u64::from(phase == VotePhase::PreVote)
+    }
+
+    fn request_votes(&self, phase: VotePhase, environment: &mut impl Environment) {
+        let membership = self.log.get_membership();
+        for node in get_members(membership) {
+            if node != self.node && is_voter(membership, node) {
+                let body = RaftBody::VoteRequest { phase, last: self.log.get_last(), run_id: self.run_id };
+                environment.send(node, RaftMessage { term: self.get_election_term(phase), body });
+            }
+        }
+    }
+
+    pub(crate) fn handle_vote_request(
+        &mut self,
+        candidate: NodeId,
+        term: Term,
+        phase: VotePhase,
+        last: LogPosition,
+        run_id: RunId,
+        environment: &mut impl Environment,
+    ) {
+        self.notify_if_removed(candidate, environment);
+        let is_available = match phase {
+            VotePhase::PreVote => {
+                term > self.get_term() && !self.is_leader() && !environment.is_leader_alive()
+            }
+            VotePhase::Vote => {
+                term == self.get_term() && !self.hard_state.has_voted && self.get_leader().is_none()
+            }
+        };
+        let is_granted = is_available && last >= self.log.get_last().max(self.hard_state.vote_floor);
+        if is_granted && phase == VotePhase::Vote {
+            self.update_hard_state(|hard_state| hard_state.has_voted = true);
+            self.role = Role::Follower { leader: None };
+        }
+        let body = RaftBody::VoteResponse { phase, is_granted, run_id, rejoin: self.get_rejoin() };
+        environment
+            .send(candidate, RaftMessage { term: if is_granted { term } else { self.get_term() }, body });
+    }
+
+    pub(crate) fn handle_grant(
+        &mut self,
+        voter: NodeId,
+        term: Term,
+        phase: VotePhase,
+        rejoin: Option<Rejoin>,
+        environment: &mut impl Environment,
+    ) {
+        let (is_current, is_verified) = (term == self.get_election_term(phase), self.is_verified());
+        let Role::Candidate(election) = &mut self.role else { return };
+        if !is_current || election.phase != phase || election.get_grant(voter).is_some() {
+            return;
+        }
+        election.grants.push((voter, rejoin));
+        let membership = self.log.get_membership();
+        let is_unanimous = election.is_won_unanimously(membership);
+        let is_won = is_unanimous || (is_verified && election.has_verified_quorum(membership));
+        if !is_won || election.get_grant(self.node).is_none() {
+            return;
+        }
+        match phase {
+            VotePhase::PreVote => self.start_election(VotePhase::Vote, environment),
+            VotePhase::Vote => {
+                let grants =
+                    if is_unanimous { std::mem::take(&mut election.grants) } else { SmallVec::new() };
+                if !is_verified {
+                    self.mark_verified();
+                }
+                self.become_leader(grants.iter().filter_map(|&(node, rejoin)| Some((node, rejoin?.run_id))));
+            }
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Following a leader: appending its entries, rejoining, and restoring a snapshot.
+
+use smallvec::SmallVec;
+use tailwater_types::{Entry, LogIndex, LogPosition, NodeId, RaftBody};
+
+use crate::replica::Role;
+use crate::{Environment, Log, Replica, SavedReplica};
+
+impl Replica {
+    pub(crate) fn handle_append(
+        &mut self,
+        leader: NodeId,
+        previous: LogPosition,
+        entries: SmallVec<[Entry; 1]>,
+        leader_commit_index: LogIndex,
+        round: u64,
+        environment: &mut impl Environment,
+    ) {
+        // Committed entries equal the leader's, so they need no comparison.
+        if previous.index > self.commit_index && self.log.get_term(previous.index) != Some(previous.term) {
+            return self.reject_append(leader, previous.index, round, environment);
+        }
+        let mut index = previous.index;
+        for entry in entries {
+            index += 1;
+            if index <= self.log.get_last().index {
+                if index <= self.commit_index || self.log.get_term(index) == Some(entry.term) {
+                    continue;
+                }
+                self.log.truncate_after(index - 1);
+            }
+            self.push_entry(entry);
+        }
+        self.commit_index = self.commit_index.max(leader_commit_index.min(index));
+        let index = index.max(self.commit_index);
+        let rejoin = self.get_rejoin();
+        self.send(
+            leader,
+            RaftBody::AppendResponse { index, rejected_index: None, round, rejoin },
+            environment,
+        );
+    }
+
+    pub(crate) fn reject_append(
+        &self,
+        leader: NodeId,
+        rejected_index: LogIndex,
+        round: u64,
+        environment: &mut impl Environment,
+    ) {
+        // After a conflict, resending the short uncommitted suffix is cheaper than searching it.
+        let last_index = self.log.get_last().index;
+        let index = if rejected_index > last_index { last_index } else { self.commit_index };
+        let rejected_index = Some(rejected_index);
+        let body = RaftBody::AppendResponse { index, rejected_index, round, rejoin: self.get_rejoin() };
+        self.send(leader, body, environment);
+    }
+
+    pub(crate) fn handle_verify(&mut self, index: LogIndex) {
+        let holds_entry = index <= self.commit_index || self.log.get_term(index) == Some(self.get_term());
+        if !self.is_verified() && holds_entry {
+            self.mark_verified();
+        }
+    }
+
+    /// Moves to another replica's applied state, unless this replica has committed as much.
+    ///
+    /// If it returns true, the owner must durably replace its state machine and [`Replica::save`]
+    /// together before it calls the replica again.
+    pub fn restore_snapshot(&mut self, source: SavedReplica) -> bool {
+        let position = source.applied;
+        if position.index <= self.commit_index || self.is_leader() || self.hard_state.removed_at.is_some() {
+            return false;
+        }
+        if position.term > self.get_term() {
+            self.adopt_term(position.term);
+        }
+        let mut log = Log::new(position, source.membership);
+        // Acknowledged entries after the snapshot may be committed, so a matching suffix must stay.
+        if self.log.get_term(position.index) == Some(position.term) {
+            self.log.iter_from(position.index + 1).for_each(|entry| log.push(entry.clone()));
+        }
+        self.log = log;
+        self.commit_index = position.index;
+        self.role = Role::Follower { leader: self.get_leader() };
+        (self.first_unsaved_index, self.is_hard_state_unsaved) = (None, false);
+        true
+    }
+}

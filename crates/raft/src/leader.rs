@@ -1,0 +1,397 @@
+//! Leading: replication, commitment, read confirmation, verification of followers, and transfer.
+
+use smallvec::SmallVec;
+use tailwater_types::{Bytes, Entry, LogIndex, LogPosition, NodeId, Payload, RaftBody, Rejoin, RunId};
+
+use crate::log::get_entry_bytes;
+use crate::quorum::get_quorum_value;
+use crate::replica::Role;
+use crate::{Environment, Replica, get_members, has_quorum};
+
+/// An append holds one entry, or several up to this size.
+const MAX_APPEND_MESSAGE_BYTES: usize = 256 << 10;
+/// Sending to a follower pauses while this many entries are unacknowledged.
+const MAX_UNACKNOWLEDGED_ENTRY_COUNT: u64 = 16_384;
+
+/// The conditions under which a follower's run becomes verified.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct Verification {
+    run_id: RunId,
+    /// The follower must hold this entry, which was appended after its run started.
+    index: LogIndex,
+    /// Whether the other replicas must commit the entry. False after a unanimous election.
+    requires_commit: bool,
+}
+
+/// The leader's view of one other member.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct Follower {
+    node: NodeId,
+    /// The follower holds the log through this index. It decreases if the follower loses its disk.
+    match_index: LogIndex,
+    /// The highest index that the follower acknowledged while verified. Only this counts for commits.
+    verified_index: LogIndex,
+    /// The highest round that the follower acknowledged while verified.
+    verified_round: u64,
+    next_index: LogIndex,
+    /// While true, only appends without entries are sent, to find where the logs agree.
+    is_probing: bool,
+    /// Whether a verified response has arrived since the last quorum check.
+    is_active: bool,
+    verification: Option<Verification>,
+}
+
+/// A follower's progress, as its leader sees it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct FollowerStatus {
+    /// The follower's node.
+    pub node: NodeId,
+    /// The follower holds the log through this index.
+    pub match_index: LogIndex,
+    /// Whether the follower is verified and accepts new entries.
+    pub is_replicating: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Leader {
+    followers: SmallVec<[Follower; 2]>,
+    /// The first entry of this term.
+    first_index: LogIndex,
+    /// The leader's own log is durable through this index.
+    saved_index: LogIndex,
+    /// The last entry when [`Replica::replicate`] last ran.
+    offered_index: LogIndex,
+    /// Carried by every append. Acknowledging it confirms leadership for the reads that arrived before it began.
+    round: u64,
+    is_round_requested: bool,
+    is_heartbeat_requested: bool,
+    /// The transfer target, and whether it has been told to campaign.
+    transfer: Option<(NodeId, bool)>,
+}
+
+impl Leader {
+    fn get_follower(&self, node: NodeId) -> Option<&Follower> {
+        self.followers.iter().find(|follower| follower.node == node)
+    }
+}
+
+impl Replica {
+    /// `unanimous_runs` are the runs of the unverified voters, if the election was unanimous.
+    pub(crate) fn become_leader(&mut self, unanimous_runs: impl Iterator<Item = (NodeId, RunId)>) {
+        let first_index = self.log.get_last().index + 1;
+        self.role = Role::Leader(Leader {
+            followers: SmallVec::new(),
+            first_index,
+            saved_index: 0,
+            offered_index: first_index - 1,
+            round: 0,
+            is_round_requested: false,
+            is_heartbeat_requested: true,
+            transfer: None,
+        });
+        self.update_followers();
+        self.append_payload(Payload::Empty);
+        let Role::Leader(leader) = &mut self.role else { return };
+        for (node, run_id) in unanimous_runs {
+            if let Some(follower) = leader.followers.iter_mut().find(|follower| follower.node == node) {
+                follower.verification =
+                    Some(Verification { run_id, index: first_index, requires_commit: false });
+            }
+        }
+    }
+
+    /// Makes the followers match the membership in effect.
+    pub(crate) fn update_followers(&mut self) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let members = get_members(self.log.get_membership());
+        leader.followers.retain(|follower| members.contains(&follower.node));
+        for node in members {
+            if node != self.node && leader.get_follower(node).is_none() {
+                leader.followers.push(Follower {
+                    node,
+                    match_index: 0,
+                    verified_index: 0,
+                    verified_round: 0,
+                    next_index: self.log.get_last().index + 1,
+                    is_probing: false,
+                    is_active: true,
+                    verification: None,
+                });
+                leader.is_heartbeat_requested = true;
+            }
+        }
+    }
+
+    pub(crate) fn append_payload(&mut self, payload: Payload) -> LogIndex {
+        self.push_entry(Entry { term: self.get_term(), payload })
+    }
+
+    /// Returns whether this replica leads and is not transferring leadership.
+    pub fn accepts_proposals(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.transfer.is_none())
+    }
+
+    /// Returns whether this replica leads and has committed an entry of its term.
+    pub fn is_established_leader(&self) -> bool {
+        matches!(&self.role, Role::Leader(leader) if self.commit_index >= leader.first_index)
+    }
+
+    /// Appends a command and returns its index, if [`Replica::accepts_proposals`].
+    pub fn propose(&mut self, command: Bytes) -> Option<LogIndex> {
+        self.accepts_proposals().then(|| self.append_payload(Payload::Command(command)))
+    }
+
+    /// Starts a read on the leader and returns `(round, index)`. The read is linearizable once
+    /// [`Replica::get_confirmed_round`] reaches `round` in this term and `index` is applied.
+    pub fn request_read(&mut self) -> Option<(u64, LogIndex)> {
+        let Role::Leader(leader) = &mut self.role else { return None };
+        leader.is_round_requested = true;
+        Some((leader.round + 1, self.commit_index.max(leader.first_index)))
+    }
+
+    /// Returns the latest round in which a quorum confirmed this replica's leadership.
+    pub fn get_confirmed_round(&self) -> u64 {
+        let Role::Leader(leader) = &self.role else { return 0 };
+        get_quorum_value(self.log.get_membership(), |node| {
+            leader.get_follower(node).map_or(leader.round, |follower| follower.verified_round)
+        })
+    }
+
+    /// Makes the next [`Replica::replicate`] send an append to every follower.
+    pub fn request_heartbeat(&mut self) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.is_heartbeat_requested = true;
+        }
+    }
+
+    /// Sends new entries, heartbeats and read rounds. Returns true if entries remain that
+    /// [`Environment::reserve_send_bytes`] held back.
+    pub fn replicate(&mut self, environment: &mut impl Environment) -> bool {
+        let term = self.get_term();
+        let Role::Leader(leader) = &mut self.role else { return false };
+        let must_send = std::mem::take(&mut leader.is_heartbeat_requested) | leader.is_round_requested;
+        leader.round += u64::from(std::mem::take(&mut leader.is_round_requested));
+        let (log, mut is_held_back) = (&self.log, false);
+        for follower in &mut leader.followers {
+            if follower.next_index <= log.get_base().index {
+                (follower.next_index, follower.is_probing) = (log.get_base().index + 1, true);
+            }
+            let mut must_send = must_send;
+            loop {
+                let index = follower.next_index - 1;
+                let (mut entry_count, byte_count) = follower.measure_next_append(log);
+                let is_catch_up = index < leader.offered_index;
+                if entry_count > 0 && !environment.reserve_send_bytes(follower.node, byte_count, is_catch_up)
+                {
+                    (entry_count, is_held_back) = (0, true);
+                }
+                if entry_count == 0 && !must_send {
+                    break;
+                }
+                let body = RaftBody::Append {
+                    previous: LogPosition {
+                        term: log.get_term(index).expect("next_index is within the log"),
+                        index,
+                    },
+                    entries: log.iter_from(index + 1).take(entry_count).cloned().collect(),
+                    commit_index: self.commit_index,
+                    replicated_index: self.replicated_index,
+                    round: leader.round,
+                };
+                environment.send(follower.node, tailwater_types::RaftMessage { term, body });
+                follower.next_index += entry_count as u64;
+                must_send = false;
+            }
+        }
+        leader.offered_index = log.get_last().index;
+        self.continue_transfer(environment);
+        is_held_back
+    }
+
+    /// Reports that the log was durable through `position` after a sync.
+    pub fn handle_saved(&mut self, position: LogPosition, environment: &mut impl Environment) {
+        let is_own_entry = position.term == self.get_term();
+        if let Role::Leader(leader) = &mut self.role
+            && is_own_entry
+        {
+            leader.saved_index = leader.saved_index.max(position.index);
+            self.advance_commit(environment);
+        }
+    }
+
+    pub(crate) fn handle_append_response(
+        &mut self,
+        from: NodeId,
+        index: LogIndex,
+        rejected_index: Option<LogIndex>,
+        round: u64,
+        rejoin: Option<Rejoin>,
+        environment: &mut impl Environment,
+    ) {
+        let (base_index, last_index) = (self.log.get_base().index, self.log.get_last().index);
+        let Role::Leader(leader) = &mut self.role else { return };
+        let Some(follower) = leader.followers.iter_mut().find(|follower| follower.node == from) else {
+            return;
+        };
+        let index = index.min(last_index);
+        let mut requires_new_entry = false;
+        match rejoin {
+            None => {
+                (follower.is_active, follower.verification) = (true, None);
+                follower.verified_round = follower.verified_round.max(round);
+                if rejected_index.is_none() {
+                    follower.verified_index = follower.verified_index.max(index);
+                }
+            }
+            Some(Rejoin { run_id, .. })
+                if follower.verification.is_none_or(|known| known.run_id != run_id) =>
+            {
+                follower.verification =
+                    Some(Verification { run_id, index: last_index + 1, requires_commit: true });
+                requires_new_entry = true;
+            }
+            Some(_) => {}
+        }
+        let mut requires_snapshot = false;
+        match rejected_index {
+            None => follower.accept_through(index),
+            Some(rejected_index) if follower.is_probing && rejected_index != follower.next_index - 1 => {}
+            Some(rejected_index) => {
+                follower.match_index = follower.match_index.min(index);
+                follower.next_index = index.min(rejected_index.saturating_sub(1)).max(base_index) + 1;
+                follower.is_probing = true;
+                requires_snapshot = rejected_index <= base_index;
+                leader.is_heartbeat_requested |= !requires_snapshot;
+            }
+        }
+        if requires_snapshot {
+            self.send(from, RaftBody::SnapshotRequired { index: base_index }, environment);
+        }
+        if requires_new_entry {
+            self.append_payload(Payload::Empty);
+        }
+        self.advance_commit(environment);
+    }
+
+    fn advance_commit(&mut self, environment: &mut impl Environment) {
+        let Role::Leader(leader) = &self.role else { return };
+        let quorum_index = get_quorum_value(self.log.get_membership(), |node| {
+            leader.get_follower(node).map_or(leader.saved_index, |follower| follower.verified_index)
+        });
+        let previous_commit_index = self.commit_index;
+        if quorum_index >= leader.first_index {
+            self.commit_index = self.commit_index.max(quorum_index);
+        }
+        self.replicated_index = self.commit_index;
+        for follower in &leader.followers {
+            self.replicated_index = self.replicated_index.min(follower.match_index);
+            if let Some(Verification { run_id, index, requires_commit }) = follower.verification
+                && follower.match_index >= index
+                && (!requires_commit || self.commit_index >= index)
+            {
+                self.send(follower.node, RaftBody::Verify { run_id, index }, environment);
+                // The response to this heartbeat is the follower's first verified acknowledgement.
+                if self.commit_index < index {
+                    self.send_probe(follower, leader.round, environment);
+                }
+            }
+        }
+        self.complete_membership_change(previous_commit_index, environment);
+    }
+
+    fn send_probe(&self, follower: &Follower, round: u64, environment: &mut impl Environment) {
+        let index = follower.match_index;
+        let Some(term) = self.log.get_term(index) else { return };
+        let body = RaftBody::Append {
+            previous: LogPosition { term, index },
+            entries: SmallVec::new(),
+            commit_index: self.commit_index,
+            replicated_index: self.replicated_index,
+            round,
+        };
+        self.send(follower.node, body, environment);
+    }
+
+    /// Iterates over the other members, if this replica leads.
+    pub fn iter_followers(&self) -> impl Iterator<Item = FollowerStatus> {
+        let followers = if let Role::Leader(leader) = &self.role { &leader.followers[..] } else { &[] };
+        followers.iter().map(|follower| FollowerStatus {
+            node: follower.node,
+            match_index: follower.match_index,
+            is_replicating: !follower.is_probing
+                && follower.verification.is_none()
+                && follower.verified_index > 0,
+        })
+    }
+
+    /// Steps down unless a quorum of verified voters has responded since the previous check.
+    pub fn check_quorum(&mut self, environment: &mut impl Environment) {
+        let Role::Leader(leader) = &mut self.role else { return };
+        let is_active = |node| leader.get_follower(node).is_none_or(|follower| follower.is_active);
+        if has_quorum(self.log.get_membership(), is_active) {
+            leader.followers.iter_mut().for_each(|follower| follower.is_active = false);
+        } else {
+            self.resign(environment);
+        }
+    }
+
+    /// Steps down and tells the followers.
+    pub fn resign(&mut self, environment: &mut impl Environment) {
+        if self.is_leader() {
+            self.iter_followers()
+                .for_each(|follower| self.send(follower.node, RaftBody::Resign, environment));
+            self.role = Role::Follower { leader: None };
+        }
+    }
+
+    /// Stops accepting proposals and hands leadership to `target` once it holds the whole log.
+    /// `None` cancels a transfer.
+    pub fn set_transfer_target(&mut self, target: Option<NodeId>) {
+        if let Role::Leader(leader) = &mut self.role {
+            leader.transfer = target.map(|node| (node, false));
+        }
+    }
+
+    /// Returns the target of the transfer in progress.
+    pub fn get_transfer_target(&self) -> Option<NodeId> {
+        if let Role::Leader(leader) = &self.role { leader.transfer.map(|(node, _)| node) } else { None }
+    }
+
+    /// Waiting for the commit lets the owner answer every pending proposal before it steps down.
+    fn continue_transfer(&mut self, environment: &mut impl Environment) {
+        let last_index = self.log.get_last().index;
+        if let Role::Leader(leader) = &mut self.role
+            && let Some((target, false)) = leader.transfer
+            && self.commit_index == last_index
+            && leader.get_follower(target).is_some_and(|follower| follower.match_index == last_index)
+        {
+            leader.transfer = Some((target, true));
+            self.send(target, RaftBody::Campaign, environment);
+        }
+    }
+}
+
+impl Follower {
+    fn accept_through(&mut self, index: LogIndex) {
+        self.match_index = self.match_index.max(index);
+        self.is_probing &= index + 1 < self.next_index;
+        self.next_index = self.next_index.max(index + 1);
+    }
+
+    /// Returns the number and the size of the entries that the next append may carry.
+    fn measure_next_append(&self, log: &crate::Log) -> (usize, usize) {
+        let is_window_full = self.match_index > 0
+            && self.next_index.saturating_sub(self.match_index) > MAX_UNACKNOWLEDGED_ENTRY_COUNT;
+        let (mut entry_count, mut byte_count) = (0, 0);
+        if self.is_probing || is_window_full {
+            return (entry_count, byte_count);
+        }
+        for entry_bytes in log.iter_from(self.next_index).map(get_entry_bytes) {
+            if entry_count > 0 && byte_count + entry_bytes > MAX_APPEND_MESSAGE_BYTES {
+                break;
+            }
+            (entry_count, byte_count) = (entry_count + 1, byte_count + entry_bytes);
+        }
+        (entry_count, byte_count)
+    }
+}

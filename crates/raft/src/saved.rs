@@ -1,0 +1,79 @@
+//! The durable state of a replica.
+
+use serde::{Deserialize, Serialize};
+use tailwater_types::{Entry, LogIndex, LogPosition, Membership, NodeId, Payload, Term, Trust};
+
+/// The durable state of a replica apart from its log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HardState {
+    /// The latest term seen.
+    pub term: Term,
+    /// Whether the vote of `term` is spent.
+    pub has_voted: bool,
+    /// Whether the replica counts toward a quorum.
+    pub trust: Trust,
+    /// Present in a tombstone: the index of the committed membership that removed the replica.
+    pub removed_at: Option<LogIndex>,
+    /// The last entry before a removal discarded the log. A candidate's log must not be older.
+    pub vote_floor: LogPosition,
+}
+
+/// A replica's whole durable state, beside a state machine that has applied the log through `applied`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SavedReplica {
+    /// Term, vote and trust.
+    pub hard_state: HardState,
+    /// The last applied entry.
+    pub applied: LogPosition,
+    /// The membership in effect at `applied`, and the index of its entry.
+    pub membership: (LogIndex, Membership),
+    /// The entries after `applied`.
+    pub entries: Vec<Entry>,
+}
+
+impl SavedReplica {
+    /// Returns the state of a replica without data: a new member, or one whose disk was wiped.
+    pub fn create_empty() -> Self {
+        let hard_state = HardState {
+            term: 0,
+            has_voted: false,
+            trust: Trust::Lost,
+            removed_at: None,
+            vote_floor: LogPosition::default(),
+        };
+        Self {
+            hard_state,
+            applied: LogPosition::default(),
+            membership: Default::default(),
+            entries: Vec::new(),
+        }
+    }
+
+    /// Returns the state that every founding replica of a new group starts from.
+    pub fn create_founder(voters: &[NodeId]) -> Self {
+        let membership = Membership { voters: voters.into(), ..Membership::default() };
+        let mut saved = Self::create_empty();
+        saved.hard_state = HardState { term: 1, has_voted: true, trust: Trust::Verified, ..saved.hard_state };
+        saved.entries.push(Entry { term: 1, payload: Payload::Membership(Box::new(membership)) });
+        saved
+    }
+
+    /// Lowers the trust to `trust`, unless it is already lower.
+    pub fn distrust(&mut self, trust: Trust) {
+        self.hard_state.trust = self.hard_state.trust.max(trust);
+    }
+
+    /// Replaces the log from `first_index` with `entries`, as saved from [`crate::Unsaved`].
+    ///
+    /// If entries before `first_index` are missing, the log stays unchanged and the trust is lost.
+    pub fn replay_entries(&mut self, first_index: LogIndex, entries: Vec<Entry>) {
+        let first_unapplied_index = self.applied.index + 1;
+        let kept_count = first_index.saturating_sub(first_unapplied_index) as usize;
+        if kept_count > self.entries.len() {
+            return self.distrust(Trust::Lost);
+        }
+        self.entries.truncate(kept_count);
+        self.entries
+            .extend(entries.into_iter().skip(first_unapplied_index.saturating_sub(first_index) as usize));
+    }
+}

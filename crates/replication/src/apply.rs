@@ -1,0 +1,49 @@
+//! Applies committed entries to the state machine.
+
+use tailwater_streams::{LogRecord, RowMiss};
+use tailwater_types::{LogPosition, Payload, codec};
+
+use crate::group::{Context, Group};
+
+impl Group {
+    /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
+    pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
+        for _ in 0..max_entry_count {
+            if self.applied_index == self.replica.get_commit_index()
+                || self.apply_next_entry(context).is_err()
+            {
+                return false;
+            }
+        }
+        self.applied_index < self.replica.get_commit_index()
+    }
+
+    fn apply_next_entry(&mut self, context: &mut Context) -> Result<(), RowMiss> {
+        let index = self.applied_index + 1;
+        let entry = self.replica.get_log().get_entry(index).expect("unapplied entries are retained");
+        if let Payload::Command(encoded_record) = &entry.payload {
+            let position = LogPosition { term: entry.term, index };
+            let proposal = self.proposals.front().filter(|proposal| proposal.index == index);
+            let is_proposed = proposal.is_some();
+            let applied = match proposal {
+                Some(proposal) => context.machines.apply(self.id, position, &proposal.record)?,
+                None => {
+                    let record: LogRecord = codec::decode(encoded_record).unwrap_or_else(|error| {
+                        panic!("group {}: committed entry {index}: {error}", self.id)
+                    });
+                    context.machines.apply(self.id, position, &record)?
+                }
+            };
+            if let Some((stream_id, event)) = applied.event {
+                self.subscriptions.push_event(self.id, stream_id, event, context);
+            }
+            if is_proposed {
+                self.answer_proposal(applied.result, context);
+            }
+        }
+        self.applied_index = index;
+        self.is_changed = true;
+        context.stats.applied_entry_count += 1;
+        Ok(())
+    }
+}

@@ -1,0 +1,165 @@
+//! A shard's part in checkpoints, which also install snapshots and remove replicas.
+
+use tailwater_streams::{CapturedChanges, GroupHeader};
+use tailwater_types::{Bytes, GroupId, LogIndex};
+
+use crate::Shard;
+use crate::group::{Context, Group};
+use crate::leadership::Timers;
+use crate::recovery::RaftState;
+
+/// What a checkpoint does with a group's rows and fragments.
+#[derive(Debug)]
+pub enum CheckpointAction {
+    /// Saves the changes since the previous checkpoint, if any.
+    Update(Option<CapturedChanges>),
+    /// Replaces them with the snapshot that [`Shard::complete_snapshot_fetch`] accepted.
+    Install,
+    /// Discards them.
+    Remove,
+}
+
+/// One group's share of a checkpoint.
+#[derive(Debug)]
+pub struct GroupCapture {
+    /// The group.
+    pub group: GroupId,
+    /// The replica's Raft state, to be saved atomically with `action`.
+    pub raft_state: Bytes,
+    /// The WAL must be synced through this sequence number before the checkpoint commits.
+    pub wal_sequence: u64,
+    /// What happens to the rows and fragments.
+    pub action: CheckpointAction,
+}
+
+/// The state that replaces a frozen replica's state machine.
+#[derive(Debug)]
+pub(crate) enum Replacement {
+    Snapshot(Option<GroupHeader>),
+    Tombstone,
+}
+
+#[derive(Debug)]
+struct CapturedGroup {
+    group: GroupId,
+    applied_index: LogIndex,
+    has_changes: bool,
+    is_replaced: bool,
+}
+
+/// The checkpoint in progress.
+#[derive(Debug, Default)]
+pub(crate) struct CheckpointProgress {
+    remaining_groups: Vec<GroupId>,
+    captured_groups: Vec<CapturedGroup>,
+}
+
+impl CheckpointProgress {
+    pub(crate) fn is_running(&self) -> bool {
+        !self.captured_groups.is_empty() || !self.remaining_groups.is_empty()
+    }
+}
+
+impl Group {
+    pub(crate) fn begin_removal(&mut self, context: &mut Context) {
+        tracing::debug!(group = %self.id, "removing replica");
+        self.begin_replacement(Replacement::Tombstone, context);
+    }
+
+    fn begin_replacement(&mut self, replacement: Replacement, context: &mut Context) {
+        self.applied_index = self.replica.get_commit_index();
+        self.replacement = Some(Box::new(replacement));
+        self.is_changed = true;
+        // Queued responses may acknowledge state that the WAL will never record.
+        context.raft_messages.retain(|(group, ..)| *group != self.id);
+        context.request_checkpoint();
+    }
+}
+
+impl Shard {
+    /// Starts a checkpoint of the groups that have changed. The previous one must be finished.
+    ///
+    /// The owner reads the WAL's next sequence number before this call: once the checkpoint
+    /// has committed, recovery may start there.
+    pub fn begin_checkpoint(&mut self) {
+        assert!(self.checkpoint.captured_groups.is_empty(), "the previous checkpoint is not finished");
+        self.context.is_checkpoint_requested = false;
+        let changed_groups = self.groups.iter().filter(|group| group.is_changed);
+        self.checkpoint.remaining_groups = changed_groups.map(|group| group.id).collect();
+    }
+
+    /// Captures up to `max_group_count` more groups. An empty result ends the capture.
+    pub fn capture_checkpoint(&mut self, max_group_count: usize) -> Vec<GroupCapture> {
+        let remaining_groups = &mut self.checkpoint.remaining_groups;
+        let ids = remaining_groups.split_off(remaining_groups.len().saturating_sub(max_group_count));
+        ids.into_iter().map(|id| self.capture_group(id)).collect()
+    }
+
+    fn capture_group(&mut self, id: GroupId) -> GroupCapture {
+        let group = self.groups.get_mut(id).expect("groups are never dropped");
+        group.is_changed = false;
+        let action = match group.replacement.as_deref() {
+            None => CheckpointAction::Update(self.context.machines.capture_changes(id)),
+            Some(Replacement::Snapshot(_)) => CheckpointAction::Install,
+            Some(Replacement::Tombstone) => CheckpointAction::Remove,
+        };
+        self.checkpoint.captured_groups.push(CapturedGroup {
+            group: id,
+            applied_index: group.applied_index,
+            has_changes: matches!(action, CheckpointAction::Update(Some(_))),
+            is_replaced: group.replacement.is_some(),
+        });
+        let wal_sequence = self.wal.get_last_sequence();
+        let raft_state =
+            RaftState { wal_sequence, replica: group.replica.save(group.applied_index) }.encode();
+        GroupCapture { group: id, raft_state, wal_sequence, action }
+    }
+
+    /// Reports that everything captured is durable and visible to row loads and stored reads.
+    pub fn finish_checkpoint(&mut self) {
+        for captured in std::mem::take(&mut self.checkpoint.captured_groups) {
+            let group = self.groups.get_mut(captured.group).expect("groups are never dropped");
+            group.checkpointed_index = captured.applied_index;
+            if captured.has_changes {
+                self.context.machines.finish_checkpoint(group.id);
+            }
+            if let Some(replacement) = group.replacement.take_if(|_| captured.is_replaced) {
+                let header = match *replacement {
+                    Replacement::Snapshot(header) => header,
+                    Replacement::Tombstone => None,
+                };
+                self.context.machines.open_group(group.id, header);
+                group.timers = Timers::new(self.context.now + crate::config::GROUP_TIMEOUT / 2);
+                self.groups.get_ready(captured.group);
+            }
+        }
+    }
+
+    /// Completes a [`crate::Job::FetchSnapshot`] with the source's Raft state and header, or `None`
+    /// after a failure. If it returns true, the owner keeps the staged snapshot for the group's
+    /// [`CheckpointAction::Install`]; otherwise it discards it.
+    pub fn complete_snapshot_fetch(
+        &mut self,
+        group: GroupId,
+        snapshot: Option<(&[u8], Option<GroupHeader>)>,
+    ) -> bool {
+        let Some(group) = self.groups.get_ready(group) else { return false };
+        group.is_fetching_snapshot = false;
+        let Some((raft_state, header)) = snapshot.filter(|_| group.replacement.is_none()) else {
+            return false;
+        };
+        let source = match RaftState::decode(raft_state) {
+            Ok(state) => state.replica,
+            Err(error) => {
+                tracing::warn!(group = %group.id, %error, "discarding snapshot");
+                return false;
+            }
+        };
+        let is_accepted = group.replica.restore_snapshot(source);
+        if is_accepted {
+            self.context.stats.installed_snapshot_count += 1;
+            group.begin_replacement(Replacement::Snapshot(header), &mut self.context);
+        }
+        is_accepted
+    }
+}

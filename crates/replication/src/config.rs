@@ -1,0 +1,57 @@
+//! A shard's configuration and timing.
+
+use std::time::Duration;
+
+use tailwater_types::{NodeId, RunId, WorkerIndex};
+
+/// How often the owner calls [`crate::Shard::tick`].
+pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// Interval of a shard's heartbeat to each node that it shares a group with.
+pub(crate) const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that has been silent this long is down, and the groups that it leads hold elections.
+pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(700);
+/// Interval of a leader's empty append, which repairs lost messages and spreads the commit index.
+pub(crate) const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// A follower campaigns, and a leader steps down, after this long without contact in the group,
+/// even if the other nodes are up.
+pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);
+/// A WAL sync that takes this long marks the disk as stalled, and leadership moves away.
+pub(crate) const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
+
+const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() * 5 <= NODE_TIMEOUT.as_millis());
+const _: () = assert!(GROUP_HEARTBEAT_INTERVAL.as_millis() * 5 <= GROUP_TIMEOUT.as_millis());
+
+/// A shard's identity and budgets.
+#[derive(Debug, Clone)]
+pub struct ShardConfig {
+    /// The node.
+    pub node_id: NodeId,
+    /// The node's process run.
+    pub run_id: RunId,
+    /// The worker that owns the shard.
+    pub worker: WorkerIndex,
+    /// The node's number of workers.
+    pub worker_count: usize,
+    /// Messages for a group ID at or above this are ignored.
+    pub group_count: u32,
+    /// Seeds the timer jitter.
+    pub seed: u64,
+    /// Memory for clean rows.
+    pub row_cache_bytes: usize,
+    /// Memory for log entries. Lagging followers are served from it before they need a snapshot.
+    pub log_cache_bytes: usize,
+    /// Memory for applied bytes and rows that no checkpoint has saved. The shard asks for a
+    /// checkpoint at a quarter of it, and refuses appends above it.
+    pub unsaved_budget_bytes: usize,
+    /// Memory for reads from disk or object storage that are in progress.
+    pub read_budget_bytes: usize,
+}
+
+/// The state of the node around a shard.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct NodeCondition {
+    /// The hot-storage budget is exhausted, or the disk is nearly full.
+    pub is_full: bool,
+    /// The node hands over its leaderships and avoids new ones, as before a shutdown.
+    pub declines_leadership: bool,
+}

@@ -1,0 +1,194 @@
+//! One replica within a shard, and the state that all of a shard's replicas share.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use tailwater_raft::{Environment, Replica};
+use tailwater_streams::StateMachines;
+use tailwater_types::{
+    GroupId, LogIndex, Message, NodeId, NodeList, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
+};
+
+use crate::checkpoint::Replacement;
+use crate::leadership::Timers;
+use crate::peers::PeerTable;
+use crate::reads::PendingRead;
+use crate::subscriptions::{SubscriberCounts, Subscriptions};
+use crate::writes::{ParkedWrite, Proposal};
+use crate::{Job, NodeCondition, ShardConfig, ShardStats};
+
+/// The router that waits for a reply.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Requester {
+    pub(crate) node: NodeId,
+    pub(crate) worker: WorkerIndex,
+    pub(crate) request_id: u64,
+}
+
+/// The part of a shard that its groups use while they handle an event.
+pub(crate) struct Context {
+    pub(crate) config: ShardConfig,
+    pub(crate) condition: NodeCondition,
+    pub(crate) is_disk_stalled: bool,
+    /// Whether a memory budget is exhausted, so that writes are refused.
+    pub(crate) is_overloaded: bool,
+    /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
+    /// further commits, so dropping entries cannot deadlock the group.
+    pub(crate) is_backlogged: bool,
+    pub(crate) now: Duration,
+    /// Absent until another node's clock is known, if the shard has replication peers.
+    pub(crate) time: Option<QuorumTime>,
+    pub(crate) random: SmallRng,
+    pub(crate) peers: PeerTable,
+    pub(crate) machines: StateMachines,
+    pub(crate) subscriber_counts: SubscriberCounts,
+    /// Raft messages, until the flush that records the state that they depend on.
+    pub(crate) raft_messages: Vec<(GroupId, NodeId, RaftMessage)>,
+    /// Messages that depend on no unsaved state.
+    pub(crate) messages: Vec<(NodeId, Message)>,
+    pub(crate) jobs: Vec<Job>,
+    pub(crate) encode_buffer: Vec<u8>,
+    pub(crate) is_checkpoint_requested: bool,
+    pub(crate) stored_read_bytes: usize,
+    /// Leadership transfers toward the preferred leader that may still start in this tick.
+    pub(crate) transfer_allowance: usize,
+    pub(crate) stats: ShardStats,
+}
+
+impl Context {
+    pub(crate) fn send_reply(&mut self, requester: Requester, reply: Reply) {
+        let Requester { node, worker, request_id } = requester;
+        self.messages.push((node, Message::Reply { worker, request_id, reply }));
+    }
+
+    pub(crate) fn request_checkpoint(&mut self) {
+        if !std::mem::replace(&mut self.is_checkpoint_requested, true) {
+            self.jobs.push(Job::RequestCheckpoint);
+        }
+    }
+
+    pub(crate) fn declines_leadership(&self) -> bool {
+        self.condition.declines_leadership || self.is_disk_stalled
+    }
+}
+
+/// The [`Environment`] of one call to one replica.
+pub(crate) struct ReplicaEnvironment<'a> {
+    group: GroupId,
+    is_leader_alive: bool,
+    context: &'a mut Context,
+}
+
+impl Environment for ReplicaEnvironment<'_> {
+    fn send(&mut self, destination: NodeId, message: RaftMessage) {
+        self.context.raft_messages.push((self.group, destination, message));
+    }
+
+    fn is_leader_alive(&self) -> bool {
+        self.is_leader_alive
+    }
+
+    fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool {
+        self.context.peers.reserve_send_bytes(node, byte_count, is_catch_up)
+    }
+}
+
+/// One replica, and the requests that wait for it.
+pub(crate) struct Group {
+    pub(crate) id: GroupId,
+    pub(crate) replica: Replica,
+    /// Invariant: `log.base.index <= applied_index <= commit_index`.
+    pub(crate) applied_index: LogIndex,
+    /// The applied index in the last finished checkpoint.
+    pub(crate) checkpointed_index: LogIndex,
+    /// The shard's last WAL batch with a record of this group.
+    pub(crate) wal_batch: u64,
+    /// The term in which the requests and subscriptions below were accepted.
+    pub(crate) led_term: Option<Term>,
+    /// In ascending order of log index.
+    pub(crate) proposals: VecDeque<Proposal>,
+    pub(crate) parked_writes: Vec<ParkedWrite>,
+    /// Size of `proposals` and `parked_writes`.
+    pub(crate) pending_bytes: usize,
+    pub(crate) reads: VecDeque<PendingRead>,
+    pub(crate) subscriptions: Subscriptions,
+    pub(crate) timers: Timers,
+    /// The desired voters, preferred leader first. Empty keeps the current ones.
+    pub(crate) target: NodeList,
+    /// While present, the replica is frozen until a checkpoint replaces its state on disk.
+    pub(crate) replacement: Option<Box<Replacement>>,
+    /// This log's share of the shard's log memory.
+    pub(crate) accounted_log_bytes: usize,
+    /// The membership entry that the shard's set of heartbeat peers reflects.
+    pub(crate) accounted_membership_index: LogIndex,
+    pub(crate) is_fetching_snapshot: bool,
+    /// Whether the group is in the shard's list for the next flush.
+    pub(crate) is_ready: bool,
+    /// Whether the next checkpoint must include the group.
+    pub(crate) is_changed: bool,
+}
+
+impl Group {
+    pub(crate) fn new(id: GroupId, replica: Replica, now: Duration) -> Self {
+        let applied_index = replica.get_commit_index();
+        Self {
+            id,
+            replica,
+            applied_index,
+            checkpointed_index: applied_index,
+            wal_batch: 0,
+            led_term: None,
+            proposals: VecDeque::new(),
+            parked_writes: Vec::new(),
+            pending_bytes: 0,
+            reads: VecDeque::new(),
+            subscriptions: Subscriptions::default(),
+            timers: Timers::new(now),
+            target: NodeList::new(),
+            replacement: None,
+            accounted_log_bytes: 0,
+            accounted_membership_index: 0,
+            is_fetching_snapshot: false,
+            is_ready: false,
+            is_changed: false,
+        }
+    }
+
+    /// Calls the replica, then fails the waiting requests if the call ended its leadership.
+    pub(crate) fn call_replica<T>(
+        &mut self,
+        context: &mut Context,
+        call: impl FnOnce(&mut Replica, &mut ReplicaEnvironment<'_>) -> T,
+    ) -> T {
+        let is_leader_alive = self.is_leader_alive(context.now);
+        let result =
+            call(&mut self.replica, &mut ReplicaEnvironment { group: self.id, is_leader_alive, context });
+        let led_term = self.replica.is_leader().then(|| self.replica.get_term());
+        if led_term != self.led_term {
+            if std::mem::replace(&mut self.led_term, led_term).is_some() {
+                self.fail_writes(context);
+                self.fail_reads(context);
+                self.subscriptions.drop_all(self.id, context);
+            }
+            self.handle_role_change(context);
+        }
+        result
+    }
+
+    pub(crate) fn build_not_leader_reply(&self) -> Reply {
+        let is_leader_known = !self.timers.is_leader_suspected && !self.replica.is_leader();
+        Reply::NotLeader {
+            leader: self
+                .replica
+                .get_transfer_target()
+                .or(self.replica.get_leader().filter(|_| is_leader_known)),
+            term: self.replica.get_term(),
+            voters: self.replica.get_log().get_membership().voters.clone(),
+        }
+    }
+
+    pub(crate) fn is_removed(&self) -> bool {
+        self.replica.get_hard_state().removed_at.is_some()
+    }
+}

@@ -1,0 +1,87 @@
+//! Blocking work that a shard asks its owner to do.
+
+use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
+use tailwater_types::{GroupId, LogIndex, NodeId};
+
+use crate::group::Requester;
+use crate::reads::PendingRead;
+
+/// Work for the owner of a shard. Every job with a completion method must be completed once.
+#[derive(Debug)]
+pub enum Job {
+    /// Load rows, then call [`crate::Shard::complete_row_loads`].
+    LoadRows(Vec<RowLoad>),
+    /// Read checkpointed bytes, then call [`crate::Shard::complete_stored_read`].
+    ReadStored {
+        /// The stream's group.
+        group: GroupId,
+        /// What to read.
+        read: StoredRead,
+        /// Passed back on completion.
+        ticket: ReadTicket,
+    },
+    /// Find a checkpointed receipt, then call [`crate::Shard::complete_receipt_lookup`].
+    FindReceipt {
+        /// The stream's group.
+        group: GroupId,
+        /// What to find.
+        query: ReceiptQuery,
+        /// Passed back on completion.
+        ticket: ReceiptTicket,
+    },
+    /// Fetch the last checkpoint of `group` from `source`, then call [`crate::Shard::complete_snapshot_fetch`].
+    FetchSnapshot {
+        /// The group.
+        group: GroupId,
+        /// The group's leader.
+        source: NodeId,
+        /// The index that the local replica has applied.
+        applied_index: LogIndex,
+    },
+    /// Start a checkpoint soon.
+    RequestCheckpoint,
+    /// Pass on the result of [`crate::Shard::propose`].
+    ReportProposal {
+        /// The ID given to `propose`.
+        proposal_id: u64,
+        /// The result.
+        result: ProposalResult,
+    },
+}
+
+/// The result of a maintenance command.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ProposalResult {
+    /// It was applied and took effect.
+    Accepted,
+    /// It has had no effect and never will.
+    Rejected,
+    /// It may still take effect.
+    Unknown,
+}
+
+/// Why a stored read or a receipt lookup failed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StoredReadFailure {
+    /// The bytes have moved or the stream has changed since the read was planned.
+    Replan,
+    /// The storage cannot be read now.
+    Unavailable,
+    /// The stored bytes failed verification.
+    Corrupt,
+}
+
+/// Identifies a stored read in progress.
+#[derive(Debug)]
+pub struct ReadTicket {
+    pub(crate) group: GroupId,
+    pub(crate) read: PendingRead,
+    pub(crate) reserved_bytes: usize,
+}
+
+/// Identifies a receipt lookup in progress.
+#[derive(Debug)]
+pub struct ReceiptTicket {
+    pub(crate) requester: Requester,
+    pub(crate) index: LogIndex,
+}

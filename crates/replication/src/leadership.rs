@@ -1,0 +1,297 @@
+//! When a replica campaigns, sends heartbeats, transfers leadership or steps down.
+
+use std::time::Duration;
+
+use rand::Rng;
+use tailwater_raft::{get_members, has_quorum, is_member, is_voter};
+use tailwater_types::{NodeId, RaftBody, RaftMessage, VotePhase};
+
+use crate::Job;
+use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT};
+use crate::group::{Context, Group};
+
+/// The live voters of a leaderless group campaign one after another, this far apart.
+const CAMPAIGN_STAGGER: Duration = Duration::from_millis(150);
+/// Delay before the second campaign in a row. It doubles up to [`MAX_CAMPAIGN_BACKOFF`].
+const MIN_CAMPAIGN_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_CAMPAIGN_BACKOFF: Duration = Duration::from_millis(800);
+/// How long a candidate has to win after it was granted a vote, which takes WAL syncs on two nodes.
+const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
+/// After opening, a replica waits this long to hear from a leader and from its peers.
+const STARTUP_DELAY: Duration = Duration::from_millis(250);
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Leadership returns to the preferred node only after it has been healthy this long.
+const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(3);
+/// A transfer starts only if the target is within this many entries of the commit index.
+const MAX_TRANSFER_LAG: u64 = 1024;
+
+/// A replica's deadlines.
+#[derive(Debug)]
+pub(crate) struct Timers {
+    /// A leader's next heartbeat, or another replica's next campaign.
+    deadline: Duration,
+    /// A leader's last quorum check, or another replica's last append from its leader.
+    last_contact_at: Duration,
+    transfer_deadline: Option<Duration>,
+    /// Campaigns since the last contact with a leader.
+    campaign_count: u32,
+    /// Whether the leader's node has failed since the last append from it.
+    pub(crate) is_leader_suspected: bool,
+    /// Whether the replica must wait for its turn among the voters when `deadline` passes.
+    is_stagger_pending: bool,
+    /// Whether the send limit held entries back, so that each tick must try again.
+    pub(crate) is_catching_up: bool,
+}
+
+impl Timers {
+    pub(crate) fn new(now: Duration) -> Self {
+        Self {
+            deadline: now + STARTUP_DELAY,
+            last_contact_at: now,
+            transfer_deadline: None,
+            campaign_count: 0,
+            is_leader_suspected: false,
+            is_stagger_pending: true,
+            is_catching_up: false,
+        }
+    }
+
+    fn set_deadline(&mut self, deadline: Duration, is_stagger_pending: bool) {
+        (self.deadline, self.is_stagger_pending) = (deadline, is_stagger_pending);
+    }
+}
+
+impl Group {
+    /// Returns when [`Group::handle_timers`] must run next.
+    pub(crate) fn get_wakeup_time(&self, now: Duration) -> Duration {
+        if self.is_removed() || self.replacement.is_some() {
+            return Duration::MAX;
+        }
+        if self.timers.is_catching_up || self.reads.front().is_some_and(|read| !read.not_before.is_zero()) {
+            return now;
+        }
+        let parked_deadline = self.parked_writes.first().map(|parked| parked.deadline);
+        [self.timers.transfer_deadline, parked_deadline]
+            .into_iter()
+            .flatten()
+            .fold(self.timers.deadline, Duration::min)
+    }
+
+    pub(crate) fn is_leader_alive(&self, now: Duration) -> bool {
+        !self.timers.is_leader_suspected
+            && self.replica.get_leader().is_some()
+            && now < self.timers.last_contact_at + GROUP_TIMEOUT - GROUP_HEARTBEAT_INTERVAL
+    }
+
+    pub(crate) fn handle_raft_message(
+        &mut self,
+        from: NodeId,
+        mut message: RaftMessage,
+        context: &mut Context,
+    ) {
+        let is_current = message.term >= self.replica.get_term();
+        let now = context.now;
+        match &mut message.body {
+            RaftBody::Append { entries, .. } if is_current => {
+                // The leader sends dropped entries again when its next append is rejected.
+                let is_apply_behind = self.applied_index < self.replica.get_commit_index();
+                if context.is_backlogged || (context.is_overloaded && is_apply_behind) {
+                    entries.clear();
+                }
+                self.timers = Timers { deadline: now + GROUP_TIMEOUT, ..Timers::new(now) };
+            }
+            RaftBody::SnapshotRequired { index } if is_current => {
+                return self.fetch_snapshot(from, *index, context);
+            }
+            RaftBody::Resign if is_current => self.timers.set_deadline(now, true),
+            RaftBody::Campaign if context.declines_leadership() || context.time.is_none() => return,
+            // A candidate with an older log cannot win, so this replica need not wait for its turn.
+            RaftBody::VoteRequest { phase: VotePhase::PreVote, last, .. }
+                if *last < self.replica.get_log().get_last() && self.is_waiting_to_campaign(now) =>
+            {
+                self.timers.set_deadline(now, false);
+            }
+            _ => {}
+        }
+        let previous_state = *self.replica.get_hard_state();
+        self.call_replica(context, |replica, environment| replica.receive(from, message, environment));
+        let state = self.replica.get_hard_state();
+        if state.removed_at.is_some() && previous_state.removed_at.is_none() {
+            return self.begin_removal(context);
+        }
+        let has_new_vote = state.has_voted && (!previous_state.has_voted || state.term > previous_state.term);
+        if has_new_vote && self.replica.get_leader().is_none() {
+            let timeout = VOTE_TIMEOUT * (1 + self.timers.campaign_count.min(8) / 2);
+            self.timers.set_deadline(now + timeout, true);
+        }
+    }
+
+    fn is_waiting_to_campaign(&self, now: Duration) -> bool {
+        self.timers.campaign_count == 0
+            && self.replica.is_verified()
+            && !self.replica.is_leader()
+            && !self.is_leader_alive(now)
+    }
+
+    fn fetch_snapshot(&mut self, source: NodeId, index: u64, context: &mut Context) {
+        if index > self.replica.get_commit_index() && !self.is_fetching_snapshot && !self.is_removed() {
+            self.is_fetching_snapshot = true;
+            context.jobs.push(Job::FetchSnapshot {
+                group: self.id,
+                source,
+                applied_index: self.applied_index,
+            });
+        }
+    }
+
+    /// Runs when the replica has gained or lost leadership.
+    pub(crate) fn handle_role_change(&mut self, context: &mut Context) {
+        self.timers = Timers::new(context.now);
+        if self.replica.is_leader() {
+            context.stats.won_election_count += 1;
+            let delay = context.random.random_range(Duration::ZERO..GROUP_HEARTBEAT_INTERVAL);
+            self.timers.set_deadline(context.now + delay, false);
+        } else {
+            self.timers.set_deadline(context.now + VOTE_TIMEOUT, true);
+        }
+    }
+
+    /// Runs when `node` has timed out, lost its connection or restarted. Returns whether it matters here.
+    pub(crate) fn handle_node_failure(&mut self, node: NodeId, context: &Context) -> bool {
+        let is_leader_failed = self.replica.get_leader() == Some(node) && !self.timers.is_leader_suspected;
+        if is_leader_failed {
+            self.timers.is_leader_suspected = true;
+            self.timers.set_deadline(context.now, true);
+        }
+        is_leader_failed
+    }
+
+    /// Runs when `node` is up again. Returns whether it matters here.
+    pub(crate) fn handle_node_recovery(&mut self, node: NodeId, context: &Context) -> bool {
+        if !is_member(self.replica.get_log().get_membership(), node) {
+            return false;
+        }
+        self.replica.request_heartbeat();
+        if self.replica.get_leader().is_none() && self.timers.campaign_count > 0 {
+            self.timers.campaign_count = 0;
+            self.timers.set_deadline(context.now + STARTUP_DELAY, true);
+        }
+        true
+    }
+
+    /// Makes a leader reconsider its leadership in the next tick.
+    pub(crate) fn expedite_leader_duties(&mut self, now: Duration) {
+        if self.replica.is_leader() {
+            self.timers.deadline = now;
+        }
+    }
+
+    pub(crate) fn handle_timers(&mut self, context: &mut Context) {
+        let now = context.now;
+        if self.timers.transfer_deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.expire_parked_writes(context);
+            self.replica.set_transfer_target(None);
+        }
+        if !self.parked_writes.is_empty() {
+            self.expire_parked_writes(context);
+        }
+        if self.timers.deadline > now {
+            return;
+        }
+        if self.replica.is_leader() { self.perform_leader_duties(context) } else { self.campaign(context) }
+    }
+
+    fn campaign(&mut self, context: &mut Context) {
+        let now = context.now;
+        if self.timers.is_stagger_pending {
+            let delay = CAMPAIGN_STAGGER * self.get_campaign_rank(context);
+            self.timers.set_deadline(now + delay, false);
+            if !delay.is_zero() {
+                return;
+            }
+        }
+        let backoff = if is_voter(self.replica.get_log().get_membership(), context.config.node_id) {
+            MAX_CAMPAIGN_BACKOFF.min(MIN_CAMPAIGN_BACKOFF * (1 << self.timers.campaign_count.min(8)))
+        } else {
+            GROUP_TIMEOUT
+        };
+        self.timers.deadline = now + context.random.random_range(backoff..backoff * 2);
+        // A leader stamps entries with the time, and its votes count only once they are on disk.
+        if context.time.is_some() && !context.is_disk_stalled {
+            self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
+            context.stats.campaign_count += 1;
+            self.call_replica(context, |replica, environment| replica.campaign(environment));
+        }
+    }
+
+    /// Returns how many voters campaign before this one: the preferred leader first, then the other
+    /// live voters in an order that differs by group, which spreads a failed node's leaderships.
+    fn get_campaign_rank(&self, context: &Context) -> u32 {
+        let own_node = context.config.node_id;
+        let membership = self.replica.get_log().get_membership();
+        let preferred_leader = self.target.first().or(membership.voters.first()).copied();
+        let get_priority = |node: NodeId| {
+            let hash = (u64::from(self.id.0) << 32 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            (Some(node) != preferred_leader, (hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9))
+        };
+        let is_ahead = |node: &NodeId| {
+            is_voter(membership, *node)
+                && Some(*node) != self.replica.get_leader()
+                && context.peers.can_lead(*node, Duration::ZERO, context.now)
+                && get_priority(*node) < get_priority(own_node)
+        };
+        let is_last_resort = context.declines_leadership() || !self.replica.is_verified();
+        let penalty = if is_last_resort && membership.voters.len() > 1 { 3 } else { 0 };
+        get_members(membership).into_iter().filter(is_ahead).count() as u32 + penalty
+    }
+
+    fn perform_leader_duties(&mut self, context: &mut Context) {
+        let (now, own_node) = (context.now, context.config.node_id);
+        self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
+        // A connection that closed may be open again at once, so only silence counts here.
+        let is_heard =
+            |node| node == own_node || context.peers.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
+        if !has_quorum(self.replica.get_log().get_membership(), is_heard) {
+            return self.call_replica(context, |replica, environment| replica.resign(environment));
+        }
+        if now >= self.timers.last_contact_at + GROUP_TIMEOUT {
+            self.timers.last_contact_at = now;
+            self.call_replica(context, |replica, environment| replica.check_quorum(environment));
+        }
+        self.replica.request_heartbeat();
+        self.replica.advance_membership(&self.target);
+        if self.replica.accepts_proposals()
+            && let Some(successor) = self.choose_successor(context)
+        {
+            self.replica.set_transfer_target(Some(successor));
+            self.timers.transfer_deadline = Some(now + TRANSFER_TIMEOUT);
+            context.stats.transfer_count += 1;
+        }
+    }
+
+    fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
+        let membership = self.replica.get_log().get_membership();
+        let preferred_leader = self.target.first().copied();
+        if !context.declines_leadership()
+            && preferred_leader.is_none_or(|node| node == context.config.node_id)
+        {
+            return None;
+        }
+        let uptime = if context.declines_leadership() { Duration::ZERO } else { PREFERRED_LEADER_UPTIME };
+        let candidates: tailwater_types::NodeList = (self.replica.iter_followers())
+            .filter(|follower| follower.is_replicating && membership.voters.contains(&follower.node))
+            .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
+            .map(|follower| follower.node)
+            .filter(|&node| context.peers.can_lead(node, uptime, context.now))
+            .collect();
+        let preferred_candidate = preferred_leader.filter(|node| candidates.contains(node));
+        if context.declines_leadership() {
+            let choose_any =
+                || candidates.get(context.random.random_range(0..candidates.len().max(1))).copied();
+            return preferred_candidate.or_else(choose_any);
+        }
+        let successor = preferred_candidate?;
+        context.transfer_allowance = context.transfer_allowance.checked_sub(1)?;
+        Some(successor)
+    }
+}

@@ -1,0 +1,192 @@
+//! A shard's periodic work: node heartbeats, reactions to node failures, timers and log memory.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tailwater_raft::get_members;
+use tailwater_types::{GroupId, Heartbeat, Message, NodeId, NodeList, UnixMillis};
+
+use crate::Shard;
+use crate::config::{DISK_STALL_TIMEOUT, NODE_HEARTBEAT_INTERVAL};
+use crate::log_cache::LogPressure;
+use crate::peers::get_local_time;
+
+/// Transfers toward preferred leaders that a shard starts in one tick.
+const TRANSFERS_PER_TICK: usize = 8;
+const SUBSCRIBER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A node with subscriptions is probed after this much silence.
+const SUBSCRIBER_PROBE_DELAY: Duration = Duration::from_secs(8);
+/// A node loses its subscriptions after this much silence.
+const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
+
+#[derive(Debug)]
+pub(crate) struct Liveness {
+    last_tick_at: Duration,
+    next_heartbeat_at: Duration,
+    next_subscriber_check_at: Duration,
+    /// The other members and the leaders of all groups.
+    replication_peers: BTreeSet<NodeId>,
+    pub(crate) are_peers_outdated: bool,
+    /// Whether the node declined leadership in the previous tick.
+    declined_leadership: bool,
+    /// Targets that include this node, for groups without a local replica.
+    pub(crate) pending_targets: FxHashMap<GroupId, NodeList>,
+}
+
+impl Liveness {
+    pub(crate) fn new(now: Duration) -> Self {
+        Self {
+            last_tick_at: now,
+            next_heartbeat_at: now,
+            next_subscriber_check_at: now,
+            replication_peers: BTreeSet::new(),
+            are_peers_outdated: true,
+            declined_leadership: false,
+            pending_targets: FxHashMap::default(),
+        }
+    }
+}
+
+impl Shard {
+    /// Advances the timers. Call it every [`crate::TICK_INTERVAL`].
+    pub fn tick(&mut self, now: Duration, wall_time: UnixMillis) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.liveness.last_tick_at, now));
+        self.context.now = now;
+        self.context.transfer_allowance = TRANSFERS_PER_TICK;
+        self.context.is_disk_stalled = self
+            .wal
+            .get_oldest_submit_time()
+            .is_some_and(|submitted_at| now >= submitted_at + DISK_STALL_TIMEOUT);
+        for node in self.context.peers.tick(now, elapsed) {
+            self.handle_node_failure(node);
+        }
+        let declines_leadership = self.context.declines_leadership();
+        if std::mem::replace(&mut self.liveness.declined_leadership, declines_leadership)
+            != declines_leadership
+        {
+            self.liveness.next_heartbeat_at = now;
+            self.expedite_leader_duties();
+        }
+        if now >= self.liveness.next_heartbeat_at {
+            self.send_heartbeats(wall_time);
+            self.relieve_log_pressure();
+        }
+        let local_time = self.liveness.replication_peers.is_empty().then(|| get_local_time(wall_time));
+        self.context.time =
+            self.context.peers.estimate_time(now, wall_time).or(local_time).or(self.context.time);
+        if now >= self.liveness.next_subscriber_check_at {
+            self.check_subscribers();
+        }
+        self.groups.visit_due(now, |group| {
+            group.handle_timers(&mut self.context);
+            true
+        });
+    }
+
+    /// Reports that messages from `node` may have been lost, as when its connection closes.
+    pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
+        self.context.now = now;
+        self.context.peers.mark_down(node);
+        self.handle_node_failure(node);
+        self.drop_subscriber(node);
+    }
+
+    pub(crate) fn receive_heartbeat(&mut self, from: NodeId, heartbeat: Heartbeat) {
+        if self.context.peers.note_heartbeat(from, heartbeat, self.context.now) {
+            self.handle_node_failure(from);
+            self.handle_node_recovery(from);
+        }
+    }
+
+    fn handle_node_failure(&mut self, node: NodeId) {
+        if self.liveness.replication_peers.contains(&node) {
+            tracing::debug!(peer = %node, "peer is down");
+            self.groups.visit_all(|group| group.handle_node_failure(node, &self.context));
+        }
+    }
+
+    pub(crate) fn handle_node_recovery(&mut self, node: NodeId) {
+        if self.liveness.replication_peers.contains(&node) {
+            self.liveness.next_heartbeat_at = self.context.now;
+            self.groups.visit_all(|group| group.handle_node_recovery(node, &self.context));
+        }
+    }
+
+    fn expedite_leader_duties(&mut self) {
+        self.groups.visit_all(|group| {
+            group.expedite_leader_duties(self.context.now);
+            group.replica.is_leader()
+        });
+    }
+
+    fn send_heartbeats(&mut self, wall_time: UnixMillis) {
+        let (context, liveness) = (&mut self.context, &mut self.liveness);
+        liveness.next_heartbeat_at = context.now + NODE_HEARTBEAT_INTERVAL - crate::TICK_INTERVAL / 2;
+        if std::mem::take(&mut liveness.are_peers_outdated) {
+            liveness.replication_peers.clear();
+            for replica in self.groups.iter().map(|group| &group.replica) {
+                let members = get_members(replica.get_log().get_membership());
+                liveness.replication_peers.extend(members.into_iter().chain(replica.get_leader()));
+            }
+            liveness.replication_peers.remove(&context.config.node_id);
+        }
+        let heartbeat = Heartbeat {
+            run_id: context.config.run_id,
+            worker: context.config.worker,
+            worker_count: context.config.worker_count as u8,
+            wall_time,
+            is_disk_stalled: context.is_disk_stalled,
+            is_full: context.condition.is_full,
+            declines_leadership: context.condition.declines_leadership,
+        };
+        context
+            .messages
+            .extend(liveness.replication_peers.iter().map(|&node| (node, Message::Heartbeat(heartbeat))));
+    }
+
+    fn relieve_log_pressure(&mut self) {
+        let budget_bytes = self.context.config.log_cache_bytes;
+        for pressure in [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted] {
+            if LogPressure::measure(self.log_bytes, budget_bytes) < pressure {
+                return;
+            }
+            if pressure == LogPressure::High {
+                self.context.request_checkpoint();
+            }
+            self.groups.visit_all(|group| {
+                group.compact_log(pressure, &self.context);
+                group.account_log_bytes(&mut self.log_bytes);
+                false
+            });
+        }
+    }
+
+    fn check_subscribers(&mut self) {
+        let (now, own_node) = (self.context.now, self.context.config.node_id);
+        self.liveness.next_subscriber_check_at = now + SUBSCRIBER_CHECK_INTERVAL;
+        for node in
+            self.context.subscriber_counts.iter_nodes().filter(|&node| node != own_node).collect::<Vec<_>>()
+        {
+            let silence = self.context.peers.get_silence(node, now);
+            if silence > SUBSCRIBER_TIMEOUT {
+                self.drop_subscriber(node);
+            } else if silence > SUBSCRIBER_PROBE_DELAY {
+                self.context.messages.push((node, Message::Ping { worker: self.context.config.worker }));
+            }
+        }
+    }
+
+    fn drop_subscriber(&mut self, node: NodeId) {
+        if self.context.subscriber_counts.contains(node) {
+            self.groups.visit_all(|group| {
+                group.subscriptions.drop_matching(
+                    group.id,
+                    |subscriber| subscriber == node,
+                    &mut self.context,
+                );
+                false
+            });
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Decides how much of each log stays in memory.
+//!
+//! Normally an entry is freed once every member holds it. Entries that a lagging member lacks stay
+//! while the budget allows, so that a short absence needs no snapshot.
+
+use tailwater_types::LogIndex;
+
+use crate::group::{Context, Group};
+
+/// How full the shard's log memory is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum LogPressure {
+    /// Keep what any member lacks.
+    None,
+    /// Keep only what a leader's live followers lack.
+    Moderate,
+    /// Keep for live followers only what a snapshot would not cover.
+    High,
+    /// Keep only unapplied entries.
+    Exhausted,
+}
+
+impl LogPressure {
+    pub(crate) fn measure(byte_count: usize, budget_bytes: usize) -> Self {
+        match byte_count * 8 / budget_bytes.max(1) {
+            0..4 => Self::None,
+            4..6 => Self::Moderate,
+            6..7 => Self::High,
+            _ => Self::Exhausted,
+        }
+    }
+}
+
+impl Group {
+    pub(crate) fn compact_log(&mut self, pressure: LogPressure, context: &Context) {
+        let get_live_match_index = || {
+            let live_followers =
+                self.replica.iter_followers().filter(|follower| context.peers.is_up(follower.node));
+            live_followers.map(|follower| follower.match_index).min().unwrap_or(LogIndex::MAX)
+        };
+        let index = match pressure {
+            LogPressure::None => self.replica.get_replicated_index(),
+            LogPressure::Moderate => get_live_match_index(),
+            LogPressure::High => get_live_match_index().max(self.checkpointed_index),
+            LogPressure::Exhausted => LogIndex::MAX,
+        };
+        self.replica.compact_through(index.min(self.applied_index));
+    }
+
+    /// Updates `total_bytes` by the change in this log's size since the last call.
+    pub(crate) fn account_log_bytes(&mut self, total_bytes: &mut usize) {
+        let byte_count = self.replica.get_log().get_byte_count();
+        *total_bytes =
+            *total_bytes + byte_count - std::mem::replace(&mut self.accounted_log_bytes, byte_count);
+    }
+}

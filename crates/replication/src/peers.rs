@@ -1,0 +1,152 @@
+//! One failure detector for all of a shard's groups, and the clocks of the other nodes.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tailwater_types::{Heartbeat, NodeId, QuorumTime, RunId, UnixMillis};
+
+use crate::config::{NODE_TIMEOUT, TICK_INTERVAL};
+
+/// Bytes of older entries that may be sent to one node in each tick: 50 MiB/s.
+const CATCH_UP_BYTES_PER_TICK: isize = 1 << 20;
+/// A node is forgotten after this long without a message.
+const PEER_RETENTION: Duration = Duration::from_secs(60);
+/// A gap between ticks above this means that this node was paused, not that its peers were silent.
+const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
+/// Added to the upper time bound, which is computed once a tick from delayed heartbeats.
+const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
+
+#[derive(Debug)]
+struct Peer {
+    last_heard_at: Duration,
+    /// Absent while the node is down.
+    up_since: Option<Duration>,
+    /// The last heartbeat and its arrival time.
+    heartbeat: Option<(Heartbeat, Duration)>,
+    catch_up_bytes: isize,
+}
+
+/// What a shard knows about the other nodes.
+#[derive(Debug, Default)]
+pub(crate) struct PeerTable {
+    peers: FxHashMap<NodeId, Peer>,
+    is_any_full: bool,
+}
+
+impl PeerTable {
+    /// Notes a message from `node`. Returns true if the node was down.
+    pub(crate) fn note_contact(&mut self, node: NodeId, now: Duration) -> bool {
+        let create_peer = || Peer { last_heard_at: now, up_since: None, heartbeat: None, catch_up_bytes: 1 };
+        let peer = self.peers.entry(node).or_insert_with(create_peer);
+        peer.last_heard_at = now;
+        let was_down = peer.up_since.is_none();
+        peer.up_since.get_or_insert(now);
+        was_down
+    }
+
+    /// Stores a heartbeat after [`Self::note_contact`]. Returns true if the node has restarted.
+    pub(crate) fn note_heartbeat(&mut self, node: NodeId, heartbeat: Heartbeat, now: Duration) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let previous_run: Option<RunId> = peer.heartbeat.map(|(previous, _)| previous.run_id);
+        peer.heartbeat = Some((heartbeat, now));
+        if heartbeat.is_disk_stalled || heartbeat.declines_leadership {
+            peer.up_since = Some(now);
+        }
+        previous_run.is_some_and(|run_id| run_id != heartbeat.run_id)
+    }
+
+    pub(crate) fn mark_down(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.up_since = None;
+        }
+    }
+
+    /// Returns the nodes that have timed out since the previous tick, `elapsed` ago.
+    pub(crate) fn tick(&mut self, now: Duration, elapsed: Duration) -> SmallVec<[NodeId; 2]> {
+        let mut timed_out_nodes = SmallVec::new();
+        self.is_any_full = false;
+        self.peers.retain(|&node, peer| {
+            if elapsed > LOCAL_PAUSE_THRESHOLD {
+                peer.last_heard_at = now.min(peer.last_heard_at + elapsed);
+            }
+            let silence = now.saturating_sub(peer.last_heard_at);
+            if silence > NODE_TIMEOUT && peer.up_since.take().is_some() {
+                timed_out_nodes.push(node);
+            }
+            peer.catch_up_bytes = CATCH_UP_BYTES_PER_TICK.min(peer.catch_up_bytes + CATCH_UP_BYTES_PER_TICK);
+            self.is_any_full |= peer.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.is_full);
+            silence < PEER_RETENTION
+        });
+        timed_out_nodes
+    }
+
+    fn get_live_peer(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node).filter(|peer| peer.up_since.is_some())
+    }
+
+    pub(crate) fn is_up(&self, node: NodeId) -> bool {
+        self.get_live_peer(node).is_some()
+    }
+
+    pub(crate) fn get_silence(&self, node: NodeId, now: Duration) -> Duration {
+        self.peers.get(&node).map_or(Duration::MAX, |peer| now.saturating_sub(peer.last_heard_at))
+    }
+
+    /// Returns whether `node` has been up and willing to lead for at least `duration`.
+    pub(crate) fn can_lead(&self, node: NodeId, duration: Duration, now: Duration) -> bool {
+        let Some(Peer { up_since: Some(up_since), heartbeat: Some((heartbeat, _)), .. }) =
+            self.peers.get(&node)
+        else {
+            return false;
+        };
+        !heartbeat.is_disk_stalled && !heartbeat.declines_leadership && *up_since + duration <= now
+    }
+
+    pub(crate) fn is_any_full(&self) -> bool {
+        self.is_any_full
+    }
+
+    pub(crate) fn is_full(&self, node: NodeId) -> bool {
+        self.get_live_peer(node)
+            .and_then(|peer| peer.heartbeat)
+            .is_some_and(|(heartbeat, _)| heartbeat.is_full)
+    }
+
+    pub(crate) fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool {
+        let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.up_since.is_some()) else {
+            return false;
+        };
+        if !is_catch_up {
+            return true;
+        }
+        let is_allowed = peer.catch_up_bytes > 0;
+        if is_allowed {
+            peer.catch_up_bytes -= byte_count as isize;
+        }
+        is_allowed
+    }
+
+    /// Returns the lower and the upper median of the known clocks, which enclose a correct clock
+    /// if only one is wrong; `None` if no other clock is known.
+    pub(crate) fn estimate_time(&self, now: Duration, wall_time: UnixMillis) -> Option<QuorumTime> {
+        let mut clocks: SmallVec<[UnixMillis; 16]> = (self.peers.values())
+            .filter_map(|peer| peer.heartbeat)
+            .map(|(heartbeat, received_at)| {
+                heartbeat.wall_time.saturating_add(now.saturating_sub(received_at).as_millis() as u64)
+            })
+            .collect();
+        if clocks.is_empty() {
+            return None;
+        }
+        clocks.push(wall_time);
+        clocks.sort_unstable();
+        let (earliest, latest) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        Some(QuorumTime { earliest, spread_ms: (latest - earliest).saturating_add(CLOCK_SLACK_MS) })
+    }
+}
+
+/// Returns the time of a node that shares no group with another node.
+pub(crate) fn get_local_time(wall_time: UnixMillis) -> QuorumTime {
+    QuorumTime { earliest: wall_time, spread_ms: CLOCK_SLACK_MS }
+}

@@ -1,0 +1,153 @@
+//! Linearizable reads: each waits for a quorum round that began after it arrived.
+
+use std::time::Duration;
+
+use tailwater_streams::{ReadPlan, RowMiss};
+use tailwater_types::{LogIndex, ReadPage, ReadRequest, Refusal, Reply, StreamId};
+
+use crate::group::{Context, Group, Requester};
+use crate::writes::Proposer;
+use crate::{Job, ReadTicket, Shard, StoredReadFailure};
+
+const MAX_PENDING_READ_COUNT: usize = 16_384;
+/// A read is refused after it has been planned again this many times.
+const MAX_REPLAN_COUNT: u32 = 8;
+/// Each further replan waits this much longer, for a checkpoint with the current manifest.
+const REPLAN_DELAY_STEP: Duration = Duration::from_millis(100);
+/// Counts against the read budget for each stored read, beyond its page: one decompressed block.
+const STORED_READ_OVERHEAD_BYTES: usize = 16 << 10;
+
+#[derive(Debug)]
+pub(crate) struct PendingRead {
+    requester: Requester,
+    request: ReadRequest,
+    /// The round that confirms leadership.
+    round: u64,
+    /// The index that must be applied.
+    index: LogIndex,
+    replan_count: u32,
+    pub(crate) not_before: Duration,
+}
+
+impl Context {
+    /// One read is always admitted, whatever its size.
+    pub(crate) fn reserve_read_bytes(&mut self, byte_count: usize) -> bool {
+        let is_admitted = self.stored_read_bytes < self.config.read_budget_bytes.max(1);
+        if is_admitted {
+            self.stored_read_bytes += byte_count;
+        }
+        is_admitted
+    }
+}
+
+impl Group {
+    pub(crate) fn handle_read(&mut self, requester: Requester, request: ReadRequest, context: &mut Context) {
+        let read = PendingRead {
+            requester,
+            request,
+            round: 0,
+            index: 0,
+            replan_count: 0,
+            not_before: Duration::ZERO,
+        };
+        self.queue_read(read, context);
+    }
+
+    fn queue_read(&mut self, read: PendingRead, context: &mut Context) {
+        if self.reads.len() >= MAX_PENDING_READ_COUNT {
+            return context.send_reply(read.requester, Reply::Refused(Refusal::Overloaded));
+        }
+        match self.replica.request_read() {
+            Some((round, index)) => self.reads.push_back(PendingRead { round, index, ..read }),
+            None => context.send_reply(read.requester, self.build_not_leader_reply()),
+        }
+    }
+
+    /// Serves the reads whose round is confirmed and whose index is applied.
+    pub(crate) fn serve_reads(&mut self, context: &mut Context) {
+        if self.reads.is_empty() {
+            return;
+        }
+        let confirmed_round = self.replica.get_confirmed_round();
+        // Rounds ascend, so the confirmed reads are a prefix. Those that must wait return to the front.
+        let mut waiting_reads = Vec::new();
+        while let Some(read) = self.reads.pop_front_if(|read| read.round <= confirmed_round) {
+            let is_due = read.index <= self.applied_index && read.not_before <= context.now;
+            waiting_reads.extend(if is_due { self.serve_read(read, context) } else { Some(read) });
+        }
+        waiting_reads.into_iter().rev().for_each(|read| self.reads.push_front(read));
+        if self.reads.is_empty() {
+            self.reads.shrink_to(4);
+        }
+    }
+
+    /// Returns the read if it must wait for a row or for a command.
+    fn serve_read(&mut self, read: PendingRead, context: &mut Context) -> Option<PendingRead> {
+        match context.machines.plan_read(self.id, &read.request, context.get_time()) {
+            Err(RowMiss) => return Some(read),
+            Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
+                return Some(PendingRead { index: self.propose(command, Proposer::Read, context), ..read });
+            }
+            Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
+            Ok(ReadPlan::Ready(result)) => {
+                if let Ok(page) = &result {
+                    self.subscribe_reader(&read, page.info.stream_id, context);
+                }
+                context.stats.read_count += 1;
+                context.send_reply(read.requester, Reply::Read(result));
+            }
+            Ok(ReadPlan::Stored(stored)) => {
+                let page_bytes = (stored.range.end - stored.range.start) as usize + stored.suffix.len();
+                let reserved_bytes = page_bytes + STORED_READ_OVERHEAD_BYTES;
+                if !context.reserve_read_bytes(reserved_bytes) {
+                    context.send_reply(read.requester, Reply::Refused(Refusal::Overloaded));
+                    return None;
+                }
+                self.subscribe_reader(&read, stored.info.stream_id, context);
+                let ticket = ReadTicket { group: self.id, read, reserved_bytes };
+                context.jobs.push(Job::ReadStored { group: self.id, read: stored, ticket });
+            }
+        }
+        None
+    }
+
+    fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
+        if read.request.subscribes {
+            self.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
+        }
+    }
+
+    /// Answers every waiting read after the loss of leadership.
+    pub(crate) fn fail_reads(&mut self, context: &mut Context) {
+        for read in std::mem::take(&mut self.reads) {
+            context.send_reply(read.requester, self.build_not_leader_reply());
+        }
+    }
+}
+
+impl Shard {
+    /// Completes a [`Job::ReadStored`].
+    pub fn complete_stored_read(&mut self, ticket: ReadTicket, result: Result<ReadPage, StoredReadFailure>) {
+        let ReadTicket { group, mut read, reserved_bytes } = ticket;
+        let context = &mut self.context;
+        context.stored_read_bytes -= reserved_bytes;
+        let reply = match (result, self.groups.get_ready(group)) {
+            (Ok(page), _) => {
+                context.stats.read_count += 1;
+                Reply::Read(Ok(page))
+            }
+            (Err(StoredReadFailure::Replan), Some(group)) if read.replan_count < MAX_REPLAN_COUNT => {
+                if read.replan_count > 0 {
+                    context.request_checkpoint();
+                }
+                read.not_before = context.now + REPLAN_DELAY_STEP * read.replan_count;
+                read.replan_count += 1;
+                context.stats.replanned_read_count += 1;
+                return group.queue_read(read, context);
+            }
+            (Err(StoredReadFailure::Corrupt), _) => Reply::Refused(Refusal::StorageCorrupt),
+            (Err(_), _) => Reply::Refused(Refusal::StorageUnavailable),
+        };
+        context.send_reply(read.requester, reply);
+    }
+}

@@ -1,0 +1,135 @@
+//! Rebuilds a node's replicas from its last checkpoint and the WAL after it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailwater_raft::SavedReplica;
+use tailwater_streams::GroupHeader;
+use tailwater_types::codec::{self, DecodeError};
+use tailwater_types::{Bytes, GroupId, NodeId, Trust};
+
+use crate::wal::{FORMAT_VERSION, WalRecord};
+
+/// A WAL batch or a saved Raft state cannot be read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FormatError {
+    /// Another release wrote it.
+    #[error("Raft state has format version {0}; this release reads version {FORMAT_VERSION}")]
+    UnknownVersion(u8),
+    /// It is not a valid encoding.
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+}
+
+fn strip_version(mut input: &[u8]) -> Result<&[u8], FormatError> {
+    match codec::decode_next(&mut input)? {
+        FORMAT_VERSION => Ok(input),
+        version => Err(FormatError::UnknownVersion(version)),
+    }
+}
+
+/// A replica's Raft state in a checkpoint.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RaftState {
+    /// The state includes the group's records in all batches through this sequence number.
+    pub(crate) wal_sequence: u64,
+    pub(crate) replica: SavedReplica,
+}
+
+impl RaftState {
+    pub(crate) fn encode(&self) -> Bytes {
+        codec::encode(&(FORMAT_VERSION, self)).into()
+    }
+
+    pub(crate) fn decode(input: &[u8]) -> Result<Self, FormatError> {
+        Ok(codec::decode(strip_version(input)?)?)
+    }
+}
+
+/// Returns the Raft state of a founding replica, to be written in a node's first checkpoint.
+/// Every founder must pass the same `voters` in the same order. WAL sequence numbers must start above zero.
+pub fn encode_founder_state(voters: &[NodeId]) -> Bytes {
+    RaftState { wal_sequence: 0, replica: SavedReplica::create_founder(voters) }.encode()
+}
+
+/// Returns the WAL batch that lowers every replica's trust to `trust`.
+///
+/// Unless its WAL is verified, a node must make this its first batch, sync it, and pass it to
+/// [`Recovery::replay_batch`].
+pub fn encode_distrust_batch(trust: Trust) -> Vec<u8> {
+    codec::encode(&(FORMAT_VERSION, <WalRecord>::Distrust(trust)))
+}
+
+/// A replica as recovered from disk.
+#[derive(Debug)]
+pub struct RecoveredGroup {
+    /// The group.
+    pub group: GroupId,
+    pub(crate) state: RaftState,
+    pub(crate) header: Option<GroupHeader>,
+    /// Whether the WAL changed the checkpointed state.
+    pub(crate) is_changed: bool,
+}
+
+/// Collects all checkpointed groups, then replays the WAL over them.
+#[derive(Debug, Default)]
+pub struct Recovery {
+    groups: BTreeMap<GroupId, RecoveredGroup>,
+}
+
+impl Recovery {
+    /// Adds a group of the last checkpoint.
+    pub fn add_group(
+        &mut self,
+        group: GroupId,
+        raft_state: &[u8],
+        header: Option<GroupHeader>,
+    ) -> Result<(), FormatError> {
+        let state = RaftState::decode(raft_state)?;
+        self.groups.insert(group, RecoveredGroup { group, state, header, is_changed: false });
+        Ok(())
+    }
+
+    /// Replays one WAL batch. Batches must come in order.
+    pub fn replay_batch(&mut self, sequence: u64, batch: &[u8]) -> Result<(), FormatError> {
+        let mut input = strip_version(batch)?;
+        while !input.is_empty() {
+            match codec::decode_next::<WalRecord>(&mut input)? {
+                WalRecord::Entry { group, index, entry } => {
+                    self.update_replica(group, sequence, |replica| {
+                        replica.replay_entries(index, vec![entry])
+                    });
+                }
+                WalRecord::HardState { group, hard_state } => {
+                    self.update_replica(group, sequence, |replica| replica.hard_state = hard_state);
+                }
+                WalRecord::Distrust(trust) => {
+                    for group in self.groups.keys().copied().collect::<Vec<_>>() {
+                        self.update_replica(group, sequence, |replica| replica.distrust(trust));
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn update_replica(&mut self, group: GroupId, sequence: u64, update: impl FnOnce(&mut SavedReplica)) {
+        let recovered = self.groups.entry(group).or_insert_with(|| RecoveredGroup::create_empty(group));
+        if sequence > recovered.state.wal_sequence {
+            update(&mut recovered.state.replica);
+            recovered.is_changed = true;
+        }
+    }
+
+    /// Returns the replicas, each for the shard of worker `group.get_worker(worker_count)`.
+    pub fn finish(self) -> impl Iterator<Item = RecoveredGroup> {
+        self.groups.into_values()
+    }
+}
+
+impl RecoveredGroup {
+    pub(crate) fn create_empty(group: GroupId) -> Self {
+        let state = RaftState { wal_sequence: 0, replica: SavedReplica::create_empty() };
+        Self { group, state, header: None, is_changed: false }
+    }
+}

@@ -1,0 +1,301 @@
+//! The shard: dispatches input to groups, and flushes their output in batches.
+
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use tailwater_raft::{Replica, requires_saved_state};
+use tailwater_streams::{MachineConfig, RowLoad, StateMachines};
+use tailwater_types::{
+    Bytes, GroupId, Message, NodeId, NodeList, Outbox, QuorumTime, RaftBody, RaftMessage, Reply, Request,
+};
+
+use crate::checkpoint::CheckpointProgress;
+use crate::group::{Context, Group, Requester};
+use crate::group_table::GroupTable;
+use crate::liveness::Liveness;
+use crate::log_cache::LogPressure;
+use crate::wal::{AfterSync, WalWriter};
+use crate::{Job, NodeCondition, RecoveredGroup, ShardConfig, WalSink};
+
+/// A flush applies about this many entries, shared by its groups, so that a backlog cannot delay other work.
+const APPLY_ENTRIES_PER_FLUSH: usize = 4096;
+const MIN_APPLY_ENTRIES_PER_GROUP: usize = 8;
+/// New entries are refused while this much waits for a WAL sync.
+const MAX_UNSYNCED_BYTES: usize = 24 << 20;
+
+/// Some of a node's replicas, with their state machines. See the crate documentation.
+pub struct Shard {
+    pub(crate) context: Context,
+    pub(crate) groups: GroupTable,
+    pub(crate) wal: WalWriter,
+    pub(crate) checkpoint: CheckpointProgress,
+    pub(crate) liveness: Liveness,
+    /// Memory of all logs.
+    pub(crate) log_bytes: usize,
+    /// The groups of the flush in progress; kept for its capacity.
+    flushed_groups: Vec<GroupId>,
+}
+
+impl Context {
+    /// Returns time zero, at which nothing expires, until a time is known. No replica campaigns before then.
+    pub(crate) fn get_time(&self) -> QuorumTime {
+        self.time.unwrap_or_default()
+    }
+}
+
+impl Shard {
+    /// Opens a shard. `wal_sequence` is the last WAL batch that recovery replayed, or zero.
+    pub fn new(
+        config: ShardConfig,
+        recovered_groups: impl IntoIterator<Item = RecoveredGroup>,
+        wal_sequence: u64,
+        now: Duration,
+    ) -> Self {
+        let mut shard = Self {
+            groups: GroupTable::new(&config),
+            context: Context {
+                condition: NodeCondition::default(),
+                is_disk_stalled: false,
+                is_overloaded: false,
+                is_backlogged: false,
+                now,
+                time: None,
+                random: SmallRng::seed_from_u64(config.seed),
+                peers: Default::default(),
+                machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes }),
+                subscriber_counts: Default::default(),
+                raft_messages: Vec::new(),
+                messages: Vec::new(),
+                jobs: Vec::new(),
+                encode_buffer: Vec::new(),
+                is_checkpoint_requested: false,
+                stored_read_bytes: 0,
+                transfer_allowance: 0,
+                stats: Default::default(),
+                config,
+            },
+            wal: WalWriter::new(wal_sequence),
+            checkpoint: CheckpointProgress::default(),
+            liveness: Liveness::new(now),
+            log_bytes: 0,
+            flushed_groups: Vec::new(),
+        };
+        recovered_groups.into_iter().for_each(|recovered| shard.open_group(recovered));
+        shard
+    }
+
+    fn open_group(&mut self, recovered: RecoveredGroup) {
+        let config = &self.context.config;
+        let replica = Replica::open(config.node_id, config.run_id, recovered.state.replica);
+        let mut group = Group::new(recovered.group, replica, self.context.now);
+        group.is_changed = recovered.is_changed;
+        group.target = self.liveness.pending_targets.remove(&group.id).unwrap_or_default();
+        self.context.machines.open_group(group.id, recovered.header);
+        self.groups.insert(group);
+        self.liveness.are_peers_outdated = true;
+    }
+
+    /// Sets the voters that `group` should have, preferred leader first. Its leader moves toward them.
+    pub fn set_target(&mut self, group: GroupId, voters: &[NodeId]) {
+        if let Some(group) = self.groups.get_mut(group) {
+            group.target = voters.into();
+        } else if voters.contains(&self.context.config.node_id) {
+            self.liveness.pending_targets.insert(group, voters.into());
+        } else {
+            self.liveness.pending_targets.remove(&group);
+        }
+    }
+
+    /// Updates the state of the node around the shard.
+    pub fn set_condition(&mut self, condition: NodeCondition) {
+        self.context.condition = condition;
+    }
+
+    /// Handles a message from a worker of node `from`. Any message counts as a sign of life.
+    pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
+        self.context.now = now;
+        if from != self.context.config.node_id && self.context.peers.note_contact(from, now) {
+            self.handle_node_recovery(from);
+        }
+        match message {
+            Message::Raft { group, message } => self.receive_raft_message(from, group, message),
+            Message::Request { group, worker, request_id, request } => {
+                self.receive_request(group, Requester { node: from, worker, request_id }, request);
+            }
+            Message::Unsubscribe { group, worker, stream_id } => {
+                if let Some(group) = self.groups.get_mut(group) {
+                    group.subscriptions.remove(stream_id, from, worker, &mut self.context);
+                }
+            }
+            Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, heartbeat),
+            _ => {}
+        }
+    }
+
+    fn receive_raft_message(&mut self, from: NodeId, id: GroupId, message: RaftMessage) {
+        if self.groups.get_mut(id).is_none() {
+            let config = &self.context.config;
+            let is_owned = id.0 < config.group_count && id.get_worker(config.worker_count) == config.worker;
+            if !is_owned || !matches!(message.body, RaftBody::Append { .. } | RaftBody::VoteRequest { .. }) {
+                return;
+            }
+            self.open_group(RecoveredGroup::create_empty(id));
+        }
+        if let Some(group) = self.groups.get_ready(id).filter(|group| group.replacement.is_none()) {
+            group.handle_raft_message(from, message, &mut self.context);
+        }
+    }
+
+    fn receive_request(&mut self, id: GroupId, requester: Requester, request: Request) {
+        let Some(group) = self.groups.get_ready(id) else {
+            let reply = Reply::NotLeader { leader: None, term: 0, voters: NodeList::new() };
+            return self.context.send_reply(requester, reply);
+        };
+        match request {
+            Request::Write(command) => group.handle_write(requester, command, &mut self.context),
+            Request::Read(request) => group.handle_read(requester, request, &mut self.context),
+        }
+    }
+
+    /// Reports that the node's WAL is durable through `sequence`.
+    pub fn handle_wal_synced(&mut self, sequence: u64) {
+        self.wal.handle_synced(sequence);
+        while let Some(action) = self.wal.pop_ready_action() {
+            match action {
+                AfterSync::Send { group, destination, message } => {
+                    self.context.messages.push((destination, Message::Raft { group, message }));
+                }
+                AfterSync::ReportSaved { group, position } => {
+                    if let Some(group) = self.groups.get_ready(group) {
+                        let context = &mut self.context;
+                        group.call_replica(context, |replica, environment| {
+                            replica.handle_saved(position, environment)
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Completes a [`Job::LoadRows`].
+    pub fn complete_row_loads(&mut self, rows: impl IntoIterator<Item = (RowLoad, Option<Bytes>)>) {
+        for (load, value) in rows {
+            self.groups.get_ready(load.group);
+            self.context.machines.complete_row_load(load, value);
+        }
+    }
+
+    /// Submits the changes of all groups to the WAL, applies committed entries, and emits messages.
+    pub fn flush(&mut self, now: Duration, wal: &mut impl WalSink, outbox: &mut impl Outbox) {
+        self.context.now = now;
+        let mut ids =
+            std::mem::replace(&mut self.groups.ready_groups, std::mem::take(&mut self.flushed_groups));
+        ids.iter().for_each(|&id| self.replicate_group(id, wal));
+        self.release_raft_messages(outbox);
+        self.wal.submit(wal, now);
+        let max_entry_count = MIN_APPLY_ENTRIES_PER_GROUP.max(APPLY_ENTRIES_PER_FLUSH / ids.len().max(1));
+        ids.drain(..).for_each(|id| self.advance_group(id, max_entry_count));
+        self.flushed_groups = ids;
+        let row_loads = self.context.machines.take_row_loads();
+        if !row_loads.is_empty() {
+            self.context.jobs.push(Job::LoadRows(row_loads));
+        }
+        self.context.messages.drain(..).for_each(|(destination, message)| outbox.send(destination, message));
+        self.check_memory();
+    }
+
+    fn replicate_group(&mut self, id: GroupId, wal: &mut impl WalSink) {
+        let context = &mut self.context;
+        let group = self.groups.get_mut(id).expect("groups are never dropped");
+        if group.replica.is_leader() {
+            let is_held_back =
+                group.call_replica(context, |replica, environment| replica.replicate(environment));
+            let is_lagging = |follower: tailwater_raft::FollowerStatus| {
+                follower.match_index < group.replica.get_log().get_last().index
+                    && context.peers.is_up(follower.node)
+            };
+            group.timers.is_catching_up = is_held_back && group.replica.iter_followers().any(is_lagging);
+        }
+        if let Some(unsaved) = group.replica.take_unsaved() {
+            group.wal_batch = self.wal.record_changes(id, &group.replica, unsaved, wal, context.now);
+            group.is_changed = true;
+            if group.replica.is_leader() {
+                self.wal.defer(AfterSync::ReportSaved {
+                    group: id,
+                    position: group.replica.get_log().get_last(),
+                });
+            }
+        }
+    }
+
+    fn release_raft_messages(&mut self, outbox: &mut impl Outbox) {
+        let mut raft_messages = std::mem::take(&mut self.context.raft_messages);
+        for (id, destination, message) in raft_messages.drain(..) {
+            if requires_saved_state(&message) || matches!(message.body, RaftBody::SnapshotRequired { .. }) {
+                let group = self.groups.get_mut(id).expect("groups are never dropped");
+                // A snapshot comes from the last checkpoint, so that must reach the log.
+                if matches!(message.body, RaftBody::SnapshotRequired { index } if index > group.checkpointed_index)
+                {
+                    self.context.request_checkpoint();
+                    continue;
+                }
+                if !self.wal.is_durable(group.wal_batch) {
+                    self.wal.defer(AfterSync::Send { group: id, destination, message });
+                    continue;
+                }
+            }
+            outbox.send(destination, Message::Raft { group: id, message });
+        }
+        self.context.raft_messages = raft_messages;
+    }
+
+    fn advance_group(&mut self, id: GroupId, max_entry_count: usize) {
+        let context = &mut self.context;
+        let group = self.groups.get_mut(id).expect("groups are never dropped");
+        group.is_ready = false;
+        let last_index = group.replica.get_log().get_last().index;
+        let mut has_more_work = false;
+        if group.replacement.is_none() {
+            has_more_work = group.apply_entries(max_entry_count, context);
+            group.serve_reads(context);
+            group.compact_log(LogPressure::None, context);
+        }
+        group.account_log_bytes(&mut self.log_bytes);
+        let log = group.replica.get_log();
+        has_more_work |= log.get_last().index != last_index;
+        if group.accounted_membership_index != log.get_membership_index() {
+            group.accounted_membership_index = log.get_membership_index();
+            self.liveness.are_peers_outdated = true;
+        }
+        let wakeup_time = group.get_wakeup_time(context.now);
+        self.groups.set_wakeup_time(id, wakeup_time);
+        if has_more_work {
+            self.groups.get_ready(id);
+        }
+    }
+
+    fn check_memory(&mut self) {
+        let context = &mut self.context;
+        let unsaved_bytes = context.machines.get_unsaved_bytes();
+        context.is_overloaded = unsaved_bytes > context.config.unsaved_budget_bytes
+            || self.log_bytes > context.config.log_cache_bytes
+            || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES;
+        context.is_backlogged = unsaved_bytes > context.config.unsaved_budget_bytes / 4 * 5
+            || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 4 * 5;
+        // Captured state counts as unsaved until its checkpoint finishes.
+        if unsaved_bytes > context.config.unsaved_budget_bytes / 4 && !self.checkpoint.is_running() {
+            context.request_checkpoint();
+        }
+    }
+
+    /// Takes the jobs that the owner must start.
+    pub fn take_jobs(&mut self) -> impl Iterator<Item = Job> {
+        self.context.jobs.drain(..)
+    }
+
+    /// Returns whether another [`Shard::flush`] would make progress without new input.
+    pub fn has_pending_work(&self) -> bool {
+        !self.groups.ready_groups.is_empty() || !self.context.messages.is_empty()
+    }
+}

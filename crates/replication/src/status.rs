@@ -1,0 +1,132 @@
+//! What a shard reports about itself and its groups.
+
+use serde::{Deserialize, Serialize};
+use tailwater_raft::is_voter;
+use tailwater_streams::TieringStatus;
+use tailwater_types::{GroupId, LogIndex, Membership, NodeId, NodeList, QuorumTime, Term, Trust};
+
+use crate::Shard;
+
+/// Counters since the start, and current sizes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ShardStats {
+    /// Log entries applied, as leader or follower.
+    pub applied_entry_count: u64,
+    /// Reads answered.
+    pub read_count: u64,
+    /// Stored reads that had to be planned again.
+    pub replanned_read_count: u64,
+    /// Writes refused by a budget.
+    pub refused_write_count: u64,
+    /// Pre-votes started.
+    pub campaign_count: u64,
+    /// Elections won.
+    pub won_election_count: u64,
+    /// Leadership transfers started.
+    pub transfer_count: u64,
+    /// Snapshots accepted.
+    pub installed_snapshot_count: u64,
+    /// Current replicas, without tombstones.
+    pub replica_count: usize,
+    /// Current replicas that are voters and verified.
+    pub verified_voter_count: usize,
+    /// Current replicas that are not verified.
+    pub unverified_replica_count: usize,
+    /// Current leaders.
+    pub leader_count: usize,
+    /// Current subscriptions, one for each stream and node.
+    pub subscription_count: usize,
+    /// Current memory of log entries.
+    pub log_bytes: usize,
+    /// Current memory of applied state that no checkpoint has saved.
+    pub unsaved_bytes: usize,
+}
+
+/// One replica's state.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    /// The group.
+    pub group: GroupId,
+    /// The replica's term.
+    pub term: Term,
+    /// The leader that the replica knows.
+    pub leader: Option<NodeId>,
+    /// Whether the replica leads and has committed an entry of its term.
+    pub is_available: bool,
+    /// The replica's trust.
+    pub trust: Trust,
+    /// The membership in effect.
+    pub membership: Membership,
+    /// On the leader, the followers that are up, verified and accepting entries.
+    pub healthy_followers: NodeList,
+    /// The commit index.
+    pub commit_index: LogIndex,
+    /// The applied index.
+    pub applied_index: LogIndex,
+}
+
+/// A group that this shard leads.
+#[derive(Debug, Clone)]
+pub struct LedGroup {
+    /// The group.
+    pub group: GroupId,
+    /// The term of the leadership.
+    pub term: Term,
+    /// The group's segments.
+    pub status: TieringStatus,
+}
+
+impl Shard {
+    /// Returns the shard's counters. It visits every group.
+    pub fn get_stats(&self) -> ShardStats {
+        let mut stats = self.context.stats;
+        for group in self.groups.iter().filter(|group| !group.is_removed()) {
+            let is_voter = is_voter(group.replica.get_log().get_membership(), self.context.config.node_id);
+            stats.replica_count += 1;
+            stats.verified_voter_count += usize::from(is_voter && group.replica.is_verified());
+            stats.unverified_replica_count += usize::from(!group.replica.is_verified());
+            stats.leader_count += usize::from(group.replica.is_leader());
+        }
+        stats.subscription_count = self.context.subscriber_counts.get_total();
+        stats.log_bytes = self.log_bytes;
+        stats.unsaved_bytes = self.context.machines.get_unsaved_bytes();
+        stats
+    }
+
+    /// Iterates over the replicas, without tombstones.
+    pub fn iter_group_statuses(&self) -> impl Iterator<Item = GroupStatus> {
+        self.groups.iter().filter(|group| !group.is_removed()).map(|group| GroupStatus {
+            group: group.id,
+            term: group.replica.get_term(),
+            leader: group.replica.get_leader(),
+            is_available: group.replica.is_established_leader(),
+            trust: group.replica.get_hard_state().trust,
+            membership: group.replica.get_log().get_membership().clone(),
+            healthy_followers: (group.replica.iter_followers())
+                .filter(|follower| follower.is_replicating && self.context.peers.is_up(follower.node))
+                .map(|follower| follower.node)
+                .collect(),
+            commit_index: group.replica.get_commit_index(),
+            applied_index: group.applied_index,
+        })
+    }
+
+    /// Iterates over the groups that this shard leads and in which it has applied all earlier terms.
+    pub fn iter_led_groups(&self) -> impl Iterator<Item = LedGroup> {
+        self.groups.iter().filter_map(|group| {
+            let term = group
+                .led_term
+                .filter(|&term| group.replica.get_log().get_term(group.applied_index) == Some(term))?;
+            Some(LedGroup {
+                group: group.id,
+                term,
+                status: self.context.machines.get_tiering_status(group.id),
+            })
+        })
+    }
+
+    /// Returns the time that the clocks of this node and its peers support.
+    pub fn get_time(&self) -> QuorumTime {
+        self.context.get_time()
+    }
+}

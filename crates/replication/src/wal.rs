@@ -1,0 +1,163 @@
+//! A shard's WAL records, and the messages that wait for them to be durable.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tailwater_raft::{HardState, Replica, Unsaved};
+use tailwater_types::{Entry, GroupId, LogIndex, LogPosition, NodeId, RaftMessage, Trust, codec};
+
+/// The first byte of every WAL batch and of every saved Raft state.
+pub(crate) const FORMAT_VERSION: u8 = 1;
+/// A batch is submitted early once it reaches this size.
+const MAX_BATCH_BYTES: usize = 8 << 20;
+
+/// The node's write-ahead log, shared by its shards.
+pub trait WalSink {
+    /// Queues one batch and returns its sequence number.
+    fn submit(&mut self, batch: &[u8]) -> u64;
+}
+
+/// A batch is [`FORMAT_VERSION`] followed by records.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum WalRecord<E = Entry> {
+    /// Replaces the group's log from `index` with one entry.
+    Entry { group: GroupId, index: LogIndex, entry: E },
+    /// Replaces the group's term, vote and trust.
+    HardState { group: GroupId, hard_state: HardState },
+    /// Lowers the trust of every replica of the node.
+    Distrust(Trust),
+}
+
+/// What happens when a batch is durable.
+#[derive(Debug)]
+pub(crate) enum AfterSync {
+    Send { group: GroupId, destination: NodeId, message: RaftMessage },
+    ReportSaved { group: GroupId, position: LogPosition },
+}
+
+#[derive(Debug)]
+struct UnsyncedBatch {
+    sequence: u64,
+    submitted_at: Duration,
+    byte_count: usize,
+    /// The number of elements of `WalWriter::actions` that wait for this batch.
+    action_count: usize,
+}
+
+/// Builds a shard's batches and tracks those that are not yet durable.
+///
+/// Batches are numbered locally, so that a group can refer to the batch being built.
+#[derive(Debug)]
+pub(crate) struct WalWriter {
+    buffer: Vec<u8>,
+    /// The local number of the batch being built. Batch zero is always durable.
+    open_batch: u64,
+    open_action_count: usize,
+    unsynced_batches: VecDeque<UnsyncedBatch>,
+    unsynced_bytes: usize,
+    actions: VecDeque<AfterSync>,
+    /// The number of leading `actions` whose batch is durable.
+    ready_action_count: usize,
+    last_sequence: u64,
+}
+
+impl WalWriter {
+    pub(crate) fn new(last_sequence: u64) -> Self {
+        Self {
+            buffer: Vec::new(),
+            open_batch: 1,
+            open_action_count: 0,
+            unsynced_batches: VecDeque::new(),
+            unsynced_bytes: 0,
+            actions: VecDeque::new(),
+            ready_action_count: 0,
+            last_sequence,
+        }
+    }
+
+    /// Records a replica's changes in one batch, which makes them atomic, and returns its local number.
+    pub(crate) fn record_changes(
+        &mut self,
+        group: GroupId,
+        replica: &Replica,
+        unsaved: Unsaved,
+        sink: &mut impl WalSink,
+        now: Duration,
+    ) -> u64 {
+        if self.buffer.len() >= MAX_BATCH_BYTES {
+            self.submit(sink, now);
+        }
+        if let Some(first_index) = unsaved.first_index {
+            for (index, entry) in (first_index..).zip(replica.get_log().iter_from(first_index)) {
+                self.push_record(&WalRecord::Entry { group, index, entry });
+            }
+        }
+        if let Some(hard_state) = unsaved.hard_state {
+            self.push_record(&WalRecord::HardState { group, hard_state });
+        }
+        self.open_batch
+    }
+
+    fn push_record(&mut self, record: &WalRecord<&Entry>) {
+        if self.buffer.is_empty() {
+            self.buffer.push(FORMAT_VERSION);
+        }
+        codec::encode_into(record, &mut self.buffer);
+    }
+
+    pub(crate) fn submit(&mut self, sink: &mut impl WalSink, now: Duration) {
+        if self.buffer.is_empty() {
+            return;
+        }
+        self.last_sequence = sink.submit(&self.buffer);
+        self.unsynced_bytes += self.buffer.len();
+        self.unsynced_batches.push_back(UnsyncedBatch {
+            sequence: self.last_sequence,
+            submitted_at: now,
+            byte_count: self.buffer.len(),
+            action_count: std::mem::take(&mut self.open_action_count),
+        });
+        self.open_batch += 1;
+        self.buffer.clear();
+        self.buffer.shrink_to(1 << 20);
+    }
+
+    pub(crate) fn is_durable(&self, batch: u64) -> bool {
+        batch + (self.unsynced_batches.len() as u64) < self.open_batch
+    }
+
+    /// Queues `action` until everything recorded so far is durable. Something must be undurable.
+    pub(crate) fn defer(&mut self, action: AfterSync) {
+        self.actions.push_back(action);
+        match self.unsynced_batches.back_mut() {
+            Some(batch) if self.buffer.is_empty() => batch.action_count += 1,
+            _ => self.open_action_count += 1,
+        }
+    }
+
+    pub(crate) fn handle_synced(&mut self, sequence: u64) {
+        while let Some(batch) = self.unsynced_batches.pop_front_if(|batch| batch.sequence <= sequence) {
+            self.unsynced_bytes -= batch.byte_count;
+            self.ready_action_count += batch.action_count;
+        }
+    }
+
+    pub(crate) fn pop_ready_action(&mut self) -> Option<AfterSync> {
+        self.ready_action_count = self.ready_action_count.checked_sub(1)?;
+        self.actions.pop_front()
+    }
+
+    pub(crate) fn get_last_sequence(&self) -> u64 {
+        self.last_sequence
+    }
+
+    /// Returns the memory held until the next syncs.
+    pub(crate) fn get_unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes + self.actions.len() * size_of::<AfterSync>()
+    }
+
+    pub(crate) fn get_oldest_submit_time(&self) -> Option<Duration> {
+        self.unsynced_batches.front().map(|batch| batch.submitted_at)
+    }
+}

@@ -1,0 +1,237 @@
+//! Admits writes, proposes them, and answers them from what was applied.
+
+use std::time::Duration;
+
+use tailwater_raft::has_quorum;
+use tailwater_streams::{ApplyResult, Command, LogRecord};
+use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::{Bytes, LogIndex, Operation, Outcome, Refusal, Rejection, Reply, StreamCommand, codec};
+
+use crate::group::{Context, Group, Requester};
+use crate::{Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
+
+/// A group refuses writes while its unanswered ones hold this much, so it cannot starve the others.
+const MAX_PENDING_BYTES: usize = 3 * MAX_APPEND_BYTES;
+/// How long an append that overtook its predecessor waits for it.
+const PARK_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_PARKED_WRITE_COUNT: usize = 256;
+/// Counts against the read budget for each receipt lookup.
+const RECEIPT_LOOKUP_BYTES: usize = 64 << 10;
+
+/// Who waits for a proposal.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Proposer {
+    Router(Requester),
+    Maintenance {
+        proposal_id: u64,
+    },
+    /// A read, which waits for the index itself.
+    Read,
+}
+
+/// An entry of the current term that is not yet applied.
+#[derive(Debug)]
+pub(crate) struct Proposal {
+    pub(crate) index: LogIndex,
+    pub(crate) record: LogRecord,
+    proposer: Proposer,
+    byte_count: usize,
+}
+
+/// An idempotent append that was applied before its predecessor, without effect.
+#[derive(Debug)]
+pub(crate) struct ParkedWrite {
+    command: StreamCommand,
+    requester: Requester,
+    byte_count: usize,
+    pub(crate) deadline: Duration,
+    /// The answer if the predecessor does not arrive by `deadline`.
+    reply: Reply,
+}
+
+impl Group {
+    pub(crate) fn handle_write(
+        &mut self,
+        requester: Requester,
+        command: StreamCommand,
+        context: &mut Context,
+    ) {
+        if !self.replica.accepts_proposals() {
+            return context.send_reply(requester, self.build_not_leader_reply());
+        }
+        if let Some(refusal) = self.check_budgets(&command.operation, context) {
+            context.stats.refused_write_count += 1;
+            return context.send_reply(requester, Reply::Refused(refusal));
+        }
+        self.propose(Command::Stream(command), Proposer::Router(requester), context);
+    }
+
+    /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
+    fn check_budgets(&self, operation: &Operation, context: &Context) -> Option<Refusal> {
+        let adds_data = operation.get_byte_count() > 0 || matches!(operation, Operation::Create(_));
+        let has_room = || {
+            let membership = self.replica.get_log().get_membership();
+            !context.peers.is_any_full() || has_quorum(membership, |node| !context.peers.is_full(node))
+        };
+        if adds_data && (context.condition.is_full || !has_room()) {
+            Some(Refusal::HotBudgetExhausted)
+        } else if context.is_overloaded || self.pending_bytes > MAX_PENDING_BYTES {
+            Some(Refusal::Overloaded)
+        } else {
+            None
+        }
+    }
+
+    /// Appends `command` to the log of a replica that accepts proposals.
+    pub(crate) fn propose(
+        &mut self,
+        command: Command,
+        proposer: Proposer,
+        context: &mut Context,
+    ) -> LogIndex {
+        context.machines.prefetch(self.id, &command);
+        let record = LogRecord { time: context.get_time(), command };
+        context.encode_buffer.clear();
+        codec::encode_into(&record, &mut context.encode_buffer);
+        let byte_count = context.encode_buffer.len() + size_of::<Proposal>();
+        let index = self.replica.propose(Bytes::copy_from_slice(&context.encode_buffer));
+        let index = index.expect("the caller checked that the replica accepts proposals");
+        self.pending_bytes += byte_count;
+        self.proposals.push_back(Proposal { index, record, proposer, byte_count });
+        index
+    }
+
+    /// Answers the first proposal. It is the entry that was applied, because proposals are
+    /// failed when their term ends.
+    pub(crate) fn answer_proposal(&mut self, result: ApplyResult, context: &mut Context) {
+        let proposal = self.proposals.pop_front().expect("the applied entry has a proposal");
+        self.pending_bytes -= proposal.byte_count;
+        let index = proposal.index;
+        match (proposal.proposer, result, proposal.record.command) {
+            (Proposer::Router(requester), ApplyResult::Outcome(outcome), Command::Stream(command)) => {
+                let is_early = matches!(
+                    outcome,
+                    Outcome::Rejected(Rejection::SequenceGap { .. } | Rejection::EpochMustStartAtZero)
+                );
+                if !self.parked_writes.is_empty() && matches!(outcome, Outcome::Appended(_)) {
+                    self.propose_successors(&command, context);
+                }
+                let reply = Reply::Applied { outcome, index };
+                if is_early && self.parked_writes.len() < MAX_PARKED_WRITE_COUNT {
+                    let (byte_count, deadline) = (proposal.byte_count, context.now + PARK_TIMEOUT);
+                    self.pending_bytes += byte_count;
+                    self.parked_writes.push(ParkedWrite { command, requester, byte_count, deadline, reply });
+                } else {
+                    context.send_reply(requester, reply);
+                }
+            }
+            (Proposer::Router(requester), ApplyResult::NeedsReceipt(query), _) => {
+                if context.reserve_read_bytes(RECEIPT_LOOKUP_BYTES) {
+                    let ticket = ReceiptTicket { requester, index };
+                    context.jobs.push(Job::FindReceipt { group: self.id, query, ticket });
+                } else {
+                    context.send_reply(requester, Reply::Refused(Refusal::Overloaded));
+                }
+            }
+            (Proposer::Router(_), result, _) => unreachable!("a stream command had the result {result:?}"),
+            (Proposer::Maintenance { proposal_id }, result, _) => {
+                let is_rejected = matches!(
+                    result,
+                    ApplyResult::Maintenance { is_accepted: false }
+                        | ApplyResult::Outcome(Outcome::Rejected(_))
+                );
+                let result = if is_rejected { ProposalResult::Rejected } else { ProposalResult::Accepted };
+                context.jobs.push(Job::ReportProposal { proposal_id, result });
+            }
+            (Proposer::Read, ..) => {}
+        }
+    }
+
+    /// Proposes again the parked appends whose sequence numbers directly follow `stored`.
+    fn propose_successors(&mut self, stored: &StreamCommand, context: &mut Context) {
+        let Some(mut expected) = stored.operation.get_producer().cloned() else { return };
+        while self.replica.accepts_proposals() {
+            expected.sequence += 1;
+            let is_successor = |parked: &mut ParkedWrite| {
+                parked.command.name == stored.name
+                    && parked.command.operation.get_producer() == Some(&expected)
+            };
+            let successors: Vec<_> = self.parked_writes.extract_if(.., is_successor).collect();
+            if successors.is_empty() {
+                return;
+            }
+            for parked in successors {
+                self.pending_bytes -= parked.byte_count;
+                self.propose(Command::Stream(parked.command), Proposer::Router(parked.requester), context);
+            }
+        }
+    }
+
+    pub(crate) fn expire_parked_writes(&mut self, context: &mut Context) {
+        let now = context.now;
+        // During a transfer, a predecessor may have arrived without releasing its successors.
+        let retry_reply = (!self.replica.accepts_proposals()).then(|| self.build_not_leader_reply());
+        for parked in
+            self.parked_writes.extract_if(.., |parked| parked.deadline <= now || retry_reply.is_some())
+        {
+            self.pending_bytes -= parked.byte_count;
+            context.send_reply(parked.requester, retry_reply.clone().unwrap_or(parked.reply));
+        }
+    }
+
+    /// Answers every waiting write after the loss of leadership.
+    pub(crate) fn fail_writes(&mut self, context: &mut Context) {
+        for proposal in std::mem::take(&mut self.proposals) {
+            self.pending_bytes -= proposal.byte_count;
+            match proposal.proposer {
+                Proposer::Router(requester) => context.send_reply(requester, Reply::Unknown),
+                Proposer::Maintenance { proposal_id } => {
+                    context.jobs.push(Job::ReportProposal { proposal_id, result: ProposalResult::Unknown });
+                }
+                Proposer::Read => {}
+            }
+        }
+        self.expire_parked_writes(context);
+    }
+}
+
+impl Shard {
+    /// Proposes a maintenance command if this node leads `group` in `term`. The result comes as
+    /// [`Job::ReportProposal`].
+    pub fn propose(
+        &mut self,
+        group: tailwater_types::GroupId,
+        term: tailwater_types::Term,
+        command: Command,
+        proposal_id: u64,
+    ) {
+        match self.groups.get_ready(group) {
+            Some(group) if group.led_term == Some(term) && group.replica.accepts_proposals() => {
+                group.propose(command, Proposer::Maintenance { proposal_id }, &mut self.context);
+            }
+            _ => {
+                self.context.jobs.push(Job::ReportProposal { proposal_id, result: ProposalResult::Rejected })
+            }
+        }
+    }
+
+    /// Completes a [`Job::FindReceipt`].
+    pub fn complete_receipt_lookup(
+        &mut self,
+        ticket: ReceiptTicket,
+        result: Result<Outcome, StoredReadFailure>,
+    ) {
+        self.context.stored_read_bytes -= RECEIPT_LOOKUP_BYTES;
+        let reply = match result {
+            Ok(outcome) => Reply::Applied { outcome, index: ticket.index },
+            Err(StoredReadFailure::Corrupt) => Reply::Refused(Refusal::StorageCorrupt),
+            Err(StoredReadFailure::Unavailable) => Reply::Refused(Refusal::StorageUnavailable),
+            Err(StoredReadFailure::Replan) => {
+                // The duplicate had no effect, so the router may send it again.
+                self.context.request_checkpoint();
+                Reply::NotLeader { leader: None, term: 0, voters: Default::default() }
+            }
+        };
+        self.context.send_reply(ticket.requester, reply);
+    }
+}
