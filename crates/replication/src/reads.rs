@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_streams::{ReadPlan, RowMiss};
+use tailwater_streams::{Command, ReadPlan, RowMiss};
 use tailwater_types::{LogIndex, ReadPage, ReadRequest, Refusal, Reply, StreamId};
 
 use crate::group::{Context, Group, Requester};
@@ -82,10 +82,12 @@ impl Group {
     }
 
     /// Returns the read if it must wait for a row or for a command.
-    fn serve_read(&mut self, read: PendingRead, context: &mut Context) -> Option<PendingRead> {
+    fn serve_read(&mut self, mut read: PendingRead, context: &mut Context) -> Option<PendingRead> {
         match context.machines.plan_read(self.id, &read.request, context.get_time()) {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
+                // One renewal is enough, however long its commit takes.
+                read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
                 return Some(PendingRead { index: self.propose(command, Proposer::Read, context), ..read });
             }
             Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
