@@ -1,6 +1,7 @@
-//! Object store settings. No test here sends a network request.
+//! Object store settings and clients.
 
 use object_store::ObjectStoreExt;
+use tailwater_object_server::ObjectServer;
 use tailwater_tiering::{BackendError, ObjectStoreConfig, build_object_store};
 
 fn build_config(url: &str) -> ObjectStoreConfig {
@@ -48,4 +49,25 @@ async fn create_local_directory() {
         build_object_store(&build_config(&format!("file://{}/a/b", directory.path().display()))).unwrap();
     store.put(&"group/object".into(), "content".into()).await.unwrap();
     assert_eq!(std::fs::read(directory.path().join("a/b/group/object")).unwrap(), b"content");
+}
+
+#[tokio::test]
+async fn put_and_get_range_below_s3_prefix() {
+    let directory = tempfile::tempdir().unwrap();
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}/", listener.local_addr().unwrap());
+    tokio::spawn(ObjectServer::open(directory.path()).unwrap().serve_listener(listener));
+    let build_store = |url: &str| {
+        let key = Some("test".to_owned());
+        let config =
+            ObjectStoreConfig { access_key_id: key.clone(), secret_access_key: key, ..build_config(url) };
+        build_object_store(&ObjectStoreConfig { endpoint: Some(endpoint.clone()), ..config }).unwrap()
+    };
+    build_store("s3://bucket/prefix/").put(&"object".into(), "content".into()).await.unwrap();
+    let store = build_store("s3://bucket");
+    assert_eq!(store.get_range(&"prefix/object".into(), 3..6).await.unwrap(), "ten");
+    assert!(matches!(
+        store.get_range(&"object".into(), 3..6).await,
+        Err(object_store::Error::NotFound { .. })
+    ));
 }
