@@ -4,7 +4,7 @@
 
 Bytes move from three local disks to an object store while leaders change, PUTs time out and still land,
 commits time out and still apply, and reads are in flight. No order of events may lose a byte or return a
-wrong one. The options below were reasoned about, not measured against each other. The chosen behavior is
+wrong one. Except where a table has measurements, the options below were only reasoned about. The chosen behavior is
 tested in `crates/tiering/tests`, on simulated time.
 
 ## The order
@@ -59,6 +59,20 @@ an eighth of the budget, and returns all but the compressed size. It keeps its p
 the other groups wait in a queue and encode nothing. This replaces a circuit breaker. Releasing the permits
 after each failure would make every group encode its backlog again and again for the whole outage. A group
 chooses its segment range only when its turn comes, so a backlog leaves in few large objects.
+
+Measured once for each limit, on simulated time with the test node: 1,024 groups, a ten-minute stall in which
+requests hang forever, then log-normal latency (p50 200 ms, p99 2 s). The objects are tiny, so this shows the
+request limit, not bandwidth or compression time. About 10,500 segments left in 1,040 to 1,280 objects.
+
+| Concurrent uploads | PUT attempts during the stall | Time to commit the backlog |
+|---|---|---|
+| 16 | 736 | 32.3 s |
+| 64 | 2,942 | 16.5 s |
+| **128** | **5,878** | **14.9 s** |
+| 256 | 11,744 | 15.8 s |
+
+From 64 upward the time is mostly the wait for hung PUTs to reach their 10 s timeout and back off. 128 is
+kept for short flush intervals, where the request rate is the limit.
 
 ## Known limits
 
