@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
-use rustix::process::{Pid, Signal, kill_process_group};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid};
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -67,6 +67,33 @@ struct ClusterFile {
 /// The `tailwater dev` process. It leads a process group that has every process of the cluster.
 struct Supervisor(Child);
 
+impl Supervisor {
+    /// Runs `command`, and waits for the `cluster.json` that it writes in `directory`.
+    fn start(command: &mut Command, directory: &Path) -> (Self, ClusterFile) {
+        let (log_path, cluster_path) = (directory.join("dev.log"), directory.join("cluster.json"));
+        // The file of an earlier run must not pass for this run's.
+        let _ = fs::remove_file(&cluster_path);
+        let log = File::create(&log_path).expect("cannot create the log");
+        let child = command.process_group(0).stdin(Stdio::piped()).stderr(log).spawn();
+        let supervisor = Self(child.expect("cannot run tailwater dev"));
+        wait_until("tailwater dev has written cluster.json", || {
+            let read_log = || fs::read_to_string(&log_path).unwrap_or_default();
+            assert!(!supervisor.has_ended(), "tailwater dev failed: {}", read_log());
+            cluster_path.exists()
+        });
+        let content = fs::read(cluster_path).expect("cannot read cluster.json");
+        (supervisor, serde_json::from_slice(&content).expect("invalid cluster.json"))
+    }
+
+    /// Leaves the process unreaped, so that no other process group can get its ID before `drop`.
+    fn has_ended(&self) -> bool {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(&self.0)), options)
+            .expect("cannot wait for tailwater dev")
+            .is_some()
+    }
+}
+
 impl Drop for Supervisor {
     fn drop(&mut self) {
         let _ = kill_process_group(Pid::from_child(&self.0), Signal::KILL);
@@ -79,6 +106,7 @@ pub struct TestCluster {
     supervisor: Supervisor,
     nodes: Vec<Process>,
     object_store: Process,
+    command: Command,
     directory: TempDir,
     _ports: PortRange,
 }
@@ -88,32 +116,24 @@ impl TestCluster {
     pub fn start(program: impl AsRef<Path>, options: ClusterOptions) -> Self {
         assert!(3 * options.node_count + 9 < PortRange::PORT_COUNT, "node_count exceeds the port range");
         let (directory, ports) = (TempDir::new().expect("cannot create a directory"), PortRange::reserve());
-        let log_path = directory.path().join("dev.log");
         let mut command = Command::new(program.as_ref());
         command.args(["dev", "--exit-with-stdin", "--port", &ports.get_first_port().to_string()]);
-        command.args([
-            "--nodes",
-            &options.node_count.to_string(),
-            "--groups",
-            &options.group_count.to_string(),
-        ]);
-        command.arg("--data-dir").arg(directory.path()).args(&options.arguments).process_group(0);
-        command.stdin(Stdio::piped()).stderr(File::create(&log_path).expect("cannot create the log"));
-        let mut supervisor = Supervisor(command.spawn().expect("cannot run tailwater dev"));
-        let cluster_path = directory.path().join("cluster.json");
-        wait_until("tailwater dev has written cluster.json", || {
-            let status = supervisor.0.try_wait().expect("cannot wait for tailwater dev");
-            assert!(
-                status.is_none(),
-                "tailwater dev failed: {}",
-                fs::read_to_string(&log_path).unwrap_or_default()
-            );
-            cluster_path.exists()
-        });
-        let content = fs::read(cluster_path).expect("cannot read cluster.json");
-        let ClusterFile { nodes, object_store } =
-            serde_json::from_slice(&content).expect("invalid cluster.json");
-        Self { supervisor, nodes, object_store, directory, _ports: ports }
+        command.arg("--nodes").arg(options.node_count.to_string());
+        command.arg("--groups").arg(options.group_count.to_string());
+        command.arg("--data-dir").arg(directory.path()).args(&options.arguments);
+        let (supervisor, ClusterFile { nodes, object_store }) =
+            Supervisor::start(&mut command, directory.path());
+        Self { supervisor, nodes, object_store, command, directory, _ports: ports }
+    }
+
+    /// Stops `tailwater dev` with SIGTERM, kills any restarted process, and runs `tailwater dev` again.
+    pub fn reopen(&mut self) {
+        kill_process(Pid::from_child(&self.supervisor.0), Signal::TERM).expect("cannot signal tailwater dev");
+        wait_until("tailwater dev has ended", || self.supervisor.has_ended());
+        self.nodes.iter_mut().chain([&mut self.object_store]).for_each(Process::kill_child);
+        let (supervisor, ClusterFile { nodes, object_store }) =
+            Supervisor::start(&mut self.command, self.directory.path());
+        (self.supervisor, self.nodes, self.object_store) = (supervisor, nodes, object_store);
     }
 
     /// Returns the cluster's temporary directory.

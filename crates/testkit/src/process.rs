@@ -58,6 +58,13 @@ impl Process {
         assert!(status.is_none(), "{} exited with {status:?}", self.url);
     }
 
+    /// Kills the process if the test restarted it.
+    pub fn kill_child(&mut self) {
+        if let Some(mut child) = self.child.take() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+
     pub fn read_log(&self) -> String {
         fs::read_to_string(&self.log).unwrap_or_default()
     }
@@ -69,8 +76,6 @@ impl Process {
 
 impl Drop for Process {
     fn drop(&mut self) {
-        if let Some(child) = &mut self.child {
-            let _ = child.kill().and_then(|()| child.wait());
-        }
+        self.kill_child();
     }
 }
