@@ -49,8 +49,8 @@ pub struct WalRecovery {
     /// `Verified` if the WAL is intact and contains the marker's position; `Unverified` if it is
     /// intact and there is no marker; `Lost` if it is empty, damaged or lacks the marker's position.
     ///
-    /// Unless this is `Verified`, the first submitted batch must record the loss of trust: once
-    /// that batch is synced, the next recovery can report `Verified`.
+    /// Unless this is `Verified`, the first submitted batch and any new checkpoint must record the
+    /// loss of trust: once either is durable, the next recovery can report `Verified`.
     pub trust: Trust,
     /// Why `trust` is `Lost`, for the operator's log.
     pub loss_reason: Option<&'static str>,

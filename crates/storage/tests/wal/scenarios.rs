@@ -190,3 +190,27 @@ fn replay_concurrent_and_maximum_batches_from_local_disk() {
     assert_eq!(open_wal(2, &mut replayed).2.trust, Trust::Verified);
     assert!(replayed == expected, "replayed batches differ from submitted batches");
 }
+
+#[test]
+fn retain_evidence_of_damage_when_the_first_new_commit_is_torn() {
+    for seed in 0..50 {
+        let mut machine = Machine::default();
+        let mut run = machine.start_run();
+        for _ in 0..2 {
+            run.commit_batch(&[7; FILE_BYTES / 2]);
+        }
+        machine.disk.flip_bit(&machine.list_paths()[1], 1000).unwrap();
+        machine.lose_power(seed);
+
+        let mut run = machine.start_run();
+        assert_eq!(run.recovery.trust, Trust::Lost);
+        // Opening the spare file is the first sync; the commit is the second.
+        machine.disk.inject_error(DiskOperation::Sync, 1);
+        run.queue.submit(b"loss of trust");
+        run.writer.write_pending().unwrap_err();
+        machine.lose_power(seed);
+
+        let run = machine.start_run();
+        assert!(run.recovery.trust == Trust::Lost || run.replayed.len() == 2, "seed {seed}");
+    }
+}
