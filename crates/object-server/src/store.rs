@@ -1,6 +1,6 @@
 //! Durable objects: one file each, named by a hash of the object's name, and an index in memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -13,6 +13,8 @@ use crate::listing::{ListPage, ListQuery};
 use crate::object_file::{self, ObjectInfo, ObjectName};
 
 const DIRECTORY: &str = "objects";
+/// Creating a file locks its directory, so one directory would serialize all uploads.
+const SHARD_COUNT: usize = 32;
 const LOCK_STRIPE_COUNT: usize = 4096;
 
 #[derive(Default)]
@@ -21,7 +23,26 @@ struct Index {
     stored_bytes: u64,
 }
 
+fn get_shard_directory(shard: usize) -> String {
+    format!("{DIRECTORY}/{shard:02x}")
+}
+
 impl Index {
+    fn load_directory(&mut self, disk: &dyn Disk, directory: &str) -> io::Result<()> {
+        disk.create_directory(directory)?;
+        for file_name in disk.list_files(directory)? {
+            let path = format!("{directory}/{file_name}");
+            if file_name.ends_with(".tmp") {
+                disk.remove_file(&path)?;
+                continue;
+            }
+            let (name, info) = object_file::read_header(&*disk.open_file(&path)?)
+                .map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}")))?;
+            self.insert_object(name, info);
+        }
+        disk.sync_directory(directory)
+    }
+
     fn insert_object(&mut self, name: ObjectName, info: ObjectInfo) {
         self.stored_bytes += info.size;
         self.stored_bytes -= self.objects.insert(name, info).map_or(0, |previous| previous.size);
@@ -44,17 +65,9 @@ impl Store {
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         disk.create_directory(DIRECTORY)?;
         let mut index = Index::default();
-        for file_name in disk.list_files(DIRECTORY)? {
-            let path = format!("{DIRECTORY}/{file_name}");
-            if file_name.ends_with(".tmp") {
-                disk.remove_file(&path)?;
-                continue;
-            }
-            let (name, info) = object_file::read_header(&*disk.open_file(&path)?)
-                .map_err(|error| io::Error::new(error.kind(), format!("{path}: {error}")))?;
-            index.insert_object(name, info);
+        for shard in 0..SHARD_COUNT {
+            index.load_directory(&*disk, &get_shard_directory(shard))?;
         }
-        disk.sync_directory(DIRECTORY)?;
         let lock_stripes = (0..LOCK_STRIPE_COUNT).map(|_| Mutex::default()).collect();
         Ok(Self { disk, index: RwLock::new(index), lock_stripes })
     }
@@ -63,7 +76,7 @@ impl Store {
     fn lock_object(&self, (bucket, key): &ObjectName) -> (MutexGuard<'_, ()>, String) {
         let hash = xxh3_128(format!("{bucket}/{key}").as_bytes());
         let guard = self.lock_stripes[hash as usize % LOCK_STRIPE_COUNT].lock();
-        (guard, format!("{DIRECTORY}/{hash:032x}"))
+        (guard, format!("{}/{hash:032x}", get_shard_directory(hash as usize % SHARD_COUNT)))
     }
 
     pub fn find_object(&self, name: &ObjectName) -> Option<ObjectInfo> {
@@ -105,14 +118,16 @@ impl Store {
 
     /// Deletes those of `names` that exist.
     pub fn delete_objects(&self, names: &[ObjectName]) -> io::Result<()> {
+        let mut directories = BTreeSet::new();
         for name in names {
             let (_guard, path) = self.lock_object(name);
+            directories.extend(path.rsplit_once('/').map(|(directory, _)| directory.to_owned()));
             match self.disk.remove_file(&path) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => self.index.write().remove_object(name),
             }
         }
-        self.disk.sync_directory(DIRECTORY)
+        directories.iter().try_for_each(|directory| self.disk.sync_directory(directory))
     }
 
     pub fn list_objects(&self, query: &ListQuery) -> ListPage {

@@ -1,0 +1,26 @@
+# The object-store server
+
+## Problem
+
+Development clusters and fault tests need a durable S3 server that absorbs about 3,000 PUT/s (3,072
+groups flushing every second) and can stall, fail and corrupt on request.
+
+## Choices
+
+`s3s` parses the protocol. Each object is one file, written under a temporary name, synced and
+renamed; a sorted index in memory serves listings.
+
+The first version kept all files in one directory. It looked fast enough once and then slowed down on
+every repetition. Three alternating runs of the `request_rate` example (10,000 objects of 16 KiB,
+development build, ext4 without a journal, load average 37-56 on 32 cores):
+
+| Layout | PUT/s | GET/s |
+|---|---|---|
+| One directory | 3,142, 1,681, 1,206 | 16,976, 17,891, 20,385 |
+| **32 directories** | 4,603, 5,416, 5,834 | 16,254, 18,410, 20,269 |
+
+The likely cause, not profiled: creating a file holds the directory's lock, and this filesystem
+allocates inodes slowly just after many deletions.
+
+An upload continues after its client disconnects. Cancelling it would be simpler, but would hide the
+late PUTs that the orphan sweep must handle.
