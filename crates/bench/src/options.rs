@@ -175,7 +175,7 @@ pub struct WorkloadOptions {
     /// Fraction of the readers that resume at --resume-at
     #[arg(long, default_value_t = 0.1, value_parser = parse_ratio)]
     pub(crate) resume_ratio: f64,
-    /// Appends due within this interval are sent together; the wait counts as latency
+    /// Under load, each thread sends and receives once per this interval; the wait counts as latency
     #[arg(long, default_value = "200us", value_parser = parse_duration)]
     pub(crate) timer_resolution: Duration,
     /// Read every stream back after the run

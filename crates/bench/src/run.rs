@@ -118,6 +118,11 @@ impl Run {
 pub fn run_workload(client: &ClientOptions, workload: &WorkloadOptions) -> Result<Report, BenchError> {
     workload.validate(client.endpoints.len())?;
     let (existing_population, other_entries) = load_population(workload)?;
+    if let Some(path) = &workload.save_record {
+        // An unwritable path must not be discovered only after a long run.
+        let file = std::fs::OpenOptions::new().create(true).append(true).open(path);
+        file.map_err(|error| BenchError::for_file(path, error))?;
+    }
     let mut run = Run::new(client, workload.clone(), estimate_thread_count(workload))?;
     run.existing_population = existing_population;
     let (report, mut entries) = run.run_workers(|worker, _| {

@@ -171,7 +171,12 @@ impl<'a> Worker<'a> {
         let resolution = to_micros(self.run.workload.timer_resolution).max(1);
         let next_timer_time =
             self.timers.peek().map_or(u64::MAX, |timer| timer.0.0.next_multiple_of(resolution));
-        let timeout = next_timer_time.min(self.next_maintenance_time).saturating_sub(self.run.get_time());
+        let now = self.run.get_time();
+        let mut timeout = next_timer_time.min(self.next_maintenance_time).saturating_sub(now);
+        // Under load, one turn per tick costs much less than a wake-up per packet.
+        if next_timer_time.saturating_sub(now) <= resolution {
+            std::thread::sleep(Duration::from_micros(std::mem::take(&mut timeout)));
+        }
         let mut batch = std::mem::take(&mut self.batch);
         self.client.poll(Duration::from_micros(timeout), &mut batch)?;
         self.now = self.run.get_time();

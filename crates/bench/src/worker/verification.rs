@@ -70,16 +70,16 @@ impl Worker<'_> {
                     }
                 })
             }
-            // The protocol does not say which offset the response to a duplicate carries.
-            OffsetFormat::Opaque if head.status == 204 && (offset.is_empty() || is_shared || !is_serial) => {
-                true
-            }
+            // The protocol does not require an offset in the response to a duplicate.
+            OffsetFormat::Opaque if offset.is_empty() => head.status == 204,
+            // The offset is the stream's tail, which may include concurrent appends.
+            OffsetFormat::Opaque if is_shared || !is_serial => true,
             OffsetFormat::Opaque => {
                 let last_offset = stream.last_offset.get_or_insert_default();
-                let is_increasing = !offset.is_empty() && (!is_serial || **last_offset < *offset);
+                let is_increasing = **last_offset < *offset;
                 last_offset.as_mut().clone_from(offset);
                 let append = stream.get_append_mut(sequence).expect("unacknowledged append is retained");
-                is_increasing && (is_shared || match_fingerprint(append, xxh3_64(offset)))
+                is_increasing && match_fingerprint(append, xxh3_64(offset))
             }
         };
         if !is_correct {
