@@ -21,8 +21,12 @@ struct CommandLine {
 enum Command {
     /// Run a local cluster and an S3 server
     Dev(commands::dev::Args),
+    /// Run one node
+    Server(commands::server::Args),
     /// Run an S3-compatible server with fault injection, for development and tests
     ObjectStore(commands::object_store::Args),
+    #[command(flatten)]
+    Stream(commands::stream::Command),
     /// Generate open-loop load and verify every byte
     Bench(Box<commands::bench::Args>),
     /// Create or inspect a cluster
@@ -32,7 +36,9 @@ enum Command {
 fn main() -> ExitCode {
     let result = match CommandLine::parse().command {
         Command::Dev(args) => commands::dev::run(args),
+        Command::Server(args) => commands::server::run(args),
         Command::ObjectStore(args) => commands::object_store::run(args),
+        Command::Stream(command) => commands::stream::run(command),
         Command::Bench(args) => commands::bench::run(*args),
         Command::Cluster(args) => commands::cluster::run(args),
     };

@@ -1,1 +1,38 @@
 //! Rust client with an idempotent producer and a resuming reader.
+//!
+//! A [`Client`] retries every request across its endpoints, so callers see a pause instead of an error
+//! when a node fails. It needs a Tokio runtime.
+//!
+//! ```no_run
+//! use tailwater_client::{Client, ClientConfig, CloseReason, CreateOptions, ReadStart, StreamName};
+//!
+//! # async fn run() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::new(["http://127.0.0.1:4437", "http://127.0.0.1:4438"], ClientConfig::default())?;
+//! let stream = client.get_stream(&StreamName::parse("chat/42")?);
+//! stream.create(&CreateOptions { content_type: "text/plain".into(), ..Default::default() }).await?;
+//!
+//! let mut producer = stream.open_producer().await?;
+//! producer.append_bytes("Hello").await?;
+//! producer.append_and_close(" world", CloseReason::Completed).await?;
+//!
+//! let mut reader = stream.open_tail(ReadStart::Beginning);
+//! while let Some(page) = reader.read_page().await? {
+//!     print!("{}", String::from_utf8_lossy(&page.data));
+//! }
+//! # Ok(())
+//! # }
+//! ```
+
+mod client;
+mod error;
+mod message;
+mod producer;
+mod reader;
+mod stream;
+
+pub use client::{Client, ClientConfig};
+pub use error::ClientError;
+pub use producer::Producer;
+pub use reader::{Page, Reader};
+pub use stream::{CreateOptions, Stream, StreamMetadata};
+pub use tailwater_types::{CloseReason, Expiry, MediaType, OffsetToken, ReadStart, StreamName};

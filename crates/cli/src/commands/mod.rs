@@ -4,3 +4,5 @@ pub mod bench;
 pub mod cluster;
 pub mod dev;
 pub mod object_store;
+pub mod server;
+pub mod stream;

@@ -1,0 +1,133 @@
+//! `tailwater append`.
+//!
+//! A thread reads standard input while an append is in flight, and the next append takes all that has
+//! arrived. Slow input is thus sent at once, and fast input in large batches.
+
+use std::cell::Cell;
+use std::io::{self, BufRead, Read};
+use std::sync::Arc;
+
+use anyhow::Context;
+use futures::executor::block_on;
+use serde_json::value::RawValue;
+use tailwater_client::{CloseReason, MediaType, OffsetToken, Producer};
+use tailwater_types::limits::MAX_APPEND_BYTES;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+use super::{StreamArgs, print_offset};
+
+const READ_BYTES: usize = 64 << 10;
+/// Limits the input that waits for the next append, and so the size of an append of several chunks.
+const QUEUE_BYTES: usize = 1 << 20;
+/// The queue capacity that a chunk takes beyond its length.
+const CHUNK_OVERHEAD_BYTES: usize = 64;
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// Arguments of `tailwater append`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    stream: StreamArgs,
+    /// Close the stream at the end of the input
+    #[arg(long)]
+    close: bool,
+}
+
+/// Input bytes or one JSON message, with its share of [`QUEUE_BYTES`].
+type Chunk = (Vec<u8>, OwnedSemaphorePermit);
+
+pub fn run(args: &Args) -> anyhow::Result<()> {
+    args.stream.run_operation(async |stream| {
+        let mut producer = stream.open_producer().await?;
+        let is_json = MediaType::parse(producer.get_content_type()) == MediaType::Json;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let input_thread = std::thread::spawn(move || read_input(is_json, &sender));
+        let end = append_chunks(&mut producer, is_json, receiver).await?;
+        input_thread.join().expect("the input thread does not panic").with_context(|| match end {
+            Some(end) => format!("cannot read standard input after appending up to offset {end}"),
+            None => "cannot read standard input".to_owned(),
+        })?;
+        print_offset(match end {
+            _ if args.close => stream.close(CloseReason::Completed).await?,
+            Some(end) => end,
+            None => stream.get_metadata().await?.tail,
+        })
+    })
+}
+
+/// Returns the position after the last append, if there was any input.
+async fn append_chunks(
+    producer: &mut Producer,
+    is_json: bool,
+    mut receiver: mpsc::UnboundedReceiver<Chunk>,
+) -> anyhow::Result<Option<OffsetToken>> {
+    let (mut end, mut chunks) = (None, Vec::new());
+    while receiver.recv_many(&mut chunks, usize::MAX).await > 0 {
+        let parts: Vec<_> = chunks.drain(..).map(|(data, _permit)| data).collect();
+        // The server flattens one level of arrays, so a message that is an array stays one message.
+        let body = if is_json { [b"[", &parts.join(&b',')[..], b"]"].concat() } else { parts.concat() };
+        end = Some(producer.append_bytes(body).await.with_context(|| match end {
+            Some(end) => format!("cannot append after offset {end}"),
+            None => "cannot append".to_owned(),
+        })?);
+    }
+    Ok(end)
+}
+
+fn read_input(is_json: bool, sender: &mpsc::UnboundedSender<Chunk>) -> anyhow::Result<()> {
+    let capacity = Arc::new(Semaphore::new(QUEUE_BYTES));
+    let send_chunk = |data: Vec<u8>| {
+        let permit_count = (data.len() + CHUNK_OVERHEAD_BYTES).min(QUEUE_BYTES) as u32;
+        let permit = block_on(Arc::clone(&capacity).acquire_many_owned(permit_count))?;
+        Ok(sender.send((data, permit))?)
+    };
+    let input = io::BufReader::with_capacity(READ_BYTES, io::stdin().lock());
+    if is_json { split_messages(input, send_chunk) } else { split_bytes(input, send_chunk) }
+}
+
+fn split_bytes(
+    mut input: impl BufRead,
+    send_chunk: impl Fn(Vec<u8>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    loop {
+        let data = input.fill_buf()?.to_vec();
+        if data.is_empty() {
+            return Ok(());
+        }
+        input.consume(data.len());
+        send_chunk(data)?;
+    }
+}
+
+/// Sends each top-level JSON value of `input` verbatim.
+fn split_messages(
+    mut input: impl BufRead,
+    send_chunk: impl Fn(Vec<u8>) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    if input.fill_buf()?.starts_with(BYTE_ORDER_MARK) {
+        input.consume(BYTE_ORDER_MARK.len());
+    }
+    let remaining_bytes = Cell::new(MAX_APPEND_BYTES);
+    let input = MessageLimit { input, remaining_bytes: &remaining_bytes };
+    for message in serde_json::Deserializer::from_reader(input).into_iter::<Box<RawValue>>() {
+        send_chunk(message.context("invalid JSON")?.get().into())?;
+        remaining_bytes.set(MAX_APPEND_BYTES);
+    }
+    Ok(())
+}
+
+/// Fails a read once `remaining_bytes` is used up, which bounds the memory of one JSON message.
+struct MessageLimit<'a, R> {
+    input: R,
+    remaining_bytes: &'a Cell<usize>,
+}
+
+impl<R: Read> Read for MessageLimit<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let byte_count = self.input.read(buffer)?;
+        let remaining_bytes = (self.remaining_bytes.get().checked_sub(byte_count))
+            .ok_or_else(|| io::Error::other(format!("a message exceeds {MAX_APPEND_BYTES} bytes")))?;
+        self.remaining_bytes.set(remaining_bytes);
+        Ok(byte_count)
+    }
+}

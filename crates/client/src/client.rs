@@ -1,0 +1,194 @@
+//! Connections, retries and failover between endpoints.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http::{StatusCode, Uri};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tailwater_types::StreamName;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::ClientError;
+use crate::message::{Request, Response};
+use crate::stream::Stream;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Above a server's largest page: 16 MiB, extended to the end of a message of up to 8 MiB.
+const MAX_RESPONSE_BYTES: usize = 64 << 20;
+
+/// Timeouts of a [`Client`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ClientConfig {
+    /// Time without progress after which an attempt fails. Must exceed the server's
+    /// `http.long_poll_timeout`. Default: 30 s.
+    pub attempt_timeout: Duration,
+    /// How long a request is retried after its first failure. Default: 60 s.
+    pub retry_timeout: Duration,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self { attempt_timeout: Duration::from_secs(30), retry_timeout: Duration::from_secs(60) }
+    }
+}
+
+/// A connection pool for one cluster. Clones share it.
+///
+/// Requests go to one endpoint until it fails, then to the next. If the client has never reached any
+/// endpoint and none accepts a connection, a request fails without waiting for `retry_timeout`.
+#[derive(Debug, Clone)]
+pub struct Client(Arc<ClientState>);
+
+#[derive(Debug)]
+struct ClientState {
+    pool: legacy::Client<HttpConnector, Full<Bytes>>,
+    /// Base URLs without a trailing slash.
+    endpoints: Vec<String>,
+    endpoint_index: AtomicUsize,
+    has_connected: AtomicBool,
+    config: ClientConfig,
+}
+
+/// A failed attempt that may be retried.
+struct AttemptFailure {
+    cause: String,
+    may_have_executed: bool,
+    retry_delay: Option<Duration>,
+}
+
+impl AttemptFailure {
+    fn from_error(error: &(dyn Error + 'static), may_have_executed: bool) -> Self {
+        let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        Self { cause: root_cause.to_string(), may_have_executed, retry_delay: None }
+    }
+}
+
+fn parse_endpoint(url: &str) -> Result<String, ClientError> {
+    let is_valid =
+        url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")) && !url.contains(['?', '#']);
+    if !is_valid {
+        return Err(ClientError::InvalidArgument(format!(
+            "endpoint is {url:?}; expected http://HOST[:PORT]"
+        )));
+    }
+    Ok(url.trim_end_matches('/').to_owned())
+}
+
+impl Client {
+    /// Creates a client for `endpoints`, such as `http://127.0.0.1:4437`. It connects on demand.
+    pub fn new(
+        endpoints: impl IntoIterator<Item = impl AsRef<str>>,
+        config: ClientConfig,
+    ) -> Result<Self, ClientError> {
+        let endpoints = endpoints
+            .into_iter()
+            .map(|url| parse_endpoint(url.as_ref().trim()))
+            .collect::<Result<Vec<_>, _>>()?;
+        if endpoints.is_empty() {
+            return Err(ClientError::InvalidArgument("expected at least one endpoint".to_owned()));
+        }
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let pool =
+            legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        let (endpoint_index, has_connected) = Default::default();
+        Ok(Self(Arc::new(ClientState { pool, endpoints, endpoint_index, has_connected, config })))
+    }
+
+    /// Returns a handle for the stream `name`, which need not exist.
+    pub fn get_stream(&self, name: &StreamName) -> Stream {
+        Stream::new(self.clone(), name)
+    }
+
+    /// Sends `request` until it gets a response that a retry would not change.
+    pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
+        let state = &*self.0;
+        let mut index = state.endpoint_index.load(Ordering::Relaxed);
+        let (mut failure_count, mut backoff) = (0, INITIAL_BACKOFF);
+        let (mut first_failure_time, mut is_outcome_unknown) = (None, false);
+        loop {
+            let endpoint = &state.endpoints[index];
+            let failure = match state.send_attempt(build_http_request(endpoint, request)?).await {
+                Ok(response) => {
+                    return Ok(Response { follows_unknown_outcome: is_outcome_unknown, ..response });
+                }
+                Err(failure) => failure,
+            };
+            index = (index + 1) % state.endpoints.len();
+            state.endpoint_index.store(index, Ordering::Relaxed);
+            failure_count += 1;
+            is_outcome_unknown |= failure.may_have_executed && !request.method.is_safe();
+
+            let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+            let remaining = state.config.retry_timeout.saturating_sub(elapsed);
+            let have_all_failed = failure_count % state.endpoints.len() == 0;
+            if remaining.is_zero() || (have_all_failed && !state.has_connected.load(Ordering::Relaxed)) {
+                let cause = format!("{endpoint}: {}", failure.cause);
+                return Err(ClientError::Unavailable { cause, is_outcome_unknown });
+            }
+            if have_all_failed {
+                let delay = failure
+                    .retry_delay
+                    .unwrap_or_default()
+                    .saturating_add(backoff.mul_f64(rand::random_range(0.5..1.0)));
+                sleep(delay.min(remaining)).await;
+                backoff = (backoff * 2).min(MAX_BACKOFF);
+            }
+        }
+    }
+}
+
+fn build_http_request(endpoint: &str, request: &Request) -> Result<http::Request<Full<Bytes>>, ClientError> {
+    let url = format!("{endpoint}{}", request.target);
+    let mut http_request = http::Request::new(Full::new(request.body.clone()));
+    *http_request.uri_mut() = url
+        .parse()
+        .map_err(|error| ClientError::InvalidArgument(format!("URL {url:?} is invalid: {error}")))?;
+    *http_request.method_mut() = request.method.clone();
+    *http_request.headers_mut() = request.headers.clone();
+    Ok(http_request)
+}
+
+impl ClientState {
+    async fn send_attempt(&self, request: http::Request<Full<Bytes>>) -> Result<Response, AttemptFailure> {
+        let result = timeout(self.config.attempt_timeout, self.pool.request(request)).await;
+        if let Ok(Err(error)) = &result
+            && error.is_connect()
+        {
+            return Err(AttemptFailure::from_error(error, false));
+        }
+        self.has_connected.store(true, Ordering::Relaxed);
+        let response = result.map_err(|error| AttemptFailure::from_error(&error, true))?;
+        let (head, body) = response.map_err(|error| AttemptFailure::from_error(&error, true))?.into_parts();
+        let body =
+            self.receive_body(body).await.map_err(|error| AttemptFailure::from_error(&*error, true))?;
+        let response =
+            Response { status: head.status, headers: head.headers, body, follows_unknown_outcome: false };
+        let may_have_executed = match response.status {
+            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+                false
+            }
+            StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => true,
+            _ => return Ok(response),
+        };
+        let cause = response.build_rejection().to_string();
+        Err(AttemptFailure { cause, may_have_executed, retry_delay: response.get_retry_delay() })
+    }
+
+    async fn receive_body(&self, body: hyper::body::Incoming) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
+        let mut body = Limited::new(body, MAX_RESPONSE_BYTES);
+        let mut data = BytesMut::new();
+        while let Some(frame) = timeout(self.config.attempt_timeout, body.frame()).await? {
+            data.extend_from_slice(&frame?.into_data().unwrap_or_default());
+        }
+        Ok(data.freeze())
+    }
+}

@@ -1,0 +1,34 @@
+//! Errors, by the caller's next action.
+
+/// Why a request failed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ClientError {
+    /// An argument is invalid. Nothing was sent.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// The server refused the request. Repeating it will not help.
+    #[error("{detail} (HTTP {status})")]
+    Rejected {
+        /// The HTTP status.
+        status: u16,
+        /// The stable error code, such as `stream_closed`. Empty if the response had no problem body.
+        code: String,
+        /// The explanation.
+        detail: String,
+    },
+    /// No endpoint answered in time. The request can be repeated.
+    #[error("no endpoint is available{}: {cause}", if *is_outcome_unknown { "; the write may have been stored" } else { "" })]
+    Unavailable {
+        /// The last attempt's failure.
+        cause: String,
+        /// Whether the request is a write that some attempt may have executed.
+        is_outcome_unknown: bool,
+    },
+    /// A successful response lacks a required header, or has a malformed one.
+    #[error("the response has no valid {0} header")]
+    InvalidResponse(&'static str),
+    /// The producer's previous append has not been acknowledged. See [`crate::Producer::retry_append`].
+    #[error("the producer's previous append has not been acknowledged")]
+    AppendPending,
+}

@@ -1,0 +1,105 @@
+//! Requests and responses of the stream protocol.
+
+use std::fmt::Display;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{HeaderMap, HeaderValue, Method, StatusCode};
+use serde::Deserialize;
+use tailwater_types::{CloseReason, OffsetToken};
+
+use crate::error::ClientError;
+
+const CLOSE_REASONS: [(CloseReason, &str); 3] = [
+    (CloseReason::Completed, "completed"),
+    (CloseReason::Cancelled, "cancelled"),
+    (CloseReason::Failed, "failed"),
+];
+
+/// A request that is safe to send more than once.
+#[derive(Debug)]
+pub(crate) struct Request {
+    pub method: Method,
+    /// The path and the query.
+    pub target: String,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+impl Request {
+    pub fn new(method: Method, target: &str) -> Self {
+        Self { method, target: target.to_owned(), headers: HeaderMap::new(), body: Bytes::new() }
+    }
+
+    pub fn set_header(&mut self, name: &'static str, value: impl Display) -> Result<(), ClientError> {
+        let text = value.to_string();
+        let value = HeaderValue::from_str(&text)
+            .map_err(|_| ClientError::InvalidArgument(format!("{text:?} is not a valid {name} value")))?;
+        self.headers.insert(name, value);
+        Ok(())
+    }
+
+    pub fn set_close_reason(&mut self, reason: CloseReason) {
+        self.headers.insert("stream-closed", HeaderValue::from_static("true"));
+        for (_, text) in CLOSE_REASONS.into_iter().filter(|&(known_reason, _)| known_reason == reason) {
+            self.headers.insert("stream-close-reason", HeaderValue::from_static(text));
+        }
+    }
+}
+
+#[derive(Deserialize)]
+struct Problem {
+    code: String,
+    detail: String,
+}
+
+/// A completely received response.
+#[derive(Debug)]
+pub(crate) struct Response {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+    /// Whether an earlier attempt of the request may have been executed.
+    pub follows_unknown_outcome: bool,
+}
+
+impl Response {
+    pub fn get_header(&self, name: &str) -> Option<&str> {
+        str::from_utf8(self.headers.get(name)?.as_bytes()).ok()
+    }
+
+    pub fn has_flag(&self, name: &str) -> bool {
+        self.get_header(name).is_some_and(|value| value.eq_ignore_ascii_case("true"))
+    }
+
+    pub fn get_content_type(&self) -> Result<&str, ClientError> {
+        self.get_header("content-type").ok_or(ClientError::InvalidResponse("Content-Type"))
+    }
+
+    pub fn get_next_offset(&self) -> Result<OffsetToken, ClientError> {
+        let token = self.get_header("stream-next-offset").and_then(OffsetToken::parse);
+        token.ok_or(ClientError::InvalidResponse("Stream-Next-Offset"))
+    }
+
+    pub fn get_close_reason(&self) -> Option<CloseReason> {
+        let text = self.get_header("stream-close-reason");
+        let reason = CLOSE_REASONS.into_iter().find(|&(_, known_text)| Some(known_text) == text);
+        self.has_flag("stream-closed").then(|| reason.map(|(reason, _)| reason).unwrap_or_default())
+    }
+
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        Some(Duration::from_secs(self.get_header("retry-after")?.parse().ok()?))
+    }
+
+    pub fn build_rejection(&self) -> ClientError {
+        let Problem { code, detail } = serde_json::from_slice(&self.body).unwrap_or_else(|_| Problem {
+            code: String::new(),
+            detail: self.status.canonical_reason().unwrap_or("unknown status").to_lowercase(),
+        });
+        ClientError::Rejected { status: self.status.as_u16(), code, detail }
+    }
+
+    pub fn require_success(self) -> Result<Self, ClientError> {
+        if self.status.is_success() { Ok(self) } else { Err(self.build_rejection()) }
+    }
+}

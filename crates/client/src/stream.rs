@@ -1,0 +1,130 @@
+//! Operations on one stream.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use http::{Method, StatusCode};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tailwater_types::{CloseReason, Expiry, OffsetToken, ReadStart, StreamName};
+
+use crate::client::Client;
+use crate::error::ClientError;
+use crate::message::{Request, Response};
+use crate::producer::Producer;
+use crate::reader::Reader;
+
+const ESCAPED_PATH_BYTES: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+/// The first time that RFC 3339 cannot express: the start of the year 10000.
+const END_OF_TIME_MS: u64 = 253_402_300_800_000;
+
+/// The configuration of a new stream.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CreateOptions {
+    /// Default: `application/octet-stream`.
+    pub content_type: String,
+    /// Default: the cluster's retention period.
+    pub expiry: Expiry,
+}
+
+impl Default for CreateOptions {
+    fn default() -> Self {
+        Self { content_type: "application/octet-stream".to_owned(), expiry: Expiry::Retention }
+    }
+}
+
+/// A stream's current state.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StreamMetadata {
+    /// The `Content-Type` given at creation.
+    pub content_type: String,
+    /// The position after the last byte.
+    pub tail: OffsetToken,
+    /// Present if the stream is closed.
+    pub close_reason: Option<CloseReason>,
+}
+
+/// A stream name on a cluster.
+#[derive(Debug, Clone)]
+pub struct Stream {
+    client: Client,
+    path: String,
+}
+
+impl Stream {
+    pub(crate) fn new(client: Client, name: &StreamName) -> Self {
+        Self {
+            client,
+            path: format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED_PATH_BYTES)),
+        }
+    }
+
+    /// Creates the stream, or confirms that it is open and has `options`. Returns its tail.
+    pub async fn create(&self, options: &CreateOptions) -> Result<OffsetToken, ClientError> {
+        let mut request = self.build_request(Method::PUT);
+        request.set_header("content-type", &options.content_type)?;
+        match options.expiry {
+            Expiry::Retention => {}
+            Expiry::IdleSeconds(seconds) => request.set_header("stream-ttl", seconds)?,
+            Expiry::At(time_ms) if time_ms >= END_OF_TIME_MS => {
+                return Err(ClientError::InvalidArgument(format!(
+                    "expiry time {time_ms} ms is after the year 9999"
+                )));
+            }
+            Expiry::At(time_ms) => {
+                let time = UNIX_EPOCH + Duration::from_millis(time_ms);
+                request.set_header("stream-expires-at", humantime::format_rfc3339_millis(time))?;
+            }
+        }
+        self.send_request(&request).await?.get_next_offset()
+    }
+
+    /// Returns the stream's current state, without renewing its `Stream-TTL`.
+    pub async fn get_metadata(&self) -> Result<StreamMetadata, ClientError> {
+        let response = self.send_request(&self.build_request(Method::HEAD)).await?;
+        Ok(StreamMetadata {
+            content_type: response.get_content_type()?.to_owned(),
+            tail: response.get_next_offset()?,
+            close_reason: response.get_close_reason(),
+        })
+    }
+
+    /// Closes the stream, unless it is closed. Returns its final position.
+    pub async fn close(&self, reason: CloseReason) -> Result<OffsetToken, ClientError> {
+        let mut request = self.build_request(Method::POST);
+        request.set_close_reason(reason);
+        self.send_request(&request).await?.get_next_offset()
+    }
+
+    /// Deletes the stream. A 404 counts as success if an earlier attempt may have deleted it.
+    pub async fn delete(&self) -> Result<(), ClientError> {
+        let response = self.client.send_request(&self.build_request(Method::DELETE)).await?;
+        if response.status == StatusCode::NOT_FOUND && response.follows_unknown_outcome {
+            return Ok(());
+        }
+        response.require_success().map(drop)
+    }
+
+    /// Returns a producer with a random ID, after reading the stream's content type.
+    pub async fn open_producer(&self) -> Result<Producer, ClientError> {
+        let content_type = self.get_metadata().await?.content_type;
+        Ok(Producer::new(self.clone(), content_type, format!("{:032x}", rand::random::<u128>()), 0))
+    }
+
+    /// Returns a reader that ends at the tail.
+    pub fn open_reader(&self, start: ReadStart) -> Reader {
+        Reader::new(self.clone(), start, false)
+    }
+
+    /// Returns a reader that waits for appends, and ends when the stream is closed.
+    pub fn open_tail(&self, start: ReadStart) -> Reader {
+        Reader::new(self.clone(), start, true)
+    }
+
+    pub(crate) fn build_request(&self, method: Method) -> Request {
+        Request::new(method, &self.path)
+    }
+
+    pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
+        self.client.send_request(request).await?.require_success()
+    }
+}

@@ -1,0 +1,160 @@
+//! The client against loopback servers with scripted responses.
+
+use std::time::Duration;
+
+use tailwater_client::*;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinHandle;
+
+/// A scripted response that closes the connection without sending anything.
+const DISCONNECT: String = String::new();
+/// A scripted response that keeps the connection open without sending anything.
+const STALL: &str = "stall";
+
+fn build_token(offset: u64) -> OffsetToken {
+    OffsetToken::parse(&format!("{:016}_{offset:016}", 7)).unwrap()
+}
+
+fn build_response(status: u16, offset: u64, headers: &str, body: &str) -> String {
+    let (token, length) = (build_token(offset), body.len());
+    format!(
+        "HTTP/1.1 {status} Status\r\nconnection: close\r\ncontent-type: text/plain\r\n\
+         stream-next-offset: {token}\r\ncontent-length: {length}\r\n{headers}\r\n{body}"
+    )
+}
+
+/// Answers one connection with each of `responses`. The task returns the requests.
+async fn start_server(responses: Vec<String>) -> (String, JoinHandle<Vec<String>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let task = tokio::spawn(async move {
+        let mut requests = Vec::new();
+        for response in responses {
+            let mut connection = BufReader::new(listener.accept().await.unwrap().0);
+            let mut request = String::new();
+            while connection.read_line(&mut request).await.unwrap() > 2 {}
+            let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            (&mut connection).take(length.unwrap_or(0)).read_to_string(&mut request).await.unwrap();
+            requests.push(request);
+            if response == STALL {
+                connection.read_to_end(&mut Vec::new()).await.unwrap();
+            } else {
+                connection.write_all(response.as_bytes()).await.unwrap();
+            }
+        }
+        requests
+    });
+    (url, task)
+}
+
+/// Returns a socket that refuses connections, and its URL.
+fn bind_refusing_socket() -> (TcpSocket, String) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    (socket, url)
+}
+
+fn get_stream(urls: &[&str], config: ClientConfig) -> Stream {
+    Client::new(urls, config).unwrap().get_stream(&StreamName::parse("a/b ?é").unwrap())
+}
+
+fn create_producer(urls: &[&str], config: ClientConfig) -> Producer {
+    Producer::new(get_stream(urls, config), "text/plain".into(), "writer".into(), 2)
+}
+
+#[tokio::test]
+async fn retry_an_append_with_the_same_tuple() {
+    let (_socket, refusing_url) = bind_refusing_socket();
+    let mut responses = vec![DISCONNECT];
+    responses.extend(
+        [(503, 0), (504, 0), (204, 3), (200, 5)].map(|(status, end)| build_response(status, end, "", "")),
+    );
+    let (url, server) = start_server(responses).await;
+    let mut producer = create_producer(&[&refusing_url, &url], ClientConfig::default());
+    assert_eq!(producer.append_bytes("abc").await, Ok(build_token(3)));
+    assert_eq!(producer.append_and_close("de", CloseReason::Failed).await, Ok(build_token(5)));
+    let requests = server.await.unwrap();
+    assert!(requests[..4].iter().all(|request| *request == requests[0]));
+    assert!(requests[0].starts_with("POST /v1/stream/a/b%20%3F%C3%A9 "));
+    assert!(requests[0].contains("producer-seq: 0\r\n") && requests[0].ends_with("abc"));
+    assert!(
+        requests[4].contains("producer-seq: 1\r\n")
+            && requests[4].contains("stream-close-reason: failed\r\n")
+    );
+}
+
+#[tokio::test]
+async fn never_reuse_the_sequence_number_of_an_unacknowledged_append() {
+    let (url, server) = start_server(vec![DISCONNECT, build_response(204, 3, "", "")]).await;
+    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
+    let mut producer = create_producer(&[&url], config);
+    let result = producer.append_bytes("abc").await;
+    assert!(matches!(result, Err(ClientError::Unavailable { is_outcome_unknown: true, .. })), "{result:?}");
+    assert_eq!(producer.append_bytes("other").await, Err(ClientError::AppendPending));
+    assert_eq!(producer.retry_append().await, Ok(build_token(3)));
+    let requests = server.await.unwrap();
+    assert_eq!(requests[0], requests[1]);
+}
+
+#[tokio::test]
+async fn resume_a_tail_at_the_last_complete_page() {
+    let up_to_date = "stream-up-to-date: true\r\nstream-cursor: 9\r\n";
+    let last_page =
+        build_response(200, 9, "stream-closed: true\r\nstream-close-reason: cancelled\r\n", "defg");
+    let truncated_page = last_page[..last_page.len() - 2].to_owned();
+    let (first_url, _) = start_server(vec![
+        build_response(200, 2, up_to_date, ""),
+        build_response(204, 2, up_to_date, ""),
+        build_response(200, 5, up_to_date, "abc"),
+        truncated_page,
+    ])
+    .await;
+    let (second_url, server) = start_server(vec![last_page]).await;
+    let mut reader =
+        get_stream(&[&first_url, &second_url], ClientConfig::default()).open_tail(ReadStart::Tail);
+    let mut data = Vec::new();
+    while let Some(page) = reader.read_page().await.unwrap() {
+        data.extend_from_slice(&page.data);
+    }
+    assert_eq!(data, b"abcdefg");
+    assert_eq!(reader.get_close_reason(), Some(CloseReason::Cancelled));
+    let expected_query = format!("?offset={}&live=long-poll&cursor=9 ", build_token(5));
+    assert!(server.await.unwrap()[0].contains(&expected_query));
+}
+
+#[tokio::test]
+async fn leave_an_endpoint_that_stalls() {
+    let (stalling_url, _) = start_server(vec![STALL.to_owned()]).await;
+    let (url, _) = start_server(vec![build_response(200, 4, "", ""); 100]).await;
+    let config = ClientConfig { attempt_timeout: Duration::from_millis(200), ..ClientConfig::default() };
+    assert_eq!(get_stream(&[&stalling_url, &url], config).get_metadata().await.unwrap().tail, build_token(4));
+}
+
+#[tokio::test]
+async fn accept_not_found_for_a_delete_only_after_an_unknown_outcome() {
+    let not_found = build_response(404, 0, "", r#"{"code":"stream_not_found","detail":"no stream"}"#);
+    let (url, _) =
+        start_server(vec![DISCONNECT, not_found.clone(), build_response(503, 0, "", ""), not_found]).await;
+    let stream = get_stream(&[&url], ClientConfig::default());
+    assert_eq!(stream.delete().await, Ok(()));
+    let rejection =
+        ClientError::Rejected { status: 404, code: "stream_not_found".into(), detail: "no stream".into() };
+    assert_eq!(stream.delete().await, Err(rejection));
+}
+
+#[tokio::test]
+async fn fail_without_retrying_if_no_endpoint_was_ever_reached() {
+    let (_socket, url) = bind_refusing_socket();
+    let config = ClientConfig { retry_timeout: Duration::MAX, ..ClientConfig::default() };
+    let result = get_stream(&[&url], config).delete().await;
+    assert!(matches!(result, Err(ClientError::Unavailable { is_outcome_unknown: false, .. })), "{result:?}");
+}
+
+#[test]
+fn reject_invalid_endpoints() {
+    for urls in [&[][..], &["localhost:4437"], &["ftp://localhost"], &["http://localhost?a"], &[""]] {
+        assert!(matches!(Client::new(urls, ClientConfig::default()), Err(ClientError::InvalidArgument(_))));
+    }
+}
