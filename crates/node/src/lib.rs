@@ -1,1 +1,42 @@
 //! One node's workers and background tasks, over an abstract disk, network and clock.
+//!
+//! This crate starts no thread and opens no socket, so a simulator runs it unchanged. A host:
+//!
+//! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
+//! 2. awaits [`Node::wait_for_cluster`], then calls [`Node::recover`];
+//! 3. runs each [`Worker`] and [`Service`], drives the [`WalCommitter`], and passes messages from
+//!    other nodes to a [`Dispatcher`];
+//! 4. stops all of them as soon as one returns an error.
+
+mod checkpoint;
+mod config;
+mod control;
+mod dispatch;
+mod error;
+mod founding;
+mod identity;
+mod jobs;
+mod mailbox;
+mod maintenance;
+mod node;
+mod recovery;
+mod service;
+mod status;
+mod tiering_host;
+mod wal;
+mod worker;
+
+pub use config::{Budgets, Environment, NodeConfig};
+pub use control::{AddressBook, ControlTransport};
+pub use dispatch::Dispatcher;
+pub use error::NodeError;
+pub use founding::InitError;
+pub use mailbox::{Event, Mailboxes};
+pub use node::Node;
+pub use recovery::NodeParts;
+pub use service::Service;
+pub use status::{ClusterStatus, NodeStats, NodeStatus};
+pub use tailwater_replication::ShardStats;
+pub use tailwater_router::RouterStats;
+pub use wal::WalCommitter;
+pub use worker::{PeerSender, Worker, WorkerParts};

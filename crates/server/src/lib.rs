@@ -1,1 +1,24 @@
 //! Threads, sockets, settings and metrics of a node process.
+//!
+//! | Threads | Work |
+//! |---|---|
+//! | `worker-N` | One shard and one router, with client and peer connections |
+//! | `wal` | Group commit |
+//! | `service` | Listeners, control calls and the object store's connections |
+//! | `maintenance`, `stored-reads`, `tiering` | One [`tailwater_node::Service`] each |
+//! | `read-N`, `checkpoint-0`, `background-N` | Blocking disk and CPU work, by priority |
+
+mod admin;
+mod blocking;
+mod listeners;
+mod metrics;
+mod process;
+mod settings;
+mod startup_http;
+mod transport;
+mod wiring;
+mod worker_thread;
+
+pub use process::run_server;
+pub use settings::{Settings, SettingsError};
+pub use tailwater_node::ClusterStatus;

@@ -1,10 +1,155 @@
 //! `tailwater cluster`: operations on a whole cluster.
 
+use std::io::Write;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use bytesize::ByteSize;
+use serde_json::{Value, json};
+use tailwater_server::ClusterStatus;
+use ureq::http::{Response, StatusCode};
+use ureq::{Agent, Body};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 /// Arguments of `tailwater cluster`.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// URL of any node
+    #[arg(long, global = true, env = "TAILWATER_ENDPOINT", default_value = "http://127.0.0.1:4437")]
+    endpoint: String,
+    #[command(subcommand)]
+    operation: Operation,
+}
 
-/// Runs the subcommand.
-pub fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("expected a subcommand")
+#[derive(clap::Subcommand)]
+enum Operation {
+    /// Create a cluster of the node and all its seeds, which must be empty
+    Init {
+        /// Number of Raft groups; fixed for the life of the cluster
+        #[arg(long, default_value_t = 3072)]
+        groups: u32,
+        /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
+        #[arg(long)]
+        replicas: Option<u8>,
+        /// How long to wait for the seeds to start and the groups to elect leaders
+        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
+    /// Show the nodes, and how many groups have a leader
+    Status {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+}
+
+/// Runs the operation.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    // Of a list of endpoints, as the stream commands accept, the first is used.
+    let endpoint = args.endpoint.split(',').next().unwrap_or_default().trim_end_matches('/');
+    let config =
+        Agent::config_builder().timeout_global(Some(REQUEST_TIMEOUT)).http_status_as_error(false).proxy(None);
+    let client = ClusterClient { agent: config.build().into(), base_url: format!("{endpoint}/v1/cluster") };
+    let output = match args.operation {
+        Operation::Init { groups, replicas, timeout } => {
+            let start_time = Instant::now();
+            let is_expired = || start_time.elapsed() >= timeout;
+            client.initialize_cluster(groups, replicas, is_expired)?;
+            format_status(&client.wait_for_leaders(is_expired)?)
+        }
+        Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
+        Operation::Status { json: false } => format_status(&client.get_status()?),
+    };
+    Ok(writeln!(std::io::stdout(), "{output}")?)
+}
+
+struct ClusterClient {
+    agent: Agent,
+    base_url: String,
+}
+
+impl ClusterClient {
+    /// Retries while the node or one of its seeds is not listening yet.
+    fn initialize_cluster(
+        &self,
+        groups: u32,
+        replicas: Option<u8>,
+        is_expired: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let url = format!("{}/init", self.base_url);
+        let body = json!({ "groups": groups, "replicas": replicas }).to_string();
+        loop {
+            let result = self.agent.post(&url).content_type("application/json").send(&body);
+            let is_retryable = match &result {
+                Ok(response) => response.status() == StatusCode::SERVICE_UNAVAILABLE,
+                Err(ureq::Error::Io(error)) => error.kind() == std::io::ErrorKind::ConnectionRefused,
+                Err(_) => false,
+            };
+            if !is_retryable || is_expired() {
+                return read_body(result).map(drop).with_context(|| format!("POST {url} failed"));
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn wait_for_leaders(&self, is_expired: impl Fn() -> bool) -> anyhow::Result<ClusterStatus> {
+        loop {
+            let status = self.get_status()?;
+            if status.initialized && status.groups_available == status.groups_total {
+                return Ok(status);
+            }
+            if is_expired() {
+                bail!(
+                    "the cluster was created, but not every group has a leader:\n{}",
+                    format_status(&status)
+                );
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    fn get_status(&self) -> anyhow::Result<ClusterStatus> {
+        let url = format!("{}/status", self.base_url);
+        let body = read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))?;
+        serde_json::from_str(&body).with_context(|| format!("{url} did not return a cluster status"))
+    }
+}
+
+fn read_body(result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<String> {
+    let mut response = result?;
+    let (status, body) = (response.status(), response.body_mut().read_to_string()?);
+    if !status.is_success() {
+        let problem: Value = serde_json::from_str(&body).unwrap_or_default();
+        bail!("{} ({status})", problem["detail"].as_str().unwrap_or("unexpected response"));
+    }
+    Ok(body)
+}
+
+fn format_status(status: &ClusterStatus) -> String {
+    let Some(cluster_id) = &status.cluster_id else {
+        return format!("Node {} has no cluster. Run `tailwater cluster init`.", status.node_id);
+    };
+    let format_row = |[id, zone, address, state, leaders, untiered]: [&str; 6]| {
+        format!("{id:<6} {zone:<10} {address:<22} {state:<12} {leaders:>7} {untiered:>11}")
+    };
+    let mut lines = vec![
+        format!(
+            "Cluster {cluster_id}: {} of {} groups available, {} replicas each\n",
+            status.groups_available, status.groups_total, status.replicas
+        ),
+        format_row(["NODE", "ZONE", "ADDRESS", "STATE", "LEADERS", "UNTIERED"]),
+    ];
+    for node in &status.nodes {
+        let state = match (node.is_reachable, node.is_ready) {
+            (false, _) => "unreachable",
+            (true, false) => "recovering",
+            (true, true) => "ready",
+        };
+        let (id, leaders, untiered) =
+            (node.id.to_string(), node.leader_count.to_string(), ByteSize(node.untiered_bytes));
+        lines.push(format_row([&id, &node.zone, &node.address, state, &leaders, &untiered.to_string()]));
+    }
+    lines.join("\n")
 }

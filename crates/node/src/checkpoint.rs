@@ -1,0 +1,134 @@
+//! The checkpoint coordinator: saves all shards' changes atomically, then releases the WAL.
+//!
+//! Each group is captured at its own moment. The replay position is read before any capture, so a
+//! WAL batch is either covered by the capture of its groups or replayed.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot};
+use tailwater_replication::{CheckpointAction, GroupCapture};
+use tailwater_types::Priority;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::service::Shared;
+use crate::worker::ShardContext;
+use crate::{Node, NodeError};
+
+const MAX_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause after each checkpoint. It lets requests, as for many snapshots, share one checkpoint.
+const MIN_INTERVAL: Duration = Duration::from_millis(20);
+/// Uploads wait for a checkpoint for at most `flush_interval` divided by this. Sealing never stops
+/// on a busy node, and each checkpoint rewrites the rows of all active streams.
+const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
+/// Groups captured in one turn of a worker, which bounds the delay to its requests.
+const GROUPS_PER_CAPTURE: usize = 64;
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+#[derive(Default)]
+pub(crate) struct CheckpointState {
+    requested: Notify,
+    is_upload_waiting: AtomicBool,
+    /// Notified after each checkpoint.
+    pub committed: Notify,
+    pub committed_count: AtomicU64,
+}
+
+impl CheckpointState {
+    pub fn request_now(&self) {
+        self.requested.notify_one();
+    }
+
+    pub fn request_for_upload(&self) {
+        self.is_upload_waiting.store(true, Ordering::Relaxed);
+    }
+}
+
+/// A group's capture, with the snapshot if its action is to install one.
+type Capture = (GroupCapture, Option<StagedSnapshot>);
+
+pub(crate) async fn run_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+    let state = &shared.checkpoints;
+    let interval = MAX_INTERVAL.min(node.config.flush_interval);
+    let upload_interval = interval.min(node.config.flush_interval / CHECKPOINTS_PER_FLUSH_INTERVAL);
+    // Replicas that checkpoint at different moments do not slow a quorum down together.
+    let mut deadline =
+        Instant::now() + interval.mul_f64(node.generate_random_number() as f64 / u64::MAX as f64);
+    loop {
+        let remaining_time = deadline.saturating_duration_since(Instant::now());
+        let is_requested =
+            timeout(upload_interval.min(remaining_time), state.requested.notified()).await.is_ok();
+        let is_upload_waiting = state.is_upload_waiting.swap(false, Ordering::Relaxed);
+        if is_requested || is_upload_waiting || Instant::now() >= deadline {
+            deadline = Instant::now() + interval;
+            write_checkpoint(node, shared).await?;
+            sleep(MIN_INTERVAL).await;
+        }
+    }
+}
+
+async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+    let start_time = Instant::now();
+    let wal_replay_from = shared.wal.queue.get_next_sequence();
+    node.call_workers(|context| context.shard.begin_checkpoint()).await;
+    let captures = capture_groups(node).await;
+    let wall_time = node.get_wall_time();
+    if captures.is_empty() && !shared.store.is_maintenance_due(wall_time) {
+        return Ok(());
+    }
+
+    // Recovery would take a checkpoint that is ahead of the synced WAL for a loss of data.
+    let minimum_next_sequence = shared.wal.queue.get_next_sequence();
+    while shared.wal.synced_sequence.load(Ordering::Acquire) + 1 < minimum_next_sequence {
+        sleep(SYNC_POLL_INTERVAL).await;
+    }
+    let (store, group_count) = (shared.store.clone(), captures.len());
+    let write = move || {
+        let groups = captures.into_iter().map(encode_capture).collect();
+        store.write_checkpoint(Checkpoint { wal_replay_from, minimum_next_sequence, groups }, wall_time)
+    };
+    node.environment
+        .executor
+        .run(Priority::Checkpoint, write)
+        .await
+        .map_err(NodeError::during("write a checkpoint"))?;
+
+    node.call_workers(|context| context.shard.finish_checkpoint()).await;
+    shared.wal.queue.release_before(wal_replay_from);
+    shared.checkpoints.committed_count.fetch_add(1, Ordering::Relaxed);
+    shared.checkpoints.committed.notify_one();
+    tracing::debug!(group_count, wal_replay_from, duration = ?start_time.elapsed(), "wrote a checkpoint");
+    Ok(())
+}
+
+async fn capture_groups(node: &Node) -> Vec<Capture> {
+    let mut captures = Vec::new();
+    loop {
+        let previous_count = captures.len();
+        captures.extend(node.call_workers(capture_next_groups).await.into_iter().flatten());
+        if captures.len() == previous_count {
+            return captures;
+        }
+    }
+}
+
+fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
+    let captures = context.shard.capture_checkpoint(GROUPS_PER_CAPTURE).into_iter();
+    captures
+        .map(|capture| {
+            let snapshot = context.staged_snapshots.remove(&capture.group);
+            (capture, snapshot)
+        })
+        .collect()
+}
+
+fn encode_capture((capture, snapshot): Capture) -> GroupCheckpoint {
+    let action = match capture.action {
+        CheckpointAction::Update(changes) => GroupAction::Update(changes.map(|changes| changes.encode())),
+        CheckpointAction::Install => GroupAction::Install(snapshot.expect("an accepted snapshot is staged")),
+        CheckpointAction::Remove => GroupAction::Remove,
+    };
+    GroupCheckpoint { group: capture.group, raft_state: capture.raft_state, action }
+}

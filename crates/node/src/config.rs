@@ -1,0 +1,111 @@
+//! A node's settings, the budgets derived from them, and its injected environment.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_storage::{Disk, FreshnessMarker, RowStore};
+use tailwater_tiering::ObjectStore;
+use tailwater_types::limits::MAX_MESSAGE_BYTES;
+use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis};
+
+use crate::ControlTransport;
+
+const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
+
+/// The settings of one node. All but `node_id` may change between restarts.
+#[derive(Debug, Clone)]
+pub struct NodeConfig {
+    /// This node.
+    pub node_id: NodeId,
+    /// The failure domain.
+    pub zone: String,
+    /// The address at which other nodes reach this one.
+    pub address: String,
+    /// Addresses of the founding nodes. They may include this node's.
+    pub seeds: Vec<String>,
+    /// 1 to [`tailwater_types::limits::MAX_WORKER_COUNT`].
+    pub worker_count: usize,
+    /// The limit from which [`Budgets`] are derived.
+    pub memory_budget_bytes: u64,
+    /// Local bytes not yet tiered at which appends are refused.
+    pub hot_budget_bytes: u64,
+    /// Greatest age of unsealed bytes.
+    pub flush_interval: Duration,
+    /// How long uploaded bytes stay readable locally.
+    pub hot_retention: Duration,
+    /// The length of each WAL file.
+    pub wal_file_bytes: usize,
+}
+
+/// Everything through which a node observes or changes the outside world, apart from peer messages
+/// and `tokio::time`.
+#[derive(Clone)]
+pub struct Environment {
+    /// The data directory.
+    pub disk: Arc<dyn Disk>,
+    /// The row store in the data directory.
+    pub rows: Arc<dyn RowStore>,
+    /// The freshness marker of the data directory.
+    pub marker: Arc<dyn FreshnessMarker>,
+    /// The cluster's bucket.
+    pub object_store: Arc<dyn ObjectStore>,
+    /// Runs all blocking work.
+    pub executor: Arc<dyn BlockingExecutor>,
+    /// Carries control calls.
+    pub control_transport: Arc<dyn ControlTransport>,
+    /// Returns the wall-clock time.
+    pub wall_clock: Arc<dyn Fn() -> UnixMillis + Send + Sync>,
+    /// Random, and different in every process run.
+    pub run_id: RunId,
+    /// The source of all other randomness. Different for each node and run.
+    pub seed: u64,
+}
+
+/// The division of the memory budget. Shares that would not fit one largest message are raised.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Budgets {
+    /// Per node: the row store's block cache.
+    pub block_cache_bytes: usize,
+    /// Per node: objects that are being encoded or uploaded.
+    pub upload_bytes: usize,
+    /// Per node: cached object footers.
+    pub footer_cache_bytes: usize,
+    /// Per worker: pages of stored reads in progress.
+    pub stored_read_bytes: usize,
+    /// Per worker: decoded rows.
+    pub row_cache_bytes: usize,
+    /// Per worker: Raft log entries in memory.
+    pub log_bytes: usize,
+    /// Per worker: applied changes that no checkpoint has saved.
+    pub unsaved_bytes: usize,
+    /// Per worker: the router's requests and tail windows.
+    pub router_bytes: usize,
+    /// Per worker: HTTP request bodies, and again response bodies.
+    pub http_body_bytes: usize,
+    /// Per peer connection: unsent messages. Only connections to stalled peers approach it.
+    pub send_queue_bytes: usize,
+    /// Appends are refused below this much free disk space, which leaves room for a checkpoint.
+    pub reserved_disk_bytes: u64,
+}
+
+impl NodeConfig {
+    /// Divides the memory budget. About a quarter is left for connections, stacks and the allocator.
+    pub fn get_budgets(&self) -> Budgets {
+        let get_node_share = |percent: u64| (self.memory_budget_bytes / 100 * percent) as usize;
+        let get_worker_share = |percent| get_node_share(percent) / self.worker_count;
+        let get_message_share = |percent| get_worker_share(percent).max(2 * MAX_MESSAGE_BYTES);
+        Budgets {
+            block_cache_bytes: get_node_share(10),
+            upload_bytes: get_node_share(6),
+            footer_cache_bytes: get_node_share(2),
+            stored_read_bytes: get_message_share(4),
+            row_cache_bytes: get_worker_share(14),
+            log_bytes: get_message_share(12),
+            unsaved_bytes: get_message_share(12),
+            router_bytes: get_message_share(8),
+            http_body_bytes: get_message_share(4),
+            send_queue_bytes: get_worker_share(4).max(4 * MAX_MESSAGE_BYTES),
+            reserved_disk_bytes: MIN_RESERVED_DISK_BYTES + get_node_share(12) as u64,
+        }
+    }
+}

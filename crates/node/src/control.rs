@@ -1,0 +1,131 @@
+//! Request and response calls between nodes, addressed by `host:port`.
+//!
+//! They work before a node belongs to a cluster, so they do not pass through the workers.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, stream};
+use parking_lot::RwLock;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tailwater_placement::{ClusterDescriptor, NodeDescriptor};
+use tailwater_types::{Bytes, ClusterId, NodeId, codec};
+
+use crate::Node;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_CALLS: usize = 64;
+
+/// Delivers a request to [`Node::handle_control_request`] of the node at an address.
+pub trait ControlTransport: Send + Sync {
+    /// Returns the response. The caller applies a timeout.
+    fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>>;
+}
+
+/// The current peer address of each node. A restarted node announces its address to its seeds.
+#[derive(Debug, Clone, Default)]
+pub struct AddressBook(Arc<RwLock<BTreeMap<NodeId, String>>>);
+
+impl AddressBook {
+    /// Returns the `host:port` of `node_id`.
+    pub fn find_address(&self, node_id: NodeId) -> Option<String> {
+        self.0.read().get(&node_id).cloned()
+    }
+
+    /// Sets the address of `node_id`.
+    pub fn set_address(&self, node_id: NodeId, address: &str) {
+        self.0.write().insert(node_id, address.to_owned());
+    }
+}
+
+/// A node's description of itself.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Introduction {
+    /// With the current run and address.
+    pub node: NodeDescriptor,
+    /// Absent while the node is empty.
+    pub cluster_id: Option<ClusterId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ControlRequest {
+    /// Answered with the receiver's [`Introduction`].
+    Introduce(Introduction),
+    /// Answered with an `Option<ClusterDescriptor>`.
+    GetDescriptor,
+    /// Asks an empty node to save the descriptor. Answered with the ID of the receiver's cluster.
+    Join {
+        descriptor: ClusterDescriptor,
+        /// Refuses the request unless the descriptor names the receiver's current run.
+        requires_founder: bool,
+    },
+    /// Answered with a [`crate::status::NodeReport`].
+    GetReport,
+}
+
+impl Node {
+    /// Answers a request that another node made through its [`ControlTransport`].
+    pub async fn handle_control_request(self: &Arc<Self>, request: &[u8]) -> Result<Bytes, String> {
+        let response = match codec::decode(request).map_err(|error| error.to_string())? {
+            ControlRequest::Introduce(introduction) => {
+                self.record_address(&introduction);
+                codec::encode(&self.build_introduction())
+            }
+            ControlRequest::GetDescriptor => codec::encode(&self.get_descriptor()),
+            ControlRequest::Join { descriptor, requires_founder } => {
+                if requires_founder && !self.is_founder_of(&descriptor) {
+                    return Err(format!("node {} restarted during initialization", self.config.node_id));
+                }
+                codec::encode(&self.join_cluster(descriptor).await.map_err(|error| error.to_string())?)
+            }
+            ControlRequest::GetReport => codec::encode(&self.build_report().await),
+        };
+        Ok(response.into())
+    }
+
+    pub(crate) fn build_introduction(&self) -> Introduction {
+        let node = NodeDescriptor {
+            id: self.config.node_id,
+            run_id: self.environment.run_id,
+            zone: self.config.zone.clone(),
+            address: self.config.address.clone(),
+        };
+        Introduction { node, cluster_id: self.get_descriptor().map(|descriptor| descriptor.cluster_id) }
+    }
+
+    pub(crate) fn record_address(&self, introduction: &Introduction) {
+        let Introduction { node, cluster_id } = introduction;
+        if let Some(descriptor) = self.get_descriptor()
+            && *cluster_id == Some(descriptor.cluster_id)
+            && descriptor.find_node(node.id).is_some()
+        {
+            self.addresses.set_address(node.id, &node.address);
+        }
+    }
+
+    pub(crate) async fn call_node<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &ControlRequest,
+    ) -> io::Result<T> {
+        let call = self.environment.control_transport.call(address, codec::encode(request).into());
+        let response = tokio::time::timeout(CALL_TIMEOUT, call).await??;
+        codec::decode(&response).map_err(io::Error::other)
+    }
+
+    /// Calls several nodes concurrently, and returns the results in the order of `addresses`.
+    pub(crate) async fn call_nodes<T: DeserializeOwned>(
+        &self,
+        addresses: &[String],
+        request: &ControlRequest,
+    ) -> Vec<io::Result<T>> {
+        let calls = stream::iter(0..addresses.len())
+            .map(|index| async move { (index, self.call_node(&addresses[index], request).await) });
+        let results: BTreeMap<_, _> = calls.buffer_unordered(MAX_CONCURRENT_CALLS).collect().await;
+        results.into_values().collect()
+    }
+}

@@ -1,0 +1,117 @@
+//! Delivers messages to the workers that they are addressed to, in batches.
+
+use std::time::Duration;
+
+use tailwater_types::{Message, NodeId, WorkerIndex, WorkerSet};
+
+use crate::mailbox::{Event, Mailboxes};
+
+/// A reader of a connection pauses while a worker that it feeds has more queued bytes than this.
+const MAX_MAILBOX_BYTES: usize = 4 << 20;
+const CAPACITY_POLL_INTERVAL: Duration = Duration::from_millis(1);
+/// The worker that connects the node-wide services to the transport.
+pub(crate) const SERVICE_WORKER: WorkerIndex = 0;
+
+#[derive(Default)]
+struct Batch {
+    events: Vec<Event>,
+    byte_count: usize,
+}
+
+/// Sorts one sender's messages by destination worker. Each batch costs one lock and one wake-up.
+pub struct Dispatcher {
+    mailboxes: Mailboxes,
+    /// The worker on whose thread this dispatcher runs.
+    own_worker: WorkerIndex,
+    batches: Vec<Batch>,
+    pending_workers: WorkerSet,
+}
+
+impl Dispatcher {
+    /// Creates a dispatcher for messages that arrive at `own_worker`.
+    pub fn new(mailboxes: Mailboxes, own_worker: WorkerIndex) -> Self {
+        let batches = (0..mailboxes.get_worker_count()).map(|_| Batch::default()).collect();
+        Self { mailboxes, own_worker, batches, pending_workers: WorkerSet::default() }
+    }
+
+    /// Adds `message`, of encoded size `byte_count`, to the batch of each addressed worker.
+    pub fn dispatch(&mut self, source: NodeId, message: Message, byte_count: usize) {
+        let mut workers = self.select_workers(&message).iter();
+        let Some(first_worker) = workers.next() else { return };
+        for worker in workers {
+            self.add_event(worker, Event::Message(source, message.clone()), byte_count);
+        }
+        self.add_event(first_worker, Event::Message(source, message), byte_count);
+    }
+
+    /// Tells every worker, after the messages dispatched so far, that messages from `source` may
+    /// have been lost.
+    pub fn report_link_reset(&mut self, source: NodeId) {
+        for worker in self.get_all_workers().iter() {
+            self.add_event(worker, Event::LinkReset(source), 0);
+        }
+        self.flush();
+    }
+
+    /// Hands over all batches. Returns the workers whose queues are now over their limit.
+    pub fn flush(&mut self) -> WorkerSet {
+        let mut full_workers = WorkerSet::default();
+        for worker in std::mem::take(&mut self.pending_workers).iter() {
+            let Batch { events, byte_count } = &mut self.batches[usize::from(worker)];
+            if self.mailboxes.push_batch(worker.into(), events, std::mem::take(byte_count))
+                > MAX_MAILBOX_BYTES
+            {
+                full_workers.insert(worker);
+            }
+        }
+        full_workers
+    }
+
+    /// Hands over all batches, and waits until their workers can accept more.
+    pub async fn flush_and_wait_for_capacity(&mut self) {
+        for worker in self.flush().iter() {
+            while self.mailboxes.get_queued_byte_count(worker.into()) > MAX_MAILBOX_BYTES {
+                tokio::time::sleep(CAPACITY_POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Moves the batch of this dispatcher's own worker into the empty vector `events`.
+    pub(crate) fn take_own_events(&mut self, events: &mut Vec<Event>) {
+        self.pending_workers.remove(self.own_worker);
+        std::mem::swap(&mut self.batches[usize::from(self.own_worker)].events, events);
+    }
+
+    fn add_event(&mut self, worker: WorkerIndex, event: Event, byte_count: usize) {
+        let batch = &mut self.batches[usize::from(worker)];
+        batch.events.push(event);
+        batch.byte_count += byte_count;
+        self.pending_workers.insert(worker);
+    }
+
+    fn get_all_workers(&self) -> WorkerSet {
+        WorkerSet(u64::MAX >> (u64::BITS as usize - self.batches.len()))
+    }
+
+    /// Returns the addressed workers that exist. A message can name a worker of an earlier run.
+    fn select_workers(&self, message: &Message) -> WorkerSet {
+        let worker_count = self.batches.len();
+        let all_workers = self.get_all_workers();
+        let worker = match message {
+            Message::Raft { group, .. }
+            | Message::Request { group, .. }
+            | Message::Unsubscribe { group, .. } => group.get_worker(worker_count),
+            Message::Reply { worker, .. } | Message::Pong { worker, .. } => *worker,
+            Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {
+                heartbeat.worker
+            }
+            Message::Heartbeat(_) | Message::SubscriptionsLost { .. } => return all_workers,
+            Message::Ping { .. } => self.own_worker,
+            Message::Push { workers, .. } => return WorkerSet(workers.0 & all_workers.0),
+            Message::Snapshot(_) | Message::Control(_) => SERVICE_WORKER,
+        };
+        let mut workers = WorkerSet::default();
+        workers.insert(worker);
+        WorkerSet(workers.0 & all_workers.0)
+    }
+}

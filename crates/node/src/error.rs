@@ -1,0 +1,73 @@
+//! Errors that stop a node.
+
+use std::io;
+
+use tailwater_placement::DescriptorError;
+use tailwater_replication::FormatError;
+use tailwater_types::{ClusterId, NodeId};
+
+/// Why a node cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    /// The data directory was created by another node.
+    #[error("the data directory belongs to node {saved_node_id}, but node.id is {node_id}")]
+    WrongNode {
+        /// The ID in the data directory.
+        saved_node_id: NodeId,
+        /// The configured ID.
+        node_id: NodeId,
+    },
+    /// The data directory was created in another cluster.
+    #[error(
+        "the data directory belongs to cluster {own_cluster_id}, but cluster.seeds belong to another cluster, {seed_cluster_id}"
+    )]
+    WrongCluster {
+        /// The ID in the data directory.
+        own_cluster_id: ClusterId,
+        /// The ID that most seeds reported.
+        seed_cluster_id: ClusterId,
+    },
+    /// The seeds' cluster was created without this node.
+    #[error("node.id {node_id} is not a member of cluster {cluster_id}")]
+    NotMember {
+        /// The configured ID.
+        node_id: NodeId,
+        /// The seeds' cluster.
+        cluster_id: ClusterId,
+    },
+    /// The identity file is missing, damaged or of an unknown version.
+    #[error("cannot use the file `identity` in the data directory: {0}")]
+    Identity(String),
+    /// A received descriptor is invalid.
+    #[error("invalid cluster descriptor: {0}")]
+    Descriptor(#[from] DescriptorError),
+    /// Saved Raft state cannot be decoded.
+    #[error("cannot recover the replicas: {0}")]
+    Recovery(#[from] FormatError),
+    /// Saved data failed verification.
+    #[error("cannot {operation}: {cause}; empty the data directory to restore this node from its peers")]
+    Corrupt {
+        /// What the node was doing.
+        operation: &'static str,
+        /// The damage.
+        cause: io::Error,
+    },
+    /// A disk operation failed. After a failed write or fsync the content of the disk is unknown.
+    #[error("cannot {operation}: {cause}")]
+    Disk {
+        /// What the node was doing.
+        operation: &'static str,
+        /// The failure.
+        cause: io::Error,
+    },
+}
+
+impl NodeError {
+    /// Returns a function that converts an error of `operation`.
+    pub(crate) fn during<E: Into<io::Error>>(operation: &'static str) -> impl Fn(E) -> Self {
+        move |cause| match cause.into() {
+            cause if cause.kind() == io::ErrorKind::InvalidData => Self::Corrupt { operation, cause },
+            cause => Self::Disk { operation, cause },
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The file that binds a data directory to one node of one cluster.
+//!
+//! Layout: the magic `TWID`, a version (u32), the encoded [`Identity`], and a CRC32C of all that.
+
+use crc_fast::CrcAlgorithm;
+use serde::{Deserialize, Serialize};
+use tailwater_placement::ClusterDescriptor;
+use tailwater_storage::Disk;
+use tailwater_types::{NodeId, codec};
+
+use crate::NodeError;
+
+const PATH: &str = "identity";
+const MAGIC: [u8; 4] = *b"TWID";
+const VERSION: u32 = 1;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub node_id: NodeId,
+    pub descriptor: ClusterDescriptor,
+    /// Set on a founder until its initial replicas are durable, which is before it sends any message.
+    pub needs_bootstrap: bool,
+}
+
+fn compute_checksum(content: &[u8]) -> [u8; 4] {
+    (crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, content) as u32).to_le_bytes()
+}
+
+impl Identity {
+    /// Returns `None` on an empty node.
+    pub fn load(disk: &dyn Disk) -> Result<Option<Self>, NodeError> {
+        let content = disk.read_file(PATH).map_err(NodeError::during("read the identity file"))?;
+        content.map(|content| Self::decode(&content).map_err(NodeError::Identity)).transpose()
+    }
+
+    pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {
+        let mut content = [MAGIC, VERSION.to_le_bytes()].concat();
+        codec::encode_into(self, &mut content);
+        content.extend(compute_checksum(&content));
+        disk.replace_file(PATH, &content).map_err(NodeError::during("save the identity file"))
+    }
+
+    fn decode(content: &[u8]) -> Result<Self, String> {
+        let (version, body) = content
+            .split_last_chunk()
+            .filter(|(content, checksum)| compute_checksum(content) == **checksum)
+            .and_then(|(content, _)| content.strip_prefix(&MAGIC)?.split_first_chunk())
+            .ok_or("it is damaged; empty the directory to restore this node from its peers")?;
+        let version = u32::from_le_bytes(*version);
+        if version != VERSION {
+            return Err(format!("it has format version {version}; this release supports version {VERSION}"));
+        }
+        codec::decode(body).map_err(|error| error.to_string())
+    }
+}

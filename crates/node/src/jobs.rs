@@ -1,0 +1,140 @@
+//! Runs a shard's jobs off its thread, and returns their results through its mailbox.
+
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tailwater_replication::{Job, ReadTicket, ReceiptTicket, StoredReadFailure};
+use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
+use tailwater_tiering::{StoredReadError, StoredReader};
+use tailwater_types::{GroupId, NodeId, Priority};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use crate::service::Shared;
+use crate::worker::ShardContext;
+use crate::{Node, NodeError};
+
+/// Row loads are split into tasks of this size, so that several threads share a burst of cache misses.
+const ROW_LOADS_PER_TASK: usize = 64;
+
+/// A job that may need the object store.
+pub(crate) enum ReadJob {
+    Read(GroupId, StoredRead, ReadTicket),
+    FindReceipt(GroupId, ReceiptQuery, ReceiptTicket),
+}
+
+pub(crate) enum MaintenanceJob {
+    FetchSnapshot {
+        group: GroupId,
+        source: NodeId,
+    },
+    /// Stops the node.
+    Fail(NodeError),
+}
+
+/// Starts the jobs that the shard has queued. A closed channel means that the node is stopping.
+pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, context: &mut ShardContext) {
+    for job in context.shard.take_jobs() {
+        match job {
+            Job::LoadRows(mut loads) => {
+                while loads.len() > ROW_LOADS_PER_TASK {
+                    start_row_loads(node, shared, worker, loads.split_off(loads.len() - ROW_LOADS_PER_TASK));
+                }
+                start_row_loads(node, shared, worker, loads);
+            }
+            Job::ReadStored { group, read, ticket } => {
+                drop(shared.read_jobs.send(ReadJob::Read(group, read, ticket)))
+            }
+            Job::FindReceipt { group, query, ticket } => {
+                drop(shared.read_jobs.send(ReadJob::FindReceipt(group, query, ticket)));
+            }
+            Job::FetchSnapshot { group, source, .. } => {
+                drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot { group, source }));
+            }
+            Job::RequestCheckpoint => shared.checkpoints.request_now(),
+            Job::ReportProposal { proposal_id, result } => {
+                context.proposals.report_result(proposal_id, result)
+            }
+        }
+    }
+}
+
+fn start_row_loads(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, loads: Vec<RowLoad>) {
+    let (task_node, shared) = (node.clone(), shared.clone());
+    let load_rows = move || match shared.store.load_rows(&loads) {
+        Ok(values) => {
+            task_node.notify_worker(worker, |context| {
+                context.shard.complete_row_loads(loads.into_iter().zip(values))
+            });
+        }
+        Err(error) => {
+            drop(shared.maintenance_jobs.send(MaintenanceJob::Fail(NodeError::during("load rows")(error))))
+        }
+    };
+    node.environment.executor.spawn(Priority::Foreground, Box::new(load_rows));
+}
+
+/// Runs all received jobs concurrently, until one fails.
+pub(crate) async fn run_jobs<T, Running: Future<Output = Result<(), NodeError>>>(
+    mut jobs: UnboundedReceiver<T>,
+    run_job: impl Fn(T) -> Running,
+) -> Result<(), NodeError> {
+    let mut running_jobs = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(result) = running_jobs.next() => result?,
+            Some(job) = jobs.recv() => running_jobs.push(run_job(job)),
+        }
+    }
+}
+
+impl ReadJob {
+    pub async fn run(self, node: &Node, reader: &StoredReader) -> Result<(), NodeError> {
+        match self {
+            Self::Read(group, read, ticket) => {
+                let result = reader.read(group, read).await.map_err(convert_read_error);
+                node.notify_worker(node.get_worker(group), |context| {
+                    context.shard.complete_stored_read(ticket, result)
+                });
+            }
+            Self::FindReceipt(group, query, ticket) => {
+                let result = reader.find_receipt(group, query).await.map_err(convert_read_error);
+                node.notify_worker(node.get_worker(group), |context| {
+                    context.shard.complete_receipt_lookup(ticket, result)
+                });
+            }
+        }
+        Ok(())
+    }
+}
+
+fn convert_read_error(error: StoredReadError) -> StoredReadFailure {
+    match error {
+        StoredReadError::Replan => StoredReadFailure::Replan,
+        StoredReadError::Unavailable => StoredReadFailure::Unavailable,
+        StoredReadError::Corrupt => StoredReadFailure::Corrupt,
+    }
+}
+
+impl MaintenanceJob {
+    pub async fn run(self, node: &Node, shared: &Shared) -> Result<(), NodeError> {
+        match self {
+            Self::FetchSnapshot { group, source } => fetch_snapshot(node, shared, group, source).await,
+            Self::Fail(error) => return Err(error),
+        }
+        Ok(())
+    }
+}
+
+async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: NodeId) {
+    let result = shared.snapshots.fetch(source, group).await;
+    let staged =
+        result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok();
+    node.notify_worker(node.get_worker(group), move |context| {
+        let state = staged.as_ref().map(|staged| (&staged.raft_state[..], staged.header.clone()));
+        if context.shard.complete_snapshot_fetch(group, state) {
+            context.staged_snapshots.extend(staged.map(|staged| (group, staged)));
+        }
+    });
+}

@@ -1,0 +1,99 @@
+//! The input queues of a node's workers.
+
+use std::sync::Arc;
+use std::task::Waker;
+
+use parking_lot::Mutex;
+use tailwater_types::{Message, NodeId, WorkerIndex};
+
+type ShardCall = Box<dyn FnOnce(&mut crate::worker::ShardContext) + Send>;
+
+/// One input of a worker.
+pub enum Event {
+    /// A message from a worker of the given node.
+    Message(NodeId, Message),
+    /// Messages from or to the given node may have been lost.
+    LinkReset(NodeId),
+    /// The WAL is durable through this sequence number.
+    WalSynced(u64),
+    /// A node-wide task's message to the given node.
+    Send(NodeId, Message),
+    /// Work that a node-wide task does on the worker's thread.
+    Call(ShardCall),
+}
+
+#[derive(Default)]
+struct Queue {
+    events: Vec<Event>,
+    /// Encoded size of the queued messages from other nodes. Local senders have their own budgets.
+    byte_count: usize,
+    /// Present while the worker waits for input.
+    waker: Option<Waker>,
+}
+
+/// Aligned so that two workers' queues never share a cache line.
+#[derive(Default)]
+#[repr(align(128))]
+struct Mailbox(Mutex<Queue>);
+
+/// The input queues of all workers of one node.
+#[derive(Clone)]
+pub struct Mailboxes(Arc<[Mailbox]>);
+
+impl Mailboxes {
+    /// Creates one empty queue for each worker.
+    pub fn new(worker_count: usize) -> Self {
+        Self((0..worker_count).map(|_| Mailbox::default()).collect())
+    }
+
+    /// Returns the number of workers.
+    pub fn get_worker_count(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Tells `worker` that some of its messages to `destination` may have been lost.
+    pub fn report_send_failure(&self, worker: WorkerIndex, destination: NodeId) {
+        self.push(worker.into(), Event::LinkReset(destination));
+    }
+
+    /// Moves `worker`'s events into the empty vector `events`. If there are none, the next one wakes `waker`.
+    pub fn take_events(&self, worker: WorkerIndex, events: &mut Vec<Event>, waker: &Waker) {
+        debug_assert!(events.is_empty());
+        let mut queue = self.0[usize::from(worker)].0.lock();
+        std::mem::swap(&mut queue.events, events);
+        queue.byte_count = 0;
+        queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
+    }
+
+    pub(crate) fn push(&self, worker: usize, event: Event) {
+        self.update_queue(worker, |queue| queue.events.push(event));
+    }
+
+    /// Moves `events` to the end of `worker`'s queue, and returns the queue's size in bytes.
+    pub(crate) fn push_batch(&self, worker: usize, events: &mut Vec<Event>, byte_count: usize) -> usize {
+        self.update_queue(worker, |queue| {
+            if queue.events.is_empty() {
+                std::mem::swap(&mut queue.events, events);
+            } else {
+                queue.events.append(events);
+            }
+            queue.byte_count += byte_count;
+            queue.byte_count
+        })
+    }
+
+    pub(crate) fn get_queued_byte_count(&self, worker: usize) -> usize {
+        self.0[worker].0.lock().byte_count
+    }
+
+    fn update_queue<T>(&self, worker: usize, update: impl FnOnce(&mut Queue) -> T) -> T {
+        let mut queue = self.0[worker].0.lock();
+        let result = update(&mut queue);
+        let waker = queue.waker.take();
+        drop(queue);
+        if let Some(waker) = waker {
+            waker.wake();
+        }
+        result
+    }
+}

@@ -1,0 +1,76 @@
+//! The tasks that keep the disk in order and serve other nodes' snapshots.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tailwater_replica_store::SnapshotServer;
+use tailwater_types::Priority;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::sleep;
+
+use crate::checkpoint::run_checkpoints;
+use crate::jobs::{MaintenanceJob, run_jobs};
+use crate::service::Shared;
+use crate::{Node, NodeError};
+
+const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A WAL of this size starts a checkpoint, which bounds the disk space and the replay at a restart.
+const MAX_WAL_BYTES: u64 = 256 << 20;
+
+pub(crate) async fn run_maintenance(
+    node: &Node,
+    shared: &Arc<Shared>,
+    jobs: UnboundedReceiver<MaintenanceJob>,
+    snapshot_server: SnapshotServer,
+) -> Result<(), NodeError> {
+    futures::try_join!(
+        run_checkpoints(node, shared),
+        run_jobs(jobs, |job| job.run(node, shared)),
+        maintain_disk(node, shared),
+        compact_rows(node, shared),
+        snapshot_server.run().map(Ok),
+        node.introduce_to_seeds(),
+    )?;
+    Ok(())
+}
+
+/// Prepares WAL files and watches the free space.
+async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+    let max_wal_bytes = MAX_WAL_BYTES.min(node.config.memory_budget_bytes / 2);
+    let reserved_bytes = node.config.get_budgets().reserved_disk_bytes;
+    loop {
+        let (queue, disk) = (shared.wal.queue.clone(), node.environment.disk.clone());
+        // Commits are slower without prepared files, so this must not queue behind uploads.
+        let check_disk = move || queue.maintain_files().and_then(|()| disk.get_available_bytes());
+        let result = node.environment.executor.run(Priority::Foreground, check_disk).await;
+        let available_bytes = match result {
+            Err(error) if error.kind() == std::io::ErrorKind::StorageFull => 0,
+            result => result.map_err(NodeError::during("prepare WAL files"))?,
+        };
+        let is_full = available_bytes < reserved_bytes;
+        if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
+            tracing::warn!(
+                is_full,
+                available_bytes,
+                reserved_bytes,
+                "free disk space crossed the limit for appends"
+            );
+        }
+        if shared.wal.queue.get_live_bytes() > max_wal_bytes {
+            shared.checkpoints.request_now();
+        }
+        sleep(DISK_CHECK_INTERVAL).await;
+    }
+}
+
+async fn compact_rows(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+    loop {
+        let rows = node.environment.rows.clone();
+        let result = node.environment.executor.run(Priority::Background, move || rows.compact()).await;
+        if !result.map_err(NodeError::during("compact the row store"))? {
+            shared.checkpoints.committed.notified().await;
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Startup: loads the last checkpoint, replays the WAL, and decides whether the disk is trusted.
+
+use std::sync::Arc;
+
+use tailwater_placement::Placement;
+use tailwater_replica_store::{
+    Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SavedGroup, StoreConfig,
+};
+use tailwater_replication::{
+    FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_founder_state,
+};
+use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
+use tailwater_types::Trust;
+
+use crate::identity::Identity;
+use crate::service::{Service, Shared};
+use crate::wal::SharedWal;
+use crate::{Node, NodeError, WalCommitter, WorkerParts};
+
+/// Everything that a host must run.
+pub struct NodeParts {
+    /// One for each worker thread.
+    pub workers: Vec<WorkerParts>,
+    /// The node-wide tasks.
+    pub services: Vec<Service>,
+    /// The writer of the WAL.
+    pub wal_committer: WalCommitter,
+}
+
+impl Node {
+    /// Recovers the replicas of a node that has a cluster. Call it once. Blocks on disk.
+    pub fn recover(self: &Arc<Self>) -> Result<NodeParts, NodeError> {
+        let identity = self.identity.get().expect("recovery requires a cluster");
+        let placement = Placement::compute(&identity.descriptor);
+        let store_config = StoreConfig {
+            hot_retention: self.config.hot_retention,
+            hot_budget_bytes: self.config.hot_budget_bytes,
+            // Uploaded bytes are trimmed well before appends are refused for lack of space.
+            min_available_bytes: 2 * self.config.get_budgets().reserved_disk_bytes,
+            ..StoreConfig::default()
+        };
+        let (store, mut checkpoint) =
+            ReplicaStore::open(self.environment.disk.clone(), self.environment.rows.clone(), store_config)
+                .map_err(NodeError::during("open the last checkpoint"))?;
+        if identity.needs_bootstrap && checkpoint.groups.is_empty() {
+            checkpoint.groups = self.write_founder_checkpoint(&store, &placement)?;
+        }
+        let (groups, queue, writer) = self.replay_wal(identity, checkpoint)?;
+        if identity.needs_bootstrap {
+            Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.environment.disk)?;
+        }
+
+        let wal = SharedWal::new(queue, self.config.worker_count);
+        let wal_committer = WalCommitter { writer, shared: wal.clone(), mailboxes: self.mailboxes.clone() };
+        let (shared, services) = Shared::create_with_services(self, placement, store, wal);
+        assert!(self.shared.set(shared.clone()).is_ok(), "a node recovers only once");
+        let mut workers: Vec<_> = (0..self.config.worker_count)
+            .map(|index| WorkerParts::new(self.clone(), shared.clone(), index))
+            .collect();
+        for group in groups {
+            workers[usize::from(group.group.get_worker(self.config.worker_count))].groups.push(group);
+        }
+        Ok(NodeParts { workers, services, wal_committer })
+    }
+
+    fn write_founder_checkpoint(
+        &self,
+        store: &ReplicaStore,
+        placement: &Placement,
+    ) -> Result<Vec<SavedGroup>, NodeError> {
+        let saved_groups: Vec<_> = placement
+            .iter()
+            .filter(|(_, voters)| voters.contains(&self.config.node_id))
+            .map(|(group, voters)| SavedGroup {
+                group,
+                raft_state: encode_founder_state(voters),
+                header: None,
+            })
+            .collect();
+        let groups = saved_groups.iter().map(|saved| GroupCheckpoint {
+            group: saved.group,
+            raft_state: saved.raft_state.clone(),
+            action: GroupAction::Update(None),
+        });
+        store
+            .write_checkpoint(
+                Checkpoint { groups: groups.collect(), ..Checkpoint::default() },
+                self.get_wall_time(),
+            )
+            .map_err(NodeError::during("write the first checkpoint"))?;
+        Ok(saved_groups)
+    }
+
+    fn replay_wal(
+        &self,
+        identity: &Identity,
+        checkpoint: Recovered,
+    ) -> Result<(Vec<RecoveredGroup>, WalQueue, WalWriter), NodeError> {
+        let mut recovery = Recovery::default();
+        for SavedGroup { group, raft_state, header } in checkpoint.groups {
+            recovery.add_group(group, &raft_state, header)?;
+        }
+        let options = WalOptions {
+            replay_from_sequence: checkpoint.wal_replay_from,
+            minimum_next_sequence: checkpoint.minimum_next_sequence,
+            run_id: self.environment.run_id,
+            file_bytes: self.config.wal_file_bytes,
+        };
+        let mut replay_result = Ok::<_, FormatError>(());
+        let (disk, marker) = (self.environment.disk.clone(), self.environment.marker.clone());
+        let (queue, mut writer, outcome) = Wal::open(disk, options, marker, |sequence, batch| {
+            if replay_result.is_ok() {
+                replay_result = recovery.replay_batch(sequence, batch);
+            }
+        })
+        .map_err(NodeError::during("open the WAL"))?;
+        replay_result?;
+
+        let trust = self.decide_trust(identity, &outcome);
+        let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
+        tracing::info!(
+            ?trust,
+            loss_reason,
+            replayed_batch_count = outcome.replayed_batch_count,
+            "recovered the WAL"
+        );
+        // Syncing this batch also updates the freshness marker, so a founder needs it too.
+        if outcome.trust != Trust::Verified {
+            let batch = encode_distrust_batch(trust);
+            recovery.replay_batch(queue.submit(&batch), &batch)?;
+            writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?;
+        }
+        Ok((recovery.finish().collect(), queue, writer))
+    }
+
+    fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery) -> Trust {
+        if self.is_founder_of(&identity.descriptor) {
+            Trust::Verified
+        } else if identity.needs_bootstrap && outcome.is_new {
+            // Either a founder crashed before its first batch, or its disk was rolled back to then.
+            Trust::Unverified
+        } else {
+            outcome.trust
+        }
+    }
+}

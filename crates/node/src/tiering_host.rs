@@ -1,0 +1,84 @@
+//! Gives the tiering service access to the shards.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+
+use futures::channel::oneshot;
+use tailwater_replication as replication;
+use tailwater_streams::Command;
+use tailwater_tiering::{LedGroup, ProposalResult, TieringHost};
+use tailwater_types::{GroupId, QuorumTime, Term};
+
+use crate::Node;
+use crate::service::Shared;
+
+/// One shard's maintenance proposals that have no result yet.
+#[derive(Default)]
+pub(crate) struct Proposals {
+    next_id: u64,
+    senders: BTreeMap<u64, oneshot::Sender<ProposalResult>>,
+}
+
+impl Proposals {
+    fn register_sender(&mut self, sender: oneshot::Sender<ProposalResult>) -> u64 {
+        self.next_id += 1;
+        self.senders.insert(self.next_id, sender);
+        self.next_id
+    }
+
+    pub fn report_result(&mut self, proposal_id: u64, result: replication::ProposalResult) {
+        let result = match result {
+            replication::ProposalResult::Accepted => ProposalResult::Accepted,
+            replication::ProposalResult::Rejected => ProposalResult::Rejected,
+            replication::ProposalResult::Unknown => ProposalResult::Unknown,
+        };
+        if let Some(sender) = self.senders.remove(&proposal_id) {
+            sender.send(result).ok();
+        }
+    }
+}
+
+pub(crate) struct WorkerTieringHost<'a> {
+    node: &'a Node,
+    shared: &'a Shared,
+    /// As of the last list of groups, and the local clock's time until a shard knows one.
+    time: Cell<QuorumTime>,
+}
+
+impl<'a> WorkerTieringHost<'a> {
+    pub fn new(node: &'a Node, shared: &'a Shared) -> Self {
+        Self { node, shared, time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }) }
+    }
+}
+
+impl TieringHost for WorkerTieringHost<'_> {
+    async fn list_led_groups(&self) -> Vec<LedGroup> {
+        let reports = self.node.call_workers(|context| {
+            let groups = context.shard.iter_led_groups();
+            let groups = groups.map(|led| LedGroup { group: led.group, term: led.term, status: led.status });
+            (context.shard.get_time(), groups.collect::<Vec<_>>())
+        });
+        let reports = reports.await;
+        if let Some((time, _)) = reports.iter().find(|(time, groups)| time.earliest > 0 && !groups.is_empty())
+        {
+            self.time.set(*time);
+        }
+        reports.into_iter().flat_map(|(_, groups)| groups).collect()
+    }
+
+    async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
+        let (sender, receiver) = oneshot::channel();
+        self.node.notify_worker(self.node.get_worker(group), move |context| {
+            context.shard.propose(group, term, command, context.proposals.register_sender(sender));
+        });
+        receiver.await.unwrap_or(ProposalResult::Unknown)
+    }
+
+    fn get_time(&self) -> QuorumTime {
+        self.time.get()
+    }
+
+    fn request_checkpoint(&self) {
+        self.shared.checkpoints.request_for_upload();
+    }
+}

@@ -1,0 +1,99 @@
+//! Connects the workers to the node's write-ahead log.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use tailwater_replication::WalSink;
+use tailwater_storage::{WalQueue, WalWriter};
+
+use crate::mailbox::Event;
+use crate::{Mailboxes, NodeError};
+
+/// The WAL's queue and progress.
+pub(crate) struct SharedWal {
+    pub queue: WalQueue,
+    /// No batch above this existed when the workers started.
+    pub recovered_sequence: u64,
+    pub synced_sequence: AtomicU64,
+    pub sync_count: AtomicU64,
+    /// For each worker, whether it may have an unsynced batch. A sync wakes only those workers.
+    waiting_workers: Vec<AtomicBool>,
+}
+
+impl SharedWal {
+    /// Everything in `queue` must be synced.
+    pub fn new(queue: WalQueue, worker_count: usize) -> Arc<Self> {
+        let recovered_sequence = queue.get_next_sequence() - 1;
+        Arc::new(Self {
+            recovered_sequence,
+            synced_sequence: AtomicU64::new(recovered_sequence),
+            sync_count: AtomicU64::new(0),
+            waiting_workers: (0..worker_count).map(|_| AtomicBool::new(false)).collect(),
+            queue,
+        })
+    }
+}
+
+/// One worker's access to the WAL.
+pub(crate) struct WorkerWal {
+    shared: Arc<SharedWal>,
+    worker: usize,
+    last_sequence: u64,
+}
+
+impl WorkerWal {
+    pub fn new(shared: Arc<SharedWal>, worker: usize) -> Self {
+        Self { shared, worker, last_sequence: 0 }
+    }
+
+    pub fn handle_synced(&self, sequence: u64) {
+        if sequence >= self.last_sequence {
+            self.shared.waiting_workers[self.worker].store(false, Ordering::Relaxed);
+        }
+    }
+}
+
+impl WalSink for WorkerWal {
+    fn submit(&mut self, batch: &[u8]) -> u64 {
+        // The queue's lock publishes the flag to the committer that takes this batch.
+        self.shared.waiting_workers[self.worker].store(true, Ordering::Relaxed);
+        self.last_sequence = self.shared.queue.submit(batch);
+        self.last_sequence
+    }
+}
+
+/// Makes the workers' batches durable and tells the workers.
+pub struct WalCommitter {
+    pub(crate) writer: WalWriter,
+    pub(crate) shared: Arc<SharedWal>,
+    pub(crate) mailboxes: Mailboxes,
+}
+
+impl WalCommitter {
+    /// Blocks the thread until a batch is pending. Returns `false` once the WAL is closed.
+    pub fn wait_for_work(&self) -> bool {
+        self.writer.wait_for_work()
+    }
+
+    /// Returns whether [`Self::commit_pending`] has work.
+    pub fn has_pending_batches(&self) -> bool {
+        self.shared.queue.get_next_sequence() > self.shared.synced_sequence.load(Ordering::Relaxed) + 1
+    }
+
+    /// Writes and syncs all pending batches. Blocks on disk.
+    pub fn commit_pending(&mut self) -> Result<(), NodeError> {
+        let Some(sequence) =
+            self.writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?
+        else {
+            return Ok(());
+        };
+        self.shared.synced_sequence.store(sequence, Ordering::Release);
+        self.shared.sync_count.fetch_add(1, Ordering::Relaxed);
+        for (worker, is_waiting) in self.shared.waiting_workers.iter().enumerate() {
+            if is_waiting.load(Ordering::Relaxed) {
+                self.mailboxes.push(worker, Event::WalSynced(sequence));
+            }
+        }
+        Ok(())
+    }
+}

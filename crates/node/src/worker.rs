@@ -1,0 +1,242 @@
+//! The worker loop: one shard and one router.
+//!
+//! A turn takes all input that is ready and then flushes once, which gives one WAL batch and one
+//! write for each peer. Batches therefore grow with load, and nothing waits on an idle node.
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::future::poll_fn;
+use tailwater_replica_store::StagedSnapshot;
+use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
+use tailwater_router::{RouterConfig, RouterHandle};
+use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
+use tokio::time::{Instant, sleep_until};
+
+use crate::dispatch::SERVICE_WORKER;
+use crate::jobs::start_jobs;
+use crate::service::Shared;
+use crate::tiering_host::Proposals;
+use crate::wal::WorkerWal;
+use crate::{Dispatcher, Event, Node};
+
+const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
+
+/// One worker's transport to other nodes.
+pub trait PeerSender: Outbox {
+    /// Starts sending the queued messages, without blocking.
+    fn flush(&mut self);
+}
+
+/// What node-wide tasks can access on a worker's thread.
+pub struct ShardContext {
+    pub(crate) shard: Shard,
+    pub(crate) router: RouterHandle,
+    /// Accepted snapshots that wait for the next checkpoint.
+    pub(crate) staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
+    pub(crate) proposals: Proposals,
+}
+
+/// The recovered state of a worker, which can move to the worker's thread.
+pub struct WorkerParts {
+    node: Arc<Node>,
+    shared: Arc<Shared>,
+    index: WorkerIndex,
+    shard_seed: u64,
+    router_seed: u64,
+    pub(crate) groups: Vec<RecoveredGroup>,
+}
+
+impl WorkerParts {
+    pub(crate) fn new(node: Arc<Node>, shared: Arc<Shared>, index: usize) -> Self {
+        let (shard_seed, router_seed) = (node.generate_random_number(), node.generate_random_number());
+        Self { node, shared, index: index as WorkerIndex, shard_seed, router_seed, groups: Vec::new() }
+    }
+
+    /// Returns the worker's index.
+    pub fn get_index(&self) -> WorkerIndex {
+        self.index
+    }
+}
+
+/// Sends messages for this node to its workers, and all others to the transport.
+struct WorkerOutbox<S> {
+    node_id: NodeId,
+    local: Dispatcher,
+    remote: S,
+}
+
+impl<S: PeerSender> Outbox for WorkerOutbox<S> {
+    fn send(&mut self, destination: NodeId, message: Message) {
+        if destination == self.node_id {
+            self.local.dispatch(destination, message, 0);
+        } else {
+            self.remote.send(destination, message);
+        }
+    }
+}
+
+/// One shard and one router, bound to the thread that created them.
+pub struct Worker {
+    node: Arc<Node>,
+    shared: Arc<Shared>,
+    index: WorkerIndex,
+    context: ShardContext,
+    wal: WorkerWal,
+    start_time: Instant,
+}
+
+impl Worker {
+    /// Opens the worker's replicas.
+    pub fn new(parts: WorkerParts) -> Self {
+        let WorkerParts { node, shared, index, shard_seed, router_seed, groups } = parts;
+        let (node_id, worker_count, budgets) =
+            (node.config.node_id, node.config.worker_count, node.config.get_budgets());
+        let group_count = node.get_descriptor().expect("recovery requires a cluster").group_count;
+        let shard_config = ShardConfig {
+            node_id,
+            run_id: node.environment.run_id,
+            worker: index,
+            worker_count,
+            group_count,
+            seed: shard_seed,
+            row_cache_bytes: budgets.row_cache_bytes,
+            log_cache_bytes: budgets.log_bytes,
+            unsaved_budget_bytes: budgets.unsaved_bytes,
+            read_budget_bytes: budgets.stored_read_bytes,
+        };
+        let mut shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
+        let router = RouterHandle::new(RouterConfig {
+            node_id,
+            worker: index,
+            group_count,
+            seed: router_seed,
+            memory_budget_bytes: budgets.router_bytes,
+        });
+        for (group, replicas) in shared.placement.iter() {
+            router.set_replicas(group, replicas);
+            if group.get_worker(worker_count) == index {
+                shard.set_target(group, replicas);
+            }
+        }
+        let context = ShardContext {
+            shard,
+            router,
+            staged_snapshots: BTreeMap::new(),
+            proposals: Proposals::default(),
+        };
+        let wal = WorkerWal::new(shared.wal.clone(), index.into());
+        Self { node, shared, index, context, wal, start_time: Instant::now() }
+    }
+
+    /// Returns the router, through which this thread's clients reach all streams.
+    pub fn get_router(&self) -> RouterHandle {
+        self.context.router.clone()
+    }
+
+    /// Runs one turn in each poll, and never completes. Other tasks of the thread run between turns.
+    pub async fn run(mut self, sender: impl PeerSender) {
+        let local = Dispatcher::new(self.node.mailboxes.clone(), self.index);
+        let mut outbox = WorkerOutbox { node_id: self.node.config.node_id, local, remote: sender };
+        let mut events = Vec::new();
+        let mut tick_timer = pin!(sleep_until(Instant::now()));
+        self.context.router.set_waker(poll_fn(|task| Poll::Ready(task.waker().clone())).await);
+        poll_fn(|task| {
+            self.node.mailboxes.take_events(self.index, &mut events, task.waker());
+            let turn_time = Instant::now();
+            let now = turn_time - self.start_time;
+            events.drain(..).for_each(|event| self.handle_event(event, now, &mut outbox));
+            while tick_timer.as_mut().poll(task).is_ready() {
+                tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
+                self.tick(now);
+            }
+            self.flush(now, &mut events, &mut outbox);
+            if self.context.shard.has_pending_work() {
+                task.waker().wake_by_ref();
+            }
+            Poll::Pending
+        })
+        .await
+    }
+
+    fn tick(&mut self, now: Duration) {
+        let is_over_budget =
+            self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
+        self.context.shard.set_condition(NodeCondition {
+            is_full: is_over_budget || self.shared.is_disk_full.load(Ordering::Relaxed),
+            declines_leadership: self.shared.declines_leadership.load(Ordering::Relaxed),
+        });
+        self.context.shard.tick(now, self.node.get_wall_time());
+        self.context.router.tick(now);
+    }
+
+    fn flush(&mut self, now: Duration, events: &mut Vec<Event>, outbox: &mut WorkerOutbox<impl PeerSender>) {
+        // The router goes first, so that its requests to this shard join this turn's WAL batch.
+        self.context.router.flush(outbox);
+        self.handle_own_events(now, events, outbox);
+        self.context.shard.flush(now, &mut self.wal, outbox);
+        start_jobs(&self.node, &self.shared, self.index.into(), &mut self.context);
+        self.handle_own_events(now, events, outbox);
+        outbox.local.flush();
+        outbox.remote.flush();
+    }
+
+    /// Delivers the messages between this worker's router and shard, without the mailbox.
+    fn handle_own_events(
+        &mut self,
+        now: Duration,
+        events: &mut Vec<Event>,
+        outbox: &mut WorkerOutbox<impl PeerSender>,
+    ) {
+        outbox.local.take_own_events(events);
+        events.drain(..).for_each(|event| self.handle_event(event, now, outbox));
+    }
+
+    fn handle_event(&mut self, event: Event, now: Duration, outbox: &mut impl Outbox) {
+        match event {
+            Event::Message(source, message) => self.handle_message(source, message, now, outbox),
+            Event::LinkReset(node) => {
+                self.context.shard.handle_link_reset(node, now);
+                self.context.router.handle_link_reset(node, now);
+                if self.index == SERVICE_WORKER {
+                    self.shared.snapshots.handle_link_reset(node);
+                }
+            }
+            Event::WalSynced(sequence) => {
+                self.wal.handle_synced(sequence);
+                self.context.shard.handle_wal_synced(sequence);
+            }
+            Event::Send(destination, message) => outbox.send(destination, message),
+            Event::Call(call) => call(&mut self.context),
+        }
+    }
+
+    fn handle_message(&mut self, source: NodeId, message: Message, now: Duration, outbox: &mut impl Outbox) {
+        let ShardContext { shard, router, .. } = &mut self.context;
+        match message {
+            Message::Raft { .. }
+            | Message::Request { .. }
+            | Message::Unsubscribe { .. }
+            | Message::Heartbeat(_) => {
+                shard.receive(source, message, now);
+            }
+            Message::Reply { .. } | Message::Push { .. } | Message::SubscriptionsLost { .. } => {
+                router.receive(source, message, now);
+            }
+            Message::Ping { worker } => {
+                shard.receive(source, message, now);
+                outbox.send(source, Message::Pong { worker, run_id: self.node.environment.run_id });
+            }
+            Message::Pong { .. } => {
+                shard.receive(source, message.clone(), now);
+                router.receive(source, message, now);
+            }
+            Message::Snapshot(payload) => self.shared.snapshots.receive(source, payload),
+            Message::Control(_) => tracing::debug!(%source, "ignoring a control message"),
+        }
+    }
+}

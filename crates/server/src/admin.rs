@@ -1,0 +1,106 @@
+//! `/healthz`, `/readyz`, `/metrics` and `/v1/cluster/*`.
+
+use std::fmt::Display;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::{Method, StatusCode};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tailwater_gateway::{AdminRequest, AdminResponse};
+use tailwater_node::InitError;
+
+use crate::metrics::render_metrics;
+use crate::process::{Phase, Server};
+
+const DEFAULT_GROUP_COUNT: u32 = 3072;
+/// How long a successful `init` waits for this node's workers, so that the next request reaches one.
+const INIT_START_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct InitRequest {
+    groups: Option<u32>,
+    replicas: Option<u8>,
+}
+
+/// Returns `None` for an unknown path.
+pub(crate) async fn handle_admin_request(
+    server: Arc<Server>,
+    request: AdminRequest,
+) -> Option<AdminResponse> {
+    let is_read = matches!(request.method, Method::GET | Method::HEAD);
+    Some(match request.path.trim_end_matches('/') {
+        "/healthz" if is_read => build_text("text/plain", "ok\n".into()),
+        "/readyz" if is_read => check_readiness(&server).await,
+        "/metrics" if is_read => build_text("text/plain; version=0.0.4", render_metrics(&server).await),
+        "/v1/cluster/status" if is_read => build_json(&server.node.get_cluster_status().await),
+        "/v1/cluster/init" if request.method == Method::POST => {
+            initialize_cluster(&server, &request.body).await
+        }
+        path @ ("/healthz" | "/readyz" | "/metrics" | "/v1/cluster/status" | "/v1/cluster/init") => {
+            build_problem(405, "method_not_allowed", format!("{path} does not support {}", request.method))
+        }
+        _ => return None,
+    })
+}
+
+/// Explains why a starting node does not serve streams.
+pub(crate) fn describe_startup(server: &Server) -> &'static str {
+    match server.node.get_descriptor() {
+        Some(_) => "the node is recovering its data directory",
+        None => "the node has no cluster; run `tailwater cluster init` or start its seeds",
+    }
+}
+
+async fn check_readiness(server: &Server) -> AdminResponse {
+    let phase = *server.phase.borrow();
+    let cause = match phase {
+        Phase::Starting => describe_startup(server).into(),
+        Phase::Draining => "the node is shutting down".into(),
+        Phase::Serving => match server.node.get_stats().await.missing_voter_count {
+            0 => return build_text("text/plain", "ok\n".into()),
+            replica_count => format!("{replica_count} replicas are not verified yet"),
+        },
+    };
+    build_problem(503, "not_ready", cause)
+}
+
+async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
+    let request: InitRequest = match serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
+        Ok(request) => request,
+        Err(error) => return build_problem(400, "invalid_cluster", error),
+    };
+    match server
+        .node
+        .initialize_cluster(request.groups.unwrap_or(DEFAULT_GROUP_COUNT), request.replicas)
+        .await
+    {
+        Ok(descriptor) => {
+            tokio::time::timeout(INIT_START_TIMEOUT, server.wait_for_workers()).await.ok();
+            build_json(&json!({
+                "cluster_id": descriptor.cluster_id.to_string(),
+                "groups": descriptor.group_count,
+                "replicas": descriptor.replica_count,
+                "node_count": descriptor.nodes.len(),
+            }))
+        }
+        Err(error @ InitError::Invalid(_)) => build_problem(400, "invalid_cluster", error),
+        Err(error @ InitError::AlreadyInitialized { .. }) => build_problem(409, "already_initialized", error),
+        Err(error @ InitError::SeedUnavailable { .. }) => build_problem(503, "seed_unavailable", error),
+    }
+}
+
+fn build_text(content_type: &'static str, body: String) -> AdminResponse {
+    AdminResponse { status: 200, content_type, body: body.into() }
+}
+
+fn build_json(value: &impl Serialize) -> AdminResponse {
+    build_text("application/json", serde_json::to_string(value).expect("all map keys are strings"))
+}
+
+pub(crate) fn build_problem(status: u16, code: &str, detail: impl Display) -> AdminResponse {
+    let title = StatusCode::from_u16(status).ok().and_then(|status| status.canonical_reason());
+    let body = json!({ "title": title, "status": status, "code": code, "detail": detail.to_string() });
+    AdminResponse { status, content_type: "application/problem+json", body: body.to_string().into() }
+}

@@ -1,0 +1,85 @@
+//! The accept loops of the client port and the peer port.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use crate::process::Server;
+use crate::startup_http::serve_startup_connection;
+use crate::transport::{MessageRoute, serve_peer_connection};
+
+/// The kernel caps this at `net.core.somaxconn`.
+const LISTEN_BACKLOG: u32 = 65_535;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Most peer connections that are in their handshake or a control call.
+const MAX_PENDING_PEER_CONNECTIONS: usize = 1024;
+/// How long a message connection waits for this node's workers. Founders start almost together,
+/// and refusing each other would lose their first election messages.
+const WORKER_START_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Binds `address`, the value of the setting `key`.
+pub(crate) fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let bind = || {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        socket.listen(LISTEN_BACKLOG)
+    };
+    bind().with_context(|| format!("cannot listen on {key} {address}"))
+}
+
+/// Waits out errors such as the limit on open files.
+async fn accept_connection(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => return stream,
+            Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// Gives each client connection to the worker that has the fewest.
+pub(crate) async fn accept_clients(listener: TcpListener, server: Arc<Server>) {
+    loop {
+        let stream = accept_connection(&listener).await;
+        match server.get_workers().iter().min_by_key(|worker| worker.get_connection_count()) {
+            Some(worker) => worker.add_client(stream).await,
+            None => drop(tokio::spawn(serve_startup_connection(stream, server.clone()))),
+        }
+    }
+}
+
+pub(crate) async fn accept_peers(listener: TcpListener, server: Arc<Server>) {
+    let permits = Arc::new(Semaphore::new(MAX_PENDING_PEER_CONNECTIONS));
+    loop {
+        let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let stream = accept_connection(&listener).await;
+        let server = server.clone();
+        tokio::spawn(async move {
+            let node = &server.node;
+            let handle_control = |request: Bytes| async move { node.handle_control_request(&request).await };
+            serve_peer_connection(stream, find_route(&server), handle_control, &server.transport_metrics)
+                .await;
+            drop(permit);
+        });
+    }
+}
+
+async fn find_route(server: &Server) -> Option<MessageRoute> {
+    let workers = timeout(WORKER_START_TIMEOUT, server.wait_for_workers()).await.ok()?;
+    Some(MessageRoute {
+        cluster_id: server.node.get_descriptor()?.cluster_id,
+        node_id: server.settings.node_id,
+        workers: workers.iter().map(|worker| worker.peer_connections.clone()).collect(),
+    })
+}

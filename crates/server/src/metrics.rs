@@ -1,0 +1,133 @@
+//! Renders `/metrics` in the Prometheus text format.
+
+use std::fmt::Write;
+use std::sync::atomic::Ordering;
+
+use tailwater_gateway::{GatewayMetrics, Metric};
+use tailwater_node::{NodeStats, RouterStats, ShardStats};
+
+use crate::process::Server;
+use crate::transport::TransportMetrics;
+
+#[derive(Default)]
+struct Exposition(String);
+
+impl Exposition {
+    /// A name that ends in `_total` is a counter; any other is a gauge.
+    fn add(&mut self, name: &str, help: &str, value: u64) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let name = format!("tailwater_{name}");
+        writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}")
+            .expect("a string accepts any text");
+    }
+}
+
+pub(crate) async fn render_metrics(server: &Server) -> String {
+    let mut output = Exposition::default();
+    add_node_metrics(&mut output, &server.node.get_stats().await);
+    add_gateway_metrics(&mut output, server);
+    add_transport_metrics(&mut output, &server.transport_metrics);
+    for (name, help, value) in server.node.list_tiering_counters() {
+        output.add(&format!("tiering_{name}_total"), help, value);
+    }
+    if let Some(byte_count) = read_resident_bytes() {
+        output.add("resident_memory_bytes", "Resident memory of the process.", byte_count);
+    }
+    output.add("memory_budget_bytes", "The setting node.memory_budget.", server.settings.memory_budget_bytes);
+    output.add("hot_budget_bytes", "The setting storage.hot_budget.", server.settings.hot_budget_bytes);
+    output.0
+}
+
+fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
+    let sum_shards = |select: fn(&ShardStats) -> u64| stats.shards.iter().map(select).sum();
+    let sum_routers =
+        |select: fn(&RouterStats) -> usize| stats.routers.iter().map(select).sum::<usize>() as u64;
+    for (name, help, value) in [
+        ("replicas", "Replicas on this node.", sum_shards(|s| s.replica_count as u64)),
+        ("leaders", "Groups that this node leads.", sum_shards(|s| s.leader_count as u64)),
+        (
+            "unverified_replicas",
+            "Replicas that must rejoin before they vote.",
+            stats.missing_voter_count as u64,
+        ),
+        ("subscriptions", "Subscriptions to streams led here.", sum_shards(|s| s.subscription_count as u64)),
+        ("unsaved_bytes", "Applied changes in no checkpoint.", sum_shards(|s| s.unsaved_bytes as u64)),
+        ("raft_log_bytes", "Raft log entries in memory.", sum_shards(|s| s.log_bytes as u64)),
+        ("raft_applied_entries_total", "Log entries applied.", sum_shards(|s| s.applied_entry_count)),
+        ("raft_campaigns_total", "Pre-votes started.", sum_shards(|s| s.campaign_count)),
+        ("raft_elections_won_total", "Elections won.", sum_shards(|s| s.won_election_count)),
+        ("raft_transfers_total", "Leadership transfers started.", sum_shards(|s| s.transfer_count)),
+        ("raft_snapshots_total", "Snapshots installed.", sum_shards(|s| s.installed_snapshot_count)),
+        ("refused_writes_total", "Writes refused by a budget.", sum_shards(|s| s.refused_write_count)),
+        ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
+        ("router_requests", "Requests that wait for a leader's reply.", sum_routers(|r| r.request_count)),
+        (
+            "router_subscriptions",
+            "Subscriptions of this node's routers.",
+            sum_routers(|r| r.subscription_count),
+        ),
+        ("router_window_bytes", "Recent bytes held for tails.", sum_routers(|r| r.window_bytes)),
+        (
+            "untiered_bytes",
+            "Checkpointed bytes that are in no object, compressed.",
+            stats.store.untiered_bytes,
+        ),
+        ("hot_bytes", "Stream bytes on local disk, compressed.", stats.store.live_bytes),
+        ("hot_file_bytes", "Size of the files that hold those bytes.", stats.store.hot_file_bytes),
+        ("wal_bytes", "Size of the WAL files that cannot be recycled yet.", stats.wal_bytes),
+        ("wal_syncs_total", "WAL group commits.", stats.wal_sync_count),
+        ("checkpoints_total", "Checkpoints written.", stats.checkpoint_count),
+    ] {
+        output.add(name, help, value);
+    }
+}
+
+fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
+    let mut add_sum = |name, help, select: fn(&GatewayMetrics) -> &Metric| {
+        let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
+        output.add(name, help, workers.map(|metrics| select(metrics).get_value()).sum());
+    };
+    add_sum("http_connections", "Open client connections.", |m| &m.open_connections);
+    add_sum("http_tails", "Open SSE responses and waiting long-polls.", |m| &m.open_tails);
+    add_sum("http_request_buffer_bytes", "Bytes held for request bodies.", |m| &m.buffered_request_bytes);
+    add_sum("http_response_buffer_bytes", "Bytes held for catch-up responses.", |m| {
+        &m.buffered_response_bytes
+    });
+    add_sum("http_refused_connections_total", "Connections refused at the limit.", |m| {
+        &m.refused_connections
+    });
+    add_sum("http_timed_out_connections_total", "Connections closed by a timeout.", |m| {
+        &m.timed_out_connections
+    });
+    add_sum("http_requests_total", "Requests received.", |m| &m.requests);
+    add_sum("http_client_errors_total", "Responses with a 4xx status.", |m| &m.client_errors);
+    add_sum("http_server_errors_total", "Responses with a 5xx status.", |m| &m.server_errors);
+    add_sum("appends_total", "Appends acknowledged, without duplicates.", |m| &m.appends);
+    add_sum("appended_bytes_total", "Bytes in those appends.", |m| &m.appended_bytes);
+    add_sum("duplicate_appends_total", "Appends answered as duplicates.", |m| &m.duplicate_appends);
+    add_sum("reads_total", "Catch-up and long-poll responses.", |m| &m.reads);
+    add_sum("sse_events_total", "SSE data events.", |m| &m.sse_events);
+    add_sum("delivered_bytes_total", "Stream bytes sent to readers.", |m| &m.delivered_bytes);
+}
+
+fn add_transport_metrics(output: &mut Exposition, metrics: &TransportMetrics) {
+    for (name, help, counter) in [
+        ("peer_sent_bytes_total", "Bytes written to peer connections.", &metrics.sent_bytes),
+        ("peer_writes_total", "Writes to peer connections.", &metrics.write_count),
+        ("peer_link_resets_total", "Outgoing peer connections that failed.", &metrics.reset_count),
+        (
+            "peer_rejected_connections_total",
+            "Failed incoming handshakes.",
+            &metrics.rejected_connection_count,
+        ),
+    ] {
+        output.add(name, help, counter.load(Ordering::Relaxed));
+    }
+}
+
+/// Returns `None` on a system without `/proc`.
+fn read_resident_bytes() -> Option<u64> {
+    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
+    Some(page_count * rustix::param::page_size() as u64)
+}

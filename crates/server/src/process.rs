@@ -1,0 +1,199 @@
+//! The life of a node process: start, serve, and stop on a signal or a fatal error.
+
+use std::io::IsTerminal;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::select_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tailwater_node::{Node, NodeError, WalCommitter};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{sleep, timeout};
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::listeners::{accept_clients, accept_peers, bind_listener};
+use crate::transport::TransportMetrics;
+use crate::worker_thread::{WorkerHandle, start_worker_thread};
+use crate::{Settings, wiring};
+
+const SERVICE_THREAD_COUNT: usize = 2;
+/// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// Whether a node process accepts stream requests.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// The node has no cluster yet, or is recovering.
+    Starting,
+    Serving,
+    Draining,
+}
+
+/// The state that all threads of the process share.
+pub(crate) struct Server {
+    pub node: Arc<Node>,
+    pub settings: Settings,
+    pub transport_metrics: Arc<TransportMetrics>,
+    pub phase: watch::Sender<Phase>,
+    /// Set before `phase` leaves [`Phase::Starting`].
+    pub workers: OnceLock<Vec<WorkerHandle>>,
+    pub service_runtime: tokio::runtime::Handle,
+}
+
+impl Server {
+    pub async fn wait_for_workers(&self) -> &[WorkerHandle] {
+        self.phase
+            .subscribe()
+            .wait_for(|phase| *phase != Phase::Starting)
+            .await
+            .expect("self holds the sender");
+        self.get_workers()
+    }
+
+    /// Returns no workers while the node is starting.
+    pub fn get_workers(&self) -> &[WorkerHandle] {
+        self.workers.get().map_or(&[], Vec::as_slice)
+    }
+}
+
+/// Runs a node until SIGTERM, SIGINT or a fatal error. Its threads end with the process, so the
+/// caller must then exit. Also installs the process's logger and panic hook.
+pub fn run_server(settings: Settings) -> anyhow::Result<()> {
+    configure_process();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(SERVICE_THREAD_COUNT)
+        .thread_name("service")
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(serve_until_stopped(settings));
+    // Dropping the runtime could wait for a hung disk, and would fail tasks that workers still await.
+    std::mem::forget(runtime);
+    result
+}
+
+fn configure_process() {
+    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).try_init().ok();
+
+    // A node with a dead thread would still send heartbeats, so a panic stops the process in every build.
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::abort();
+    }));
+
+    let limit = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+async fn serve_until_stopped(settings: Settings) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let disk = wiring::lock_data_directory(&settings)?;
+    let client_listener = bind_listener("http.listen", settings.http_listen)?;
+    let peer_listener = bind_listener("peer.listen", settings.peer_listen)?;
+    let (http_address, peer_address) = (client_listener.local_addr()?, peer_listener.local_addr()?);
+    let describe_node = format!("node {} in {}", settings.node_id, settings.data_directory.display());
+    let server = Arc::new(Server {
+        node: wiring::open_node(&settings, disk, peer_address)
+            .with_context(|| format!("cannot start {describe_node}"))?,
+        settings,
+        transport_metrics: Arc::default(),
+        phase: watch::Sender::new(Phase::Starting),
+        workers: OnceLock::new(),
+        service_runtime: tokio::runtime::Handle::current(),
+    });
+    tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
+    let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
+    tokio::spawn(accept_peers(peer_listener, server.clone()));
+
+    let node_task = tokio::spawn(run_node(server.clone()));
+    let wait_for_signal = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        drain_node(&server, client_acceptor.abort_handle()).await;
+    };
+    tokio::select! {
+        result = node_task => result?.with_context(|| format!("stopped {describe_node}")),
+        () = wait_for_signal => Ok(()),
+    }
+}
+
+/// Joins the cluster, recovers and starts all threads. Returns only on a fatal error.
+async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
+    let node = server.node.clone();
+    if node.get_descriptor().is_none() {
+        tracing::info!(
+            "the data directory is empty; waiting for `tailwater cluster init` or a seed's cluster"
+        );
+    }
+    let cluster_id = node.wait_for_cluster().await?.cluster_id;
+    let parts = tokio::task::spawn_blocking(move || node.recover()).await??;
+
+    let mut threads = vec![start_thread("wal", move || run_wal_committer(parts.wal_committer))?];
+    for service in parts.services {
+        let runtime = server.service_runtime.clone();
+        threads.push(start_thread(service.get_name(), move || {
+            if service.is_background() {
+                lower_thread_priority(BACKGROUND_NICENESS);
+            }
+            runtime.block_on(service.run())
+        })?);
+    }
+    let mut workers = Vec::new();
+    for worker in parts.workers {
+        workers.push(start_worker_thread(server.clone(), worker)?);
+    }
+    server.workers.get_or_init(|| workers);
+    server.phase.send_replace(Phase::Serving);
+    tracing::info!(%cluster_id, worker_count = server.settings.worker_count, "serving");
+    Ok(select_all(threads).await.0??)
+}
+
+/// Runs `body` on a new thread, and returns a receiver of its result.
+fn start_thread(
+    name: &str,
+    body: impl FnOnce() -> Result<(), NodeError> + Send + 'static,
+) -> std::io::Result<oneshot::Receiver<Result<(), NodeError>>> {
+    let (sender, receiver) = oneshot::channel();
+    std::thread::Builder::new().name(name.into()).spawn(move || sender.send(body()).ok())?;
+    Ok(receiver)
+}
+
+fn run_wal_committer(mut committer: WalCommitter) -> Result<(), NodeError> {
+    while committer.wait_for_work() {
+        committer.commit_pending()?;
+    }
+    Ok(())
+}
+
+/// Hands over leadership and finishes open requests. Nothing needs saving: everything that was
+/// acknowledged is in the WAL.
+async fn drain_node(server: &Server, client_acceptor: tokio::task::AbortHandle) {
+    tracing::info!("shutting down");
+    client_acceptor.abort();
+    if *server.phase.borrow() != Phase::Serving {
+        return;
+    }
+    server.phase.send_replace(Phase::Draining);
+    if timeout(DRAIN_TIMEOUT, server.node.hand_over_leadership()).await.is_err() {
+        tracing::warn!("stopping before all leadership was handed over");
+    }
+    let wait_for_clients = async {
+        while server.get_workers().iter().any(|worker| worker.get_connection_count() > 0) {
+            sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    };
+    if timeout(DRAIN_TIMEOUT, wait_for_clients).await.is_err() {
+        tracing::warn!("stopping with open client connections");
+    }
+}

@@ -1,0 +1,303 @@
+//! Settings from a TOML file, `TAILWATER_*` variables and `--set`, in ascending order of precedence.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use tailwater_tiering::ObjectStoreConfig;
+use tailwater_types::NodeId;
+use tailwater_types::limits::MAX_WORKER_COUNT;
+
+const VARIABLE_PREFIX: &str = "TAILWATER_";
+/// Variables of the client commands, which may share an environment with a server.
+const CLIENT_VARIABLES: [&str; 2] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN"];
+/// Valid keys that nothing reads: objects are not compacted or deleted, and retention removes nothing.
+const INACTIVE_DURATION_KEYS: [&str; 4] =
+    ["tiering.compaction_interval", "tiering.gc_grace", "tiering.gc_interval", "streams.retention"];
+const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(64);
+
+/// Why the settings cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum SettingsError {
+    /// The file cannot be read or is not TOML.
+    #[error("cannot load {path}: {cause}")]
+    File {
+        /// The file.
+        path: PathBuf,
+        /// The I/O or syntax error.
+        cause: String,
+    },
+    /// A `--set` argument has no `=`.
+    #[error("--set {0:?}: expected KEY=VALUE")]
+    Assignment(String),
+    /// No setting has this name.
+    #[error("unknown setting {name:?} in {origin}")]
+    UnknownKey {
+        /// The key or variable name.
+        name: String,
+        /// Where it was given.
+        origin: String,
+    },
+    /// A value is malformed, out of range or missing.
+    #[error("invalid setting {key}: {cause}")]
+    Value {
+        /// The key.
+        key: &'static str,
+        /// What is wrong.
+        cause: String,
+    },
+}
+
+/// The settings of one node. `docs/configuration.md` describes each key.
+#[derive(Clone)]
+pub struct Settings {
+    pub(crate) node_id: NodeId,
+    pub(crate) data_directory: PathBuf,
+    pub(crate) zone: String,
+    pub(crate) worker_count: usize,
+    pub(crate) memory_budget_bytes: u64,
+    pub(crate) http_listen: SocketAddr,
+    pub(crate) long_poll_timeout: Duration,
+    pub(crate) peer_listen: SocketAddr,
+    /// By default, the bound address of the peer listener.
+    pub(crate) peer_advertise: Option<String>,
+    pub(crate) seeds: Vec<String>,
+    pub(crate) hot_budget_bytes: u64,
+    pub(crate) flush_interval: Duration,
+    pub(crate) hot_retention: Duration,
+    /// Its `url` is empty only on a single node, which then stores objects in its data directory.
+    pub(crate) object_store: ObjectStoreConfig,
+}
+
+impl Settings {
+    /// Merges the file at `path`, the environment `variables` and the `KEY=VALUE` `assignments`.
+    pub fn load(
+        path: Option<&Path>,
+        variables: impl IntoIterator<Item = (String, String)>,
+        assignments: &[String],
+    ) -> Result<Self, SettingsError> {
+        let mut values = RawValues::default();
+        if let Some(path) = path {
+            let build_error =
+                |cause: &dyn Display| SettingsError::File { path: path.into(), cause: cause.to_string() };
+            let text = std::fs::read_to_string(path).map_err(|error| build_error(&error))?;
+            let table = text.parse().map_err(|error| build_error(&error))?;
+            values.add_table("", table, &path.display().to_string());
+        }
+        values.add_variables(variables);
+        for assignment in assignments {
+            let (key, value) =
+                assignment.split_once('=').ok_or_else(|| SettingsError::Assignment(assignment.clone()))?;
+            values.add(key.trim(), value.to_owned(), "--set");
+        }
+        let settings = Self::parse(&mut values)?;
+        values.reject_remaining_keys()?;
+        settings.validate()?;
+        Ok(settings)
+    }
+
+    fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        for key in INACTIVE_DURATION_KEYS {
+            values.take::<humantime::Duration>(key)?;
+        }
+        Ok(Self {
+            node_id: NodeId(values.take("node.id")?.unwrap_or(1)),
+            data_directory: values.take("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
+            zone: values.take("node.zone")?.unwrap_or_else(|| "default".into()),
+            worker_count: values.take("node.threads")?.unwrap_or(core_count.min(MAX_WORKER_COUNT)),
+            memory_budget_bytes: values.take("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64(),
+            http_listen: values.take("http.listen")?.unwrap_or(loopback_address(4437)),
+            long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
+            peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
+            peer_advertise: values.take("peer.advertise")?,
+            seeds: split_list(&values.take::<String>("cluster.seeds")?.unwrap_or_default()),
+            hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
+            flush_interval: values.take_duration("tiering.flush_interval", 60)?,
+            hot_retention: values.take_duration("tiering.hot_retention", 600)?,
+            object_store: ObjectStoreConfig {
+                url: values.take("object_store.url")?.unwrap_or_default(),
+                endpoint: values.take("object_store.endpoint")?,
+                region: values.take("object_store.region")?,
+                access_key_id: values.take("object_store.access_key_id")?,
+                secret_access_key: values.take("object_store.secret_access_key")?,
+                use_ambient_credentials: values
+                    .take("object_store.use_ambient_credentials")?
+                    .unwrap_or(false),
+            },
+        })
+    }
+
+    fn validate(&self) -> Result<(), SettingsError> {
+        let reject = |key, cause: String| Err(SettingsError::Value { key, cause });
+        if !(1..=MAX_WORKER_COUNT).contains(&self.worker_count) {
+            return reject(
+                "node.threads",
+                format!("{} is not in 1 to {MAX_WORKER_COUNT}", self.worker_count),
+            );
+        }
+        if self.memory_budget_bytes < MIN_MEMORY_BUDGET.as_u64() {
+            let cause = format!("{} bytes is below {MIN_MEMORY_BUDGET}", self.memory_budget_bytes);
+            return reject("node.memory_budget", cause);
+        }
+        for (key, is_zero) in [
+            ("storage.hot_budget", self.hot_budget_bytes == 0),
+            ("http.long_poll_timeout", self.long_poll_timeout.is_zero()),
+            ("tiering.flush_interval", self.flush_interval.is_zero()),
+        ] {
+            if is_zero {
+                return reject(key, "expected a value above zero".into());
+            }
+        }
+        let seeds = self.seeds.iter().map(|seed| ("cluster.seeds", seed));
+        for (key, address) in
+            seeds.chain(self.peer_advertise.iter().map(|address| ("peer.advertise", address)))
+        {
+            if !is_host_and_port(address) {
+                return reject(key, format!("{address:?} is not host:port"));
+            }
+        }
+        if self.peer_listen.ip().is_unspecified() && self.peer_advertise.is_none() {
+            return reject("peer.advertise", format!("required because peer.listen is {}", self.peer_listen));
+        }
+        if self.seeds.len() > 1 && self.object_store.url.is_empty() {
+            return reject("object_store.url", "required because cluster.seeds names several nodes".into());
+        }
+        Ok(())
+    }
+}
+
+fn split_list(text: &str) -> Vec<String> {
+    text.split(',').map(str::trim).filter(|item| !item.is_empty()).map(String::from).collect()
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address
+        .rsplit_once(':')
+        .is_some_and(|(host, port)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok())
+}
+
+struct RawValue {
+    /// The key or variable name as it was written.
+    name: String,
+    text: String,
+    origin: String,
+}
+
+/// Unparsed values. They are indexed by key with `.` replaced by `_`, which is all that a variable
+/// name preserves.
+#[derive(Default)]
+struct RawValues(BTreeMap<String, RawValue>);
+
+impl RawValues {
+    fn add(&mut self, key: &str, text: String, origin: &str) {
+        self.0.insert(key.replace('.', "_"), RawValue { name: key.into(), text, origin: origin.into() });
+    }
+
+    fn add_table(&mut self, prefix: &str, table: toml::Table, origin: &str) {
+        let to_text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        for (name, value) in table {
+            let key = format!("{prefix}{name}");
+            match value {
+                toml::Value::Table(table) => self.add_table(&format!("{key}."), table, origin),
+                toml::Value::Array(items) => {
+                    self.add(&key, items.iter().map(to_text).collect::<Vec<_>>().join(","), origin);
+                }
+                value => self.add(&key, to_text(&value), origin),
+            }
+        }
+    }
+
+    fn add_variables(&mut self, variables: impl IntoIterator<Item = (String, String)>) {
+        for (name, text) in variables {
+            if let Some(key) = name.strip_prefix(VARIABLE_PREFIX)
+                && !CLIENT_VARIABLES.contains(&name.as_str())
+            {
+                self.0.insert(
+                    key.to_ascii_lowercase(),
+                    RawValue { name, text, origin: "the environment".into() },
+                );
+            }
+        }
+    }
+
+    fn take<T: FromStr<Err: Display>>(&mut self, key: &'static str) -> Result<Option<T>, SettingsError> {
+        let Some(RawValue { text, origin, .. }) = self.0.remove(&key.replace('.', "_")) else {
+            return Ok(None);
+        };
+        let build_error =
+            |error| SettingsError::Value { key, cause: format!("{text:?} in {origin}: {error}") };
+        text.trim().parse().map(Some).map_err(build_error)
+    }
+
+    fn take_duration(&mut self, key: &'static str, default_seconds: u64) -> Result<Duration, SettingsError> {
+        Ok(self.take::<humantime::Duration>(key)?.map_or(Duration::from_secs(default_seconds), Into::into))
+    }
+
+    fn reject_remaining_keys(self) -> Result<(), SettingsError> {
+        match self.0.into_values().next() {
+            Some(RawValue { name, origin, .. }) => Err(SettingsError::UnknownKey { name, origin }),
+            None => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(file: &str, variables: &[(&str, &str)], assignments: &[&str]) -> Result<Settings, SettingsError> {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("node.toml");
+        std::fs::write(&path, file).unwrap();
+        let variables = variables.iter().map(|&(name, value)| (name.to_owned(), value.to_owned()));
+        Settings::load(
+            Some(&path),
+            variables,
+            &assignments.iter().map(|&text| text.into()).collect::<Vec<_>>(),
+        )
+    }
+
+    #[test]
+    fn prefer_assignments_to_variables_to_file() {
+        let file = "\u{feff}[node]\r\nid = 7\r\nzone = 'a'\r\nthreads = 2\r\n[cluster]\r\nseeds = ['a:1', 'b:2']\r\n";
+        let variables = [
+            ("TAILWATER_NODE_ZONE", "b"),
+            ("TAILWATER_NODE_THREADS", "3"),
+            ("TAILWATER_OBJECT_STORE_URL", "s3://bucket"),
+            ("TAILWATER_ENDPOINT", "ignored"),
+            ("HOME", "ignored"),
+        ];
+        let assignments = ["node.threads=4", "storage.hot_budget=64MiB", "tiering.hot_retention=0s"];
+        let settings = load(file, &variables, &assignments).unwrap();
+        assert_eq!((settings.node_id, settings.zone.as_str(), settings.worker_count), (NodeId(7), "b", 4));
+        assert_eq!(settings.seeds, ["a:1", "b:2"]);
+        assert_eq!(settings.object_store.url, "s3://bucket");
+        assert_eq!((settings.hot_budget_bytes, settings.hot_retention), (64 << 20, Duration::ZERO));
+        assert!(settings.http_listen.ip().is_loopback() && settings.peer_listen.ip().is_loopback());
+    }
+
+    #[test]
+    fn name_the_cause_of_each_error() {
+        for (result, expected_text) in [
+            (load("[node]\nthread = 2", &[], &[]), "unknown setting \"node.thread\""),
+            (load("", &[("TAILWATER_NODE_THREAD", "2")], &[]), "unknown setting \"TAILWATER_NODE_THREAD\""),
+            (load("", &[], &["fsync=false"]), "unknown setting \"fsync\""),
+            (load("", &[], &["node.id"]), "expected KEY=VALUE"),
+            (load("[node", &[], &[]), "node.toml"),
+            (load("", &[], &["node.threads=0"]), "node.threads"),
+            (load("", &[], &["tiering.flush_interval=soon"]), "tiering.flush_interval"),
+            (load("", &[], &["cluster.seeds=http://a:1"]), "cluster.seeds"),
+            (load("", &[], &["cluster.seeds=a:1,b:1"]), "object_store.url"),
+            (load("", &[], &["peer.listen=0.0.0.0:1"]), "peer.advertise"),
+        ] {
+            let message = result.err().expect(expected_text).to_string();
+            assert!(message.contains(expected_text), "{message:?} lacks {expected_text:?}");
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Serves the client port until the workers run: administrative paths work, all others get 503.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{CONTENT_TYPE, RETRY_AFTER};
+use http::{Request, Response};
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use tailwater_gateway::{AdminRequest, AdminResponse};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use crate::admin::{build_problem, describe_startup, handle_admin_request};
+use crate::process::Server;
+
+const MAX_BODY_BYTES: usize = 64 << 10;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Ends the connection as early as possible, so that the client's next one reaches a worker.
+pub(crate) async fn serve_startup_connection(stream: TcpStream, server: Arc<Server>) {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().keep_alive(false);
+    let has_request = tokio::sync::Notify::new();
+    let service = service_fn(|request| {
+        has_request.notify_one();
+        handle_request(server.clone(), request)
+    });
+    let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+    let serve = async {
+        tokio::select! {
+            _ = &mut connection => return,
+            () = has_request.notified() => connection.as_mut().graceful_shutdown(),
+        }
+        connection.await.ok();
+    };
+    timeout(CONNECTION_TIMEOUT, serve).await.ok();
+}
+
+async fn handle_request(
+    server: Arc<Server>,
+    request: Request<Incoming>,
+) -> Result<Response<Full<Bytes>>, Infallible> {
+    let (parts, body) = request.into_parts();
+    let mut response = None;
+    if let Ok(body) = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(drop) {
+        let (path, query) = (parts.uri.path().into(), parts.uri.query().unwrap_or_default().into());
+        let request = AdminRequest { method: parts.method, path, query, body: body.to_bytes() };
+        response = handle_admin_request(server.clone(), request).await;
+    }
+    let AdminResponse { status, content_type, body } =
+        response.unwrap_or_else(|| build_problem(503, "not_ready", describe_startup(&server)));
+    let mut builder = Response::builder().status(status).header(CONTENT_TYPE, content_type);
+    if status == 503 {
+        builder = builder.header(RETRY_AFTER, "1");
+    }
+    Ok(builder.body(Full::new(body)).expect("the status and headers are valid"))
+}

@@ -1,0 +1,189 @@
+//! Length-prefixed, checksummed frames.
+
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use crc_fast::CrcAlgorithm;
+use serde::Serialize;
+use tailwater_types::codec;
+use tailwater_types::limits::MAX_MESSAGE_BYTES;
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+const HEADER_BYTES: usize = 8;
+/// A frame ends after the message that takes it past this size.
+const TARGET_FRAME_BYTES: usize = 128 << 10;
+/// Largest payload of a frame of messages.
+pub(super) const MAX_FRAME_BYTES: usize = TARGET_FRAME_BYTES + MAX_MESSAGE_BYTES;
+const MIN_READ_BYTES: usize = 4 << 10;
+const MAX_READ_BYTES: usize = 256 << 10;
+/// An empty buffer that is larger than this is released.
+const MAX_IDLE_BUFFER_BYTES: usize = 512 << 10;
+
+pub(super) fn build_protocol_error(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}
+
+fn compute_checksum(payload: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, payload) as u32
+}
+
+/// Encodes values into frames, and holds the bytes until they are sent.
+#[derive(Default)]
+pub(super) struct FrameWriter {
+    /// Invariant: `sent_offset <= complete_offset <= buffer.len()`.
+    buffer: Vec<u8>,
+    sent_offset: usize,
+    /// The end of the last complete frame. Any later bytes belong to the open frame.
+    complete_offset: usize,
+}
+
+impl FrameWriter {
+    /// Appends `value` to the open frame.
+    pub fn push(&mut self, value: &impl Serialize) {
+        if self.buffer.len() == self.complete_offset {
+            self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
+        }
+        codec::encode_into(value, &mut self.buffer);
+        if self.buffer.len() - self.complete_offset > TARGET_FRAME_BYTES {
+            self.finish_frame();
+        }
+    }
+
+    /// Completes the open frame, if there is one.
+    pub fn finish_frame(&mut self) {
+        if let Some((header, payload)) =
+            self.buffer[self.complete_offset..].split_at_mut_checked(HEADER_BYTES)
+        {
+            assert!(
+                payload.len() <= MAX_FRAME_BYTES,
+                "frame of {} bytes exceeds MAX_FRAME_BYTES",
+                payload.len()
+            );
+            header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
+            header[4..].copy_from_slice(&compute_checksum(payload).to_le_bytes());
+            self.complete_offset = self.buffer.len();
+        }
+    }
+
+    /// Returns the unsent bytes of complete frames.
+    pub fn get_unsent_bytes(&self) -> &[u8] {
+        &self.buffer[self.sent_offset..self.complete_offset]
+    }
+
+    /// Returns the number of unsent bytes, including the open frame.
+    pub fn get_queued_byte_count(&self) -> usize {
+        self.buffer.len() - self.sent_offset
+    }
+
+    /// Records that the first `byte_count` unsent bytes were sent.
+    pub fn advance(&mut self, byte_count: usize) {
+        self.sent_offset += byte_count;
+        // Moving only when at least half is sent keeps the copying linear in the bytes sent.
+        if self.sent_offset >= self.get_queued_byte_count() {
+            self.buffer.drain(..self.sent_offset);
+            self.complete_offset -= self.sent_offset;
+            self.sent_offset = 0;
+        }
+        if self.buffer.is_empty() && self.buffer.capacity() > MAX_IDLE_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+    }
+}
+
+/// Splits a byte stream into verified frames. Memory grows with the bytes received, never with an
+/// announced length.
+pub(super) struct FrameReader {
+    buffer: BytesMut,
+    max_payload_bytes: usize,
+    /// Doubles whenever a read fills it, so that idle connections keep small buffers.
+    read_size: usize,
+}
+
+impl FrameReader {
+    pub fn new(max_payload_bytes: usize) -> Self {
+        Self { buffer: BytesMut::new(), max_payload_bytes, read_size: MIN_READ_BYTES }
+    }
+
+    /// Reads more bytes from `stream`. The end of the stream is an error.
+    pub async fn fill_buffer(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+        self.buffer.reserve(self.read_size);
+        match stream.read_buf(&mut self.buffer).await? {
+            0 => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by peer")),
+            byte_count if byte_count >= self.read_size => {
+                self.read_size = MAX_READ_BYTES.min(2 * self.read_size)
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Removes the next frame from the buffer and returns its payload, if it is complete.
+    pub fn take_frame(&mut self) -> io::Result<Option<BytesMut>> {
+        let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
+        let (length, expected_checksum) = (header.get_u32_le() as usize, header.get_u32_le());
+        if length > self.max_payload_bytes {
+            let limit = self.max_payload_bytes;
+            return Err(build_protocol_error(format!("frame length {length} exceeds the limit of {limit}")));
+        }
+        if self.buffer.len() < HEADER_BYTES + length {
+            return Ok(None);
+        }
+        self.buffer.advance(HEADER_BYTES);
+        let payload = self.buffer.split_to(length);
+        if length > MAX_IDLE_BUFFER_BYTES {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        if compute_checksum(&payload) != expected_checksum {
+            return Err(build_protocol_error(format!("frame of {length} bytes has a wrong checksum")));
+        }
+        Ok(Some(payload))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn preserve_values_across_partial_writes() {
+        let mut random = StdRng::seed_from_u64(1);
+        let (mut writer, mut reader) = (FrameWriter::default(), FrameReader::new(MAX_FRAME_BYTES));
+        let (mut expected_values, mut values) = (Vec::new(), Vec::<String>::new());
+        while expected_values.len() < 500 || writer.get_queued_byte_count() > 0 {
+            if expected_values.len() < 500 {
+                let repeat_count = random.random_range(0..1 << (expected_values.len() % 19));
+                expected_values.push(expected_values.len().to_string().repeat(repeat_count));
+                writer.push(expected_values.last().unwrap());
+            }
+            if random.random_bool(0.3) {
+                writer.finish_frame();
+            }
+            let byte_count = random.random_range(0..=writer.get_unsent_bytes().len());
+            reader.buffer.extend_from_slice(&writer.get_unsent_bytes()[..byte_count]);
+            writer.advance(byte_count);
+            while let Some(payload) = reader.take_frame().unwrap() {
+                let mut input = &payload[..];
+                while !input.is_empty() {
+                    values.push(codec::decode_next(&mut input).unwrap());
+                }
+            }
+        }
+        assert!(values == expected_values);
+    }
+
+    #[test]
+    fn never_return_frame_with_flipped_bit() {
+        let mut writer = FrameWriter::default();
+        writer.push(&"payload");
+        writer.finish_frame();
+        for bit_index in 0..8 * writer.get_queued_byte_count() {
+            let mut reader = FrameReader::new(MAX_FRAME_BYTES);
+            reader.buffer.extend_from_slice(writer.get_unsent_bytes());
+            reader.buffer[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(!matches!(reader.take_frame(), Ok(Some(_))), "bit {bit_index}");
+        }
+    }
+}

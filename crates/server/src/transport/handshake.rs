@@ -1,0 +1,80 @@
+//! The first exchange on a peer connection: each side sends the preamble and one frame.
+
+use std::io;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tailwater_types::{ClusterId, NodeId, WorkerIndex, codec};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::configure_socket;
+use super::frame::{FrameReader, FrameWriter, build_protocol_error};
+
+const MAGIC: [u8; 4] = *b"TWPR";
+/// Covers the handshake, the frames and every message type.
+const WIRE_VERSION: u32 = 1;
+const MAX_HANDSHAKE_BYTES: usize = 1 << 20;
+
+/// Identifies the two ends of a message connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LinkHeader {
+    pub cluster_id: ClusterId,
+    pub source: NodeId,
+    pub source_worker: WorkerIndex,
+    pub destination: NodeId,
+    /// Whether this worker may have lost earlier messages to `destination`.
+    pub follows_loss: bool,
+}
+
+/// The connecting side's frame.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum Hello {
+    /// Opens a message connection.
+    Messages(LinkHeader),
+    /// Carries a control request.
+    Control(Bytes),
+}
+
+/// The accepting side's frame: the control response (empty for a message connection), or a refusal.
+pub(super) type HelloResponse = Result<Bytes, String>;
+
+pub(super) async fn write_handshake(stream: &mut TcpStream, value: &impl Serialize) -> io::Result<()> {
+    let mut writer = FrameWriter::default();
+    writer.push(value);
+    writer.finish_frame();
+    stream.write_all(&[&MAGIC, &WIRE_VERSION.to_le_bytes(), writer.get_unsent_bytes()].concat()).await
+}
+
+/// Reads the other side's handshake. Nothing follows it until this side has acted on it.
+pub(super) async fn read_handshake<T: DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
+    let mut magic = [0; MAGIC.len()];
+    stream.read_exact(&mut magic).await?;
+    if magic != MAGIC {
+        return Err(build_protocol_error("the other side does not speak the Tailwater peer protocol"));
+    }
+    let version = stream.read_u32_le().await?;
+    if version != WIRE_VERSION {
+        return Err(build_protocol_error(format!(
+            "unsupported wire version {version}; expected {WIRE_VERSION}"
+        )));
+    }
+    let mut reader = FrameReader::new(MAX_HANDSHAKE_BYTES);
+    loop {
+        match reader.take_frame()? {
+            Some(payload) => return codec::decode(&payload).map_err(build_protocol_error),
+            None => reader.fill_buffer(stream).await?,
+        }
+    }
+}
+
+/// Connects to `address`, sends `hello` and returns the connection with the response.
+pub(super) async fn connect_to_peer(address: &str, hello: &Hello) -> io::Result<(TcpStream, Bytes)> {
+    let mut stream = TcpStream::connect(address).await?;
+    configure_socket(&stream)?;
+    write_handshake(&mut stream, hello).await?;
+    let response: HelloResponse = read_handshake(&mut stream).await?;
+    let body = response.map_err(|cause| build_protocol_error(format!("refused by peer: {cause:?}")))?;
+    Ok((stream, body))
+}

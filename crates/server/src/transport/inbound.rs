@@ -1,0 +1,74 @@
+//! Reads message connections on a worker thread.
+
+use std::convert::Infallible;
+use std::io;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tailwater_node::{Dispatcher, Mailboxes};
+use tailwater_types::{NodeId, WorkerIndex, codec};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::JoinHandle;
+
+use super::frame::{FrameReader, MAX_FRAME_BYTES, build_protocol_error};
+use super::handshake::{HelloResponse, LinkHeader, write_handshake};
+
+/// A message connection whose handshake is valid and not yet answered.
+pub(crate) struct InboundConnection {
+    pub(super) header: LinkHeader,
+    pub(super) stream: std::net::TcpStream,
+}
+
+/// Starts a reader for each of `connections`, on the current `LocalSet`.
+///
+/// All connections from one remote worker arrive at the same local worker. A new one stops the
+/// reader of the previous one first, so messages are never reordered across a reconnect.
+pub(crate) async fn receive_connections(
+    mut connections: mpsc::Receiver<InboundConnection>,
+    mailboxes: Mailboxes,
+    worker: WorkerIndex,
+) {
+    let mut readers = FxHashMap::<(NodeId, WorkerIndex), JoinHandle<()>>::default();
+    while let Some(InboundConnection { header, stream }) = connections.recv().await {
+        let mut dispatcher = Dispatcher::new(mailboxes.clone(), worker);
+        let key = (header.source, header.source_worker);
+        let previous_reader = readers.remove(&key).filter(|reader| !reader.is_finished());
+        if let Some(reader) = &previous_reader {
+            reader.abort();
+        }
+        if header.follows_loss || previous_reader.is_some() {
+            dispatcher.report_link_reset(header.source);
+        }
+        let reader = tokio::task::spawn_local(async move {
+            let Err(error) = read_messages(stream, header.source, &mut dispatcher).await;
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!(node = %header.source, %error, "closed a peer connection");
+            }
+            dispatcher.report_link_reset(header.source);
+        });
+        readers.insert(key, reader);
+    }
+}
+
+async fn read_messages(
+    stream: std::net::TcpStream,
+    source: NodeId,
+    dispatcher: &mut Dispatcher,
+) -> io::Result<Infallible> {
+    let mut stream = TcpStream::from_std(stream)?;
+    write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
+    let mut reader = FrameReader::new(MAX_FRAME_BYTES);
+    loop {
+        reader.fill_buffer(&mut stream).await?;
+        while let Some(payload) = reader.take_frame()? {
+            let mut input = &payload[..];
+            while !input.is_empty() {
+                let previous_length = input.len();
+                let message = codec::decode_next(&mut input).map_err(build_protocol_error)?;
+                dispatcher.dispatch(source, message, previous_length - input.len());
+            }
+        }
+        dispatcher.flush_and_wait_for_capacity().await;
+    }
+}

@@ -1,0 +1,88 @@
+//! Handles new connections on the peer port, and makes control calls to other nodes' ports.
+
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tailwater_node::ControlTransport;
+use tailwater_types::{ClusterId, NodeId};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::frame::build_protocol_error;
+use super::handshake::{Hello, HelloResponse, LinkHeader, connect_to_peer, read_handshake, write_handshake};
+use super::{InboundConnection, TransportMetrics, configure_socket};
+
+/// Limit on the life of a connection that has not been handed to a worker.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Where a running node's message connections go.
+#[derive(Clone)]
+pub(crate) struct MessageRoute {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    /// One channel for each worker.
+    pub workers: Vec<mpsc::Sender<InboundConnection>>,
+}
+
+impl MessageRoute {
+    fn select_worker(&self, header: &LinkHeader) -> Result<&mpsc::Sender<InboundConnection>, String> {
+        let Self { cluster_id, node_id, workers } = self;
+        if (header.cluster_id, header.destination) != (*cluster_id, *node_id) {
+            let LinkHeader { cluster_id: expected_cluster, destination, .. } = header;
+            return Err(format!(
+                "expected node {destination} of cluster {expected_cluster}; this is node {node_id} of cluster {cluster_id}"
+            ));
+        }
+        Ok(&workers[usize::from(header.source_worker) % workers.len()])
+    }
+}
+
+/// Answers a control request with `handle_control`, or hands a message connection to a worker.
+/// `route` resolves to `None` if the workers are not running.
+pub(crate) async fn serve_peer_connection<Response: Future<Output = HelloResponse>>(
+    mut stream: TcpStream,
+    route: impl Future<Output = Option<MessageRoute>>,
+    handle_control: impl FnOnce(Bytes) -> Response,
+    metrics: &TransportMetrics,
+) {
+    let remote_address = stream.peer_addr().ok();
+    let handshake = async move {
+        configure_socket(&stream)?;
+        let cause = match read_handshake(&mut stream).await {
+            Ok(Hello::Control(request)) => {
+                return write_handshake(&mut stream, &handle_control(request).await).await;
+            }
+            Ok(Hello::Messages(header)) => {
+                match route.await.as_ref().map(|route| route.select_worker(&header)) {
+                    Some(Ok(worker)) => {
+                        let connection = InboundConnection { header, stream: stream.into_std()? };
+                        return worker.send(connection).await.map_err(|_| io::ErrorKind::BrokenPipe.into());
+                    }
+                    Some(Err(cause)) => cause,
+                    None => "the node is not serving yet".into(),
+                }
+            }
+            Err(error) => error.to_string(),
+        };
+        write_handshake(&mut stream, &HelloResponse::Err(cause.clone())).await.ok();
+        Err(build_protocol_error(cause))
+    };
+    if let Err(error) = timeout(HANDSHAKE_TIMEOUT, handshake).await.unwrap_or_else(|error| Err(error.into()))
+    {
+        metrics.rejected_connection_count.fetch_add(1, Ordering::Relaxed);
+        tracing::debug!(?remote_address, %error, "rejected a peer connection");
+    }
+}
+
+/// Makes each control call on a new connection.
+pub(crate) struct TcpControlTransport;
+
+impl ControlTransport for TcpControlTransport {
+    fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>> {
+        Box::pin(async move { Ok(connect_to_peer(address, &Hello::Control(request)).await?.1) })
+    }
+}

@@ -1,0 +1,44 @@
+//! The peer transport: TCP connections that carry frames of messages. See `docs/formats/wire.md`.
+//!
+//! A message connection carries data in one direction, from one worker to one node. A control
+//! connection carries one request and its response.
+
+mod frame;
+mod handshake;
+mod inbound;
+mod listener;
+mod outbound;
+#[cfg(test)]
+mod tests;
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+pub(crate) use inbound::{InboundConnection, receive_connections};
+pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
+pub(crate) use outbound::{OutboundConfig, TcpPeerSender};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
+
+/// A connection fails once sent data or a keepalive probe is unacknowledged for this long.
+const DEAD_CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
+
+/// Counters of all of a node's peer connections.
+#[derive(Debug, Default)]
+pub(crate) struct TransportMetrics {
+    pub sent_bytes: AtomicU64,
+    pub write_count: AtomicU64,
+    pub reset_count: AtomicU64,
+    pub rejected_connection_count: AtomicU64,
+}
+
+fn configure_socket(stream: &TcpStream) -> std::io::Result<()> {
+    stream.set_nodelay(true)?;
+    let socket = SockRef::from(stream);
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_user_timeout(Some(DEAD_CONNECTION_TIMEOUT))?;
+    socket.set_tcp_keepalive(
+        &TcpKeepalive::new().with_time(KEEPALIVE_IDLE_TIME).with_interval(DEAD_CONNECTION_TIMEOUT),
+    )
+}

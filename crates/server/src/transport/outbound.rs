@@ -1,0 +1,188 @@
+//! One worker's outgoing message connections.
+
+use std::cell::RefCell;
+use std::io;
+use std::pin::Pin;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
+
+use futures::future::poll_fn;
+use rustc_hash::FxHashMap;
+use tailwater_node::{AddressBook, Mailboxes, PeerSender};
+use tailwater_types::{ClusterId, Message, NodeId, Outbox, WorkerIndex};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use super::TransportMetrics;
+use super::frame::FrameWriter;
+use super::handshake::{Hello, LinkHeader, connect_to_peer};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+
+/// What all outgoing connections of one worker share.
+pub(crate) struct OutboundConfig {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    pub worker: WorkerIndex,
+    /// A connection that has more unsent bytes than this when a message is added is dropped.
+    pub max_queued_bytes: usize,
+    pub addresses: AddressBook,
+    pub mailboxes: Mailboxes,
+    pub metrics: Arc<TransportMetrics>,
+}
+
+/// The queue and connection to one node, shared by the sender and the link's task.
+#[derive(Default)]
+struct Link {
+    writer: FrameWriter,
+    stream: Option<TcpStream>,
+    /// Set when a write fails or the queue overflows. No message is queued until the task resets the link.
+    error: Option<io::Error>,
+    /// Whether the link is in [`TcpPeerSender::dirty_links`].
+    is_dirty: bool,
+    task_waker: Option<Waker>,
+}
+
+impl Link {
+    fn wake_task(&self) {
+        if let Some(waker) = &self.task_waker {
+            waker.wake_by_ref();
+        }
+    }
+
+    /// Writes queued frames until the socket would block.
+    fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
+        let Some(stream) = &mut self.stream else { return Poll::Pending };
+        while !self.writer.get_unsent_bytes().is_empty() {
+            let byte_count =
+                ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
+            self.writer.advance(byte_count);
+            metrics.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+            metrics.write_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Continues blocked writes, and resolves when the connection has failed.
+    fn poll_failure(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Error> {
+        if let Some(error) = self.error.take() {
+            return Poll::Ready(error);
+        }
+        if let Poll::Ready(Err(error)) = self.poll_send(context, metrics) {
+            return Poll::Ready(error);
+        }
+        // The peer sends nothing after the handshake, so a completed read means a closed connection.
+        let stream = self.stream.as_mut().expect("poll_failure requires a connection");
+        let result = ready!(Pin::new(stream).poll_read(context, &mut ReadBuf::new(&mut [0])));
+        Poll::Ready(result.err().unwrap_or_else(|| io::Error::other("connection closed by peer")))
+    }
+}
+
+/// Connects on demand, and sends each peer's messages with one write per flush. Requires a `LocalSet`.
+pub(crate) struct TcpPeerSender {
+    config: Rc<OutboundConfig>,
+    links: FxHashMap<NodeId, Rc<RefCell<Link>>>,
+    dirty_links: Vec<Rc<RefCell<Link>>>,
+}
+
+impl TcpPeerSender {
+    pub fn new(config: OutboundConfig) -> Self {
+        Self { config: Rc::new(config), links: FxHashMap::default(), dirty_links: Vec::new() }
+    }
+}
+
+impl Outbox for TcpPeerSender {
+    fn send(&mut self, destination: NodeId, message: Message) {
+        let shared_link = self.links.entry(destination).or_insert_with(|| {
+            let link = Rc::default();
+            tokio::task::spawn_local(run_link(Rc::clone(&link), destination, self.config.clone()));
+            link
+        });
+        let mut link = shared_link.borrow_mut();
+        let limit = self.config.max_queued_bytes;
+        if link.writer.get_queued_byte_count() > limit {
+            link.error = Some(io::Error::other(format!("send queue exceeds {limit} bytes")));
+            link.writer = FrameWriter::default();
+            link.wake_task();
+        }
+        if link.error.is_none() {
+            link.writer.push(&message);
+            if !std::mem::replace(&mut link.is_dirty, true) {
+                self.dirty_links.push(shared_link.clone());
+            }
+        }
+    }
+}
+
+impl PeerSender for TcpPeerSender {
+    fn flush(&mut self) {
+        for link in self.dirty_links.drain(..) {
+            let link = &mut *link.borrow_mut();
+            link.is_dirty = false;
+            link.writer.finish_frame();
+            // Writing with the task's waker lets the task continue a write that would block.
+            let Some(waker) = link.task_waker.take() else { continue };
+            if link.stream.is_none() {
+                waker.wake_by_ref();
+            } else if let Poll::Ready(Err(error)) =
+                link.poll_send(&mut Context::from_waker(&waker), &self.config.metrics)
+            {
+                link.error = Some(error);
+                waker.wake_by_ref();
+            }
+            link.task_waker = Some(waker);
+        }
+    }
+}
+
+/// Maintains the connection to `destination`, and reports each loss of messages.
+async fn run_link(link: Rc<RefCell<Link>>, destination: NodeId, config: Rc<OutboundConfig>) {
+    link.borrow_mut().task_waker = Some(poll_fn(|context| Poll::Ready(context.waker().clone())).await);
+    let OutboundConfig { cluster_id, node_id: source, worker: source_worker, .. } = *config;
+    let mut header = LinkHeader { cluster_id, source, source_worker, destination, follows_loss: false };
+    let mut reconnect_delay = MIN_RECONNECT_DELAY;
+    let mut previous_error_kind = None;
+    loop {
+        let error = match connect_link(header, &config.addresses).await {
+            Ok(stream) => {
+                tracing::debug!(node = %destination, "connected to peer");
+                (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
+                link.borrow_mut().stream = Some(stream);
+                poll_fn(|context| link.borrow_mut().poll_failure(context, &config.metrics)).await
+            }
+            Err(error) => error,
+        };
+        if previous_error_kind.replace(error.kind()) != Some(error.kind()) {
+            tracing::warn!(node = %destination, %error, "peer connection failed");
+        }
+        link.replace_with(|old| Link {
+            is_dirty: old.is_dirty,
+            task_waker: old.task_waker.take(),
+            ..Link::default()
+        });
+        header.follows_loss = true;
+        config.metrics.reset_count.fetch_add(1, Ordering::Relaxed);
+        config.mailboxes.report_send_failure(config.worker, destination);
+
+        sleep(reconnect_delay).await;
+        reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
+        poll_fn(|_| {
+            let link = link.borrow();
+            let has_demand = link.writer.get_queued_byte_count() > 0 || link.error.is_some();
+            if has_demand { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+}
+
+async fn connect_link(header: LinkHeader, addresses: &AddressBook) -> io::Result<TcpStream> {
+    let address =
+        addresses.find_address(header.destination).ok_or_else(|| io::Error::other("unknown node"))?;
+    Ok(timeout(CONNECT_TIMEOUT, connect_to_peer(&address, &Hello::Messages(header))).await??.0)
+}

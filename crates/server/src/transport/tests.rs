@@ -1,0 +1,165 @@
+//! The transport between two nodes on loopback.
+
+use std::sync::Arc;
+use std::task::Poll;
+
+use bytes::Bytes;
+use futures::future::poll_fn;
+use tailwater_node::{AddressBook, ControlTransport, Event, Mailboxes, PeerSender};
+use tailwater_types::{ClusterId, GroupId, Message, NodeId, Outbox, StreamId, WorkerIndex};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::{LocalSet, spawn_local};
+
+use super::*;
+
+const CLUSTER: ClusterId = ClusterId(7);
+const SENDER: NodeId = NodeId(1);
+const RECEIVER: NodeId = NodeId(2);
+
+/// Starts a node with two workers that echoes control requests. Returns its address and queues.
+async fn start_receiver() -> (String, Mailboxes) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, mailboxes) = (listener.local_addr().unwrap().to_string(), Mailboxes::new(2));
+    let mut route = MessageRoute { cluster_id: CLUSTER, node_id: RECEIVER, workers: Vec::new() };
+    for worker in 0..2 {
+        let (sender, receiver) = mpsc::channel(1);
+        route.workers.push(sender);
+        spawn_local(receive_connections(receiver, mailboxes.clone(), worker));
+    }
+    spawn_local(async move {
+        loop {
+            let (stream, _) = listener.accept().await.unwrap();
+            let metrics = TransportMetrics::default();
+            serve_peer_connection(
+                stream,
+                async { Some(route.clone()) },
+                |request| async { Ok(request) },
+                &metrics,
+            )
+            .await;
+        }
+    });
+    (address, mailboxes)
+}
+
+fn create_sender(cluster_id: ClusterId, address: &str) -> (TcpPeerSender, Mailboxes) {
+    let (addresses, mailboxes) = (AddressBook::default(), Mailboxes::new(1));
+    addresses.set_address(RECEIVER, address);
+    let config = OutboundConfig {
+        cluster_id,
+        node_id: SENDER,
+        worker: 0,
+        max_queued_bytes: 16 << 20,
+        addresses,
+        mailboxes: mailboxes.clone(),
+        metrics: Arc::default(),
+    };
+    (TcpPeerSender::new(config), mailboxes)
+}
+
+/// Waits for `event_count` events of `worker`. A link reset is returned as `None`.
+async fn wait_for_events(
+    mailboxes: &Mailboxes,
+    worker: WorkerIndex,
+    event_count: usize,
+) -> Vec<Option<Message>> {
+    let mut results = Vec::new();
+    poll_fn(|context| {
+        let mut events = Vec::new();
+        mailboxes.take_events(worker, &mut events, context.waker());
+        results.extend(events.into_iter().map(|event| match event {
+            Event::Message(SENDER, message) => Some(message),
+            Event::LinkReset(_) => None,
+            _ => panic!("unexpected event"),
+        }));
+        if results.len() >= event_count { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+    results
+}
+
+fn build_message(group: u32) -> Message {
+    Message::Unsubscribe { group: GroupId(group), worker: 0, stream_id: StreamId(1) }
+}
+
+#[tokio::test]
+async fn deliver_messages_in_order_to_owning_worker() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut sender, _) = create_sender(CLUSTER, &address);
+        let large_message = Message::Snapshot(vec![7; 9 << 20].into());
+        (0..100_000).for_each(|group| sender.send(RECEIVER, build_message(group)));
+        sender.send(RECEIVER, large_message.clone());
+        sender.flush();
+        let list_messages = |worker| (worker..100_000).step_by(2).map(|group| Some(build_message(group)));
+        let expected_messages: Vec<_> = list_messages(0).chain([Some(large_message)]).collect();
+        assert!(wait_for_events(&mailboxes, 0, 50_001).await == expected_messages);
+        assert!(wait_for_events(&mailboxes, 1, 50_000).await == list_messages(1).collect::<Vec<_>>());
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn report_overflow_to_every_worker_before_later_messages() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut sender, sender_mailboxes) = create_sender(CLUSTER, &address);
+        sender.send(RECEIVER, build_message(1));
+        sender.flush();
+        assert_eq!(wait_for_events(&mailboxes, 1, 1).await, [Some(build_message(1))]);
+        (0..4).for_each(|_| sender.send(RECEIVER, Message::Snapshot(vec![0; 8 << 20].into())));
+        sender.flush();
+        assert_eq!(wait_for_events(&sender_mailboxes, 0, 1).await, [None]);
+
+        sender.send(RECEIVER, build_message(3));
+        sender.flush();
+        let mut events = Vec::new();
+        while events.last() != Some(&Some(build_message(3))) {
+            events.extend(wait_for_events(&mailboxes, 1, 1).await);
+        }
+        assert_eq!(events[0], None);
+        assert!(wait_for_events(&mailboxes, 0, 1).await.iter().all(Option::is_none));
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn refuse_messages_from_another_cluster() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut foreign_sender, foreign_mailboxes) = create_sender(ClusterId(8), &address);
+        foreign_sender.send(RECEIVER, build_message(0));
+        foreign_sender.flush();
+        assert_eq!(wait_for_events(&foreign_mailboxes, 0, 1).await, [None]);
+
+        let (mut sender, _) = create_sender(CLUSTER, &address);
+        sender.send(RECEIVER, build_message(2));
+        sender.flush();
+        assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [Some(build_message(2))]);
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn explain_invalid_handshakes_and_keep_serving() {
+    let test = async {
+        let (address, _) = start_receiver().await;
+        for (input, expected_text) in [
+            (&b"GET "[..], "does not speak"),
+            (b"TWPR\x09\0\0\0", "unsupported wire version 9"),
+            (b"TWPR\x01\0\0\0\xff\xff\xff\xff\0\0\0\0", "exceeds the limit"),
+            (b"TWPR\x01\0\0\0\x01\0\0\0\0\0\0\0x", "wrong checksum"),
+        ] {
+            let mut stream = TcpStream::connect(&address).await.unwrap();
+            stream.write_all(input).await.unwrap();
+            let mut response = Vec::new();
+            stream.read_to_end(&mut response).await.unwrap();
+            assert!(String::from_utf8_lossy(&response).contains(expected_text), "{expected_text}");
+        }
+        let request = Bytes::from_static(b"request");
+        assert_eq!(TcpControlTransport.call(&address, request.clone()).await.unwrap(), request);
+    };
+    LocalSet::new().run_until(test).await;
+}

@@ -1,0 +1,84 @@
+//! Builds a node over the real disk, network and clock.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::{Context, anyhow};
+use tailwater_node::{Environment, Node, NodeConfig};
+use tailwater_storage::{
+    FreshnessMarker, LocalDisk, LsmConfig, LsmRowStore, MappedMarker, MemoryMarker, WalOptions,
+};
+use tailwater_tiering::{ObjectStore, build_object_store};
+use tailwater_types::{RunId, UnixMillis};
+
+use crate::Settings;
+use crate::blocking::ThreadPools;
+use crate::transport::TcpControlTransport;
+
+pub(crate) fn lock_data_directory(settings: &Settings) -> anyhow::Result<LocalDisk> {
+    LocalDisk::open(&settings.data_directory)
+        .with_context(|| format!("cannot use node.data_dir {}", settings.data_directory.display()))
+}
+
+pub(crate) fn open_node(
+    settings: &Settings,
+    disk: LocalDisk,
+    peer_address: SocketAddr,
+) -> anyhow::Result<Arc<Node>> {
+    let config = NodeConfig {
+        node_id: settings.node_id,
+        zone: settings.zone.clone(),
+        address: settings.peer_advertise.clone().unwrap_or_else(|| peer_address.to_string()),
+        seeds: settings.seeds.clone(),
+        worker_count: settings.worker_count,
+        memory_budget_bytes: settings.memory_budget_bytes,
+        hot_budget_bytes: settings.hot_budget_bytes,
+        flush_interval: settings.flush_interval,
+        hot_retention: settings.hot_retention,
+        wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,
+    };
+    let root = disk.get_root();
+    let row_config = LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64 };
+    let environment = Environment {
+        rows: Arc::new(
+            LsmRowStore::open(root.join("rows"), row_config).context("cannot open the row store")?,
+        ),
+        marker: open_marker(root)?,
+        object_store: open_object_store(settings, root)?,
+        executor: Arc::new(ThreadPools::start(settings.worker_count)?),
+        control_transport: Arc::new(TcpControlTransport),
+        wall_clock: Arc::new(read_wall_clock),
+        run_id: RunId(rand::random()),
+        seed: rand::random(),
+        disk: Arc::new(disk),
+    };
+    Ok(Node::open(config, environment)?)
+}
+
+fn open_marker(data_directory: &Path) -> io::Result<Arc<dyn FreshnessMarker>> {
+    match MappedMarker::open(Path::new(MappedMarker::DEFAULT_DIRECTORY), data_directory) {
+        Ok(marker) => Ok(Arc::new(marker)),
+        // Any other error could leave an outdated marker, which would later verify an outdated disk.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            tracing::warn!(%error, "without a freshness marker, replicas must rejoin after every restart");
+            Ok(Arc::new(MemoryMarker::new()))
+        }
+        Err(error) => Err(error),
+    }
+}
+
+fn open_object_store(settings: &Settings, data_directory: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {
+    let mut config = settings.object_store.clone();
+    if config.url.is_empty() {
+        let url = url::Url::from_directory_path(data_directory.join("objects"));
+        config.url = url.map_err(|()| anyhow!("node.data_dir {data_directory:?} has no file URL"))?.into();
+    }
+    Ok(build_object_store(&config)?)
+}
+
+fn read_wall_clock() -> UnixMillis {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+}

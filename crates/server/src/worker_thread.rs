@@ -1,0 +1,140 @@
+//! A worker thread: the node's worker loop, a gateway and peer connections on one runtime.
+
+use std::io;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+
+use futures::FutureExt;
+use rustix::process::{Resource, getrlimit};
+use tailwater_gateway::{AdminHandler, Gateway, GatewayConfig, GatewayMetrics};
+use tailwater_node::{Worker, WorkerParts};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::task::{LocalSet, spawn_local};
+
+use crate::admin::handle_admin_request;
+use crate::process::{Phase, Server};
+use crate::transport::{InboundConnection, OutboundConfig, TcpPeerSender, receive_connections};
+
+/// Accepted connections that may wait for one worker.
+const CONNECTION_QUEUE_LENGTH: usize = 1024;
+/// Clients may use this share of the limit on open files. The rest is for peers and storage.
+const CLIENT_FILE_PERCENT: u64 = 90;
+
+/// One tail is allowed for each this many bytes of the memory budget. A tail uses about a quarter.
+const BUDGET_BYTES_PER_TAIL: u64 = 16 << 10;
+
+#[derive(Default)]
+struct WorkerCounters {
+    /// Client connections that are queued or open.
+    connection_count: AtomicUsize,
+    gateway_metrics: OnceLock<Arc<GatewayMetrics>>,
+}
+
+/// Other threads' access to a worker thread.
+pub(crate) struct WorkerHandle {
+    pub peer_connections: mpsc::Sender<InboundConnection>,
+    client_connections: mpsc::Sender<std::net::TcpStream>,
+    counters: Arc<WorkerCounters>,
+}
+
+impl WorkerHandle {
+    pub fn get_connection_count(&self) -> usize {
+        self.counters.connection_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_gateway_metrics(&self) -> Option<&GatewayMetrics> {
+        self.counters.gateway_metrics.get().map(Arc::as_ref)
+    }
+
+    /// Moves `stream` to the worker's runtime.
+    pub async fn add_client(&self, stream: TcpStream) {
+        if let (Ok(stream), Ok(permit)) = (stream.into_std(), self.client_connections.reserve().await) {
+            self.counters.connection_count.fetch_add(1, Ordering::Relaxed);
+            permit.send(stream);
+        }
+    }
+}
+
+pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io::Result<WorkerHandle> {
+    let (peer_connections, peer_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
+    let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
+    let handle = WorkerHandle { peer_connections, client_connections, counters: Arc::default() };
+    let counters = handle.counters.clone();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let index = parts.get_index();
+    std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+        let tasks = LocalSet::new();
+        tasks.spawn_local(async move {
+            let worker = Worker::new(parts);
+            let gateway = Gateway::new(
+                worker.get_router(),
+                build_gateway_config(&server),
+                build_admin_handler(&server),
+            );
+            counters.gateway_metrics.get_or_init(|| gateway.get_metrics());
+            let sender = TcpPeerSender::new(OutboundConfig {
+                cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
+                node_id: server.settings.node_id,
+                worker: index,
+                max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes,
+                addresses: server.node.get_addresses().clone(),
+                mailboxes: server.node.get_mailboxes().clone(),
+                metrics: server.transport_metrics.clone(),
+            });
+            spawn_local(receive_connections(peer_receiver, server.node.get_mailboxes().clone(), index));
+            spawn_local(serve_clients(client_receiver, gateway.clone(), counters));
+            spawn_local(async move {
+                server.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await.ok();
+                gateway.begin_drain();
+            });
+            worker.run(sender).await;
+        });
+        runtime.block_on(tasks);
+    })?;
+    Ok(handle)
+}
+
+async fn serve_clients(
+    mut streams: mpsc::Receiver<std::net::TcpStream>,
+    gateway: Gateway,
+    counters: Arc<WorkerCounters>,
+) {
+    while let Some(stream) = streams.recv().await {
+        let counters = counters.clone();
+        let release_connection = move || counters.connection_count.fetch_sub(1, Ordering::Relaxed);
+        match TcpStream::from_std(stream) {
+            Ok(stream) => {
+                drop(spawn_local(gateway.clone().serve_connection(stream).map(move |_| release_connection())))
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot register a client connection");
+                release_connection();
+            }
+        }
+    }
+}
+
+fn build_gateway_config(server: &Server) -> GatewayConfig {
+    let defaults = GatewayConfig::default();
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    let max_connection_count =
+        (file_limit * CLIENT_FILE_PERCENT / 100) as usize / server.settings.worker_count;
+    GatewayConfig {
+        long_poll_timeout: server.settings.long_poll_timeout,
+        max_connection_count: max_connection_count.min(defaults.max_connection_count),
+        max_tail_count: (server.settings.memory_budget_bytes / BUDGET_BYTES_PER_TAIL) as usize
+            / server.settings.worker_count,
+        max_buffered_body_bytes: server.node.get_config().get_budgets().http_body_bytes,
+        ..defaults
+    }
+}
+
+/// Runs administrative requests on the service runtime, where a client's disconnect cannot cancel them.
+fn build_admin_handler(server: &Arc<Server>) -> AdminHandler {
+    let server = server.clone();
+    Box::new(move |request| {
+        let task = server.service_runtime.spawn(handle_admin_request(server.clone(), request));
+        task.map(|result| result.ok().flatten()).boxed_local()
+    })
+}
