@@ -74,8 +74,20 @@ request limit, not bandwidth or compression time. About 10,500 segments left in 
 From 64 upward the time is mostly the wait for hung PUTs to reach their 10 s timeout and back off. 128 is
 kept for short flush intervals, where the request rate is the limit.
 
+## On real processes
+
+One run of a development build: three nodes, 3,072 groups, `tiering.flush_interval=1s`,
+`tiering.hot_retention=0s`, and 3,000 appends/s for 25 s. The store stalled for 10 s, then had a latency of
+p50 50 ms and p99 2 s, with 5% each of errors, ambiguous errors and corrupt reads.
+
+All 80,950 appends were acknowledged. Reading all 526 streams back took 5,512 GETs and found no wrong byte;
+one read exceeded the generator's timeout before its retry succeeded. The bucket held 41% of the stream
+bytes, in 4,156 small objects, including those left by ambiguous PUTs.
+
 ## Known limits
 
+- Cold reads are not hedged, and concurrent readers do not share a fetch. A page waits for the slowest of up
+  to 32 objects, which is the likely cause of the timeout above.
 - A segment is never split. The scheduler polls every 100 ms, so a very hot group's segment can exceed the
   seal size by what arrives until its seal commits, and its upload can exceed its reservation.
 - A leader that alone cannot reach the store, or whose local copy is damaged, keeps retrying. It does not
