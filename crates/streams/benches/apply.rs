@@ -1,6 +1,6 @@
 //! Measures the shard's cost of an append to a cached stream, and of capturing it.
 //!
-//! Run with `cargo bench -p tailwater-streams`.
+//! Run with `cargo bench -p tailwater-streams --bench apply [-- STREAM_COUNT...]`.
 
 use std::hint::black_box;
 use std::time::{Duration, Instant};
@@ -18,7 +18,7 @@ const GROUP_COUNT: u32 = 3072;
 const APPEND_BYTES: usize = 300;
 const APPENDS_PER_BATCH: usize = 100;
 const APPENDS_PER_CHECKPOINT: usize = 800_000;
-const CHECKPOINT_COUNT: usize = 5;
+const CHECKPOINT_COUNT: usize = 3;
 const POSITION: LogPosition = LogPosition { term: 1, index: 1 };
 
 fn build_record(stream_index: usize, operation: Operation) -> (GroupId, LogRecord) {
@@ -106,5 +106,10 @@ fn measure_appends(stream_count: usize) {
 }
 
 fn main() {
-    [100, 4_000, 40_000, 400_000].into_iter().for_each(measure_appends);
+    let mut stream_counts: Vec<usize> =
+        std::env::args().filter_map(|argument| argument.parse().ok()).collect();
+    if stream_counts.is_empty() {
+        stream_counts = vec![100, 4_000, 40_000, 400_000];
+    }
+    stream_counts.into_iter().for_each(measure_appends);
 }

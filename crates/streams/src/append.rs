@@ -27,6 +27,8 @@ impl Transition<'_> {
             Some(row) => row.as_ref(),
             None => inline_index.map(|index| &stream.producers[index]),
         };
+        self.buffers
+            .prefetch_buffers(stream.last_buffer, producer.map_or(0, |producer| producer.last_buffer));
         // Retries come before closure: an append that was stored is never reported as refused.
         if let (Some(tuple), Some(producer)) = (&append.producer, producer)
             && (tuple.epoch, tuple.sequence) <= (producer.epoch, producer.sequence)

@@ -12,16 +12,18 @@ use std::{iter, mem};
 use bytes::Bytes;
 use tailwater_types::{ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
+use crate::cpu_cache::prefetch_value;
 use crate::descriptor::StreamDescriptor;
 use crate::rows::StreamRow;
 
 /// Identifies a run buffer or a receipt buffer within a group. Zero means none.
 pub(crate) type BufferId = u64;
 
-const INITIAL_RECEIPT_CAPACITY: usize = 8;
-/// A new run has room for this many appends of its first one's size, within [`MAX_SPARE_BYTES`].
+const INITIAL_RECEIPT_CAPACITY: usize = 32;
+/// A new run has capacity for this many appends of its first one's size, or for 1.5 times the stream's
+/// previous run, within [`MAX_SPARE_BYTES`].
 const INITIAL_APPEND_CAPACITY: usize = 4;
-const MAX_SPARE_BYTES: usize = 4096;
+const MAX_SPARE_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
 pub(crate) struct RunBuffer {
@@ -121,6 +123,13 @@ impl GroupBuffers {
         self.captured = None;
     }
 
+    /// Starts loading the open buffers that an append will write into the CPU cache.
+    #[inline]
+    pub fn prefetch_buffers(&self, run: BufferId, receipts: BufferId) {
+        self.open.runs.find_buffer(run).inspect(|buffer| prefetch_value(*buffer));
+        self.open.receipts.find_buffer(receipts).inspect(|buffer| prefetch_value(*buffer));
+    }
+
     pub fn is_run_writable(&self, id: BufferId) -> bool {
         id >= self.first_writable_run
     }
@@ -137,7 +146,11 @@ impl GroupBuffers {
         segment_id: SegmentId,
         byte_count: usize,
     ) {
-        let capacity = (byte_count * INITIAL_APPEND_CAPACITY).min(byte_count + MAX_SPARE_BYTES);
+        let previous_offset = stream.last_run_offset.replace(stream.tail_offset);
+        let previous_length = previous_offset.map_or(0, |offset| (stream.tail_offset - offset) as usize);
+        let capacity = (byte_count * INITIAL_APPEND_CAPACITY)
+            .max(previous_length + previous_length / 2)
+            .min(if byte_count == 0 { 0 } else { byte_count + MAX_SPARE_BYTES });
         self.open_byte_count += size_of::<RunBuffer>() + name.as_str().len() + capacity;
         stream.last_buffer = self.open.runs.add_buffer(RunBuffer {
             previous: stream.last_buffer,

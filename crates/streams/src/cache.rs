@@ -15,6 +15,7 @@ use tailwater_types::GroupId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::RowWrites;
+use crate::cpu_cache::prefetch_value;
 use crate::keys::{self, RowKey};
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::sessions::SessionBucket;
@@ -130,6 +131,7 @@ impl RowCache {
         let hash = compute_hash(owner.generation, tag, suffix);
         let found = self.table.find(widen_hash(hash), |&(entry_hash, slot)| {
             let entry = &self.entries[slot as usize];
+            prefetch_value(entry);
             entry_hash == hash
                 && entry.generation == owner.generation
                 && entry.key.split_first() == Some((&tag, suffix))

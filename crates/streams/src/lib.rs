@@ -12,6 +12,7 @@ mod buffer;
 mod cache;
 mod changes;
 mod command;
+mod cpu_cache;
 mod descriptor;
 mod group;
 mod header;

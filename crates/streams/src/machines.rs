@@ -6,6 +6,7 @@ use tailwater_types::{GroupId, LogPosition, QuorumTime, ReadRequest};
 use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
 use crate::command::{Applied, Command, LogRecord};
+use crate::cpu_cache::prefetch_value;
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
 use crate::read::ReadPlan;
@@ -79,6 +80,7 @@ impl StateMachines {
         record: &LogRecord,
     ) -> Result<Applied, RowMiss> {
         let state = get_group(&mut self.groups, group);
+        prefetch_value(state);
         let previous_bytes = state.get_unsaved_bytes();
         let applied = state.apply_record(&mut self.cache, position, record);
         self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;

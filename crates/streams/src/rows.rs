@@ -115,6 +115,9 @@ pub(crate) struct StreamRow {
     /// The latest segments that hold a run of the stream. Earlier entries are in page rows.
     pub extents: SegmentIndex,
     pub producers: SmallVec<[Producer; 1]>,
+    /// Where the newest run starts. Local to the replica.
+    #[serde(skip)]
+    pub last_run_offset: Option<StreamOffset>,
     /// The newest run buffer. Local to the replica.
     #[serde(skip)]
     pub last_buffer: BufferId,

@@ -120,6 +120,7 @@ impl Transition<'_> {
             stream_sequence: None,
             extents: SegmentIndex::default(),
             producers: SmallVec::new(),
+            last_run_offset: None,
             last_buffer: 0,
         };
         stream.renew_deadline(self.time);
