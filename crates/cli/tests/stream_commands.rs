@@ -1,0 +1,76 @@
+//! The stream commands against a real cluster.
+
+use std::io::{Read, Write};
+use std::process::{Child, Command, Output, Stdio};
+
+use tailwater_testkit::{ClusterOptions, TestCluster};
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_tailwater");
+
+/// Starts a stream command that prefers the first node.
+fn spawn_command(cluster: &TestCluster, arguments: &[&str]) -> Child {
+    let urls: Vec<_> = (0..cluster.get_node_count()).map(|index| cluster.get_node_url(index)).collect();
+    let mut command = Command::new(PROGRAM);
+    command.args(arguments).env("TAILWATER_ENDPOINT", urls.join(","));
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
+}
+
+fn run_command(cluster: &TestCluster, arguments: &[&str], input: &[u8]) -> Output {
+    let mut child = spawn_command(cluster, arguments);
+    // A command that fails may exit before it has read its input.
+    _ = child.stdin.take().unwrap().write_all(input);
+    child.wait_with_output().unwrap()
+}
+
+#[track_caller]
+fn expect_success(output: Output) -> Vec<u8> {
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    output.stdout
+}
+
+#[track_caller]
+fn expect_failure(output: Output, expected_text: &str) {
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && message.contains(expected_text), "{message}");
+}
+
+#[test]
+fn write_and_read_bytes_and_json_messages() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let run = |arguments: &[&str], input: &[u8]| run_command(&cluster, arguments, input);
+    let data: Vec<u8> = (0..20_000_000u32).map(|index| (index % 251) as u8).collect();
+    expect_success(run(&["create", "a b/é?", "--ttl", "1h"], b""));
+    assert!(expect_success(run(&["append", "a b/é?"], &data)).ends_with(b"_0000000020000000\n"));
+    assert!(expect_success(run(&["read", "a b/é?", "--offset", "7"], b"")) == data[7..]);
+    expect_success(run(&["close", "a b/é?", "--reason", "cancelled"], b""));
+    expect_failure(run(&["append", "a b/é?"], b"x"), "closed");
+    expect_success(run(&["delete", "a b/é?"], b""));
+    expect_failure(run(&["read", "a b/é?"], b""), "404");
+
+    expect_success(run(
+        &["create", "json", "--content-type", "application/json", "--expires-at", "2999-01-01T00:00:00Z"],
+        b"",
+    ));
+    assert_eq!(expect_success(run(&["read", "json"], b"")), b"");
+    expect_success(run(&["append", "json"], b"\xef\xbb\xbf{\"b\": 1, \"a\": 1e400}\r\n[1,2] 3"));
+    expect_failure(run(&["append", "json", "--close"], b"4 {"), "invalid JSON");
+    expect_success(run(&["append", "json", "--close"], b"5"));
+    assert_eq!(expect_success(run(&["tail", "json"], b"")), b"{\"b\": 1, \"a\": 1e400}\n[1,2]\n3\n4\n5\n");
+}
+
+#[test]
+fn continue_append_and_tail_after_their_node_is_killed() {
+    let mut cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    expect_success(run_command(&cluster, &["create", "chat", "--content-type", "text/plain"], b""));
+    let mut tail = spawn_command(&cluster, &["tail", "chat"]);
+    let mut append = spawn_command(&cluster, &["append", "chat", "--close"]);
+    append.stdin.as_mut().unwrap().write_all(b"Hello\r\n").unwrap();
+    let mut received = [0; 7];
+    tail.stdout.as_mut().unwrap().read_exact(&mut received).unwrap();
+    assert_eq!(&received, b"Hello\r\n");
+
+    cluster.kill_node(0);
+    append.stdin.take().unwrap().write_all(b" world").unwrap();
+    expect_success(append.wait_with_output().unwrap());
+    assert_eq!(expect_success(tail.wait_with_output().unwrap()), b" world");
+}
