@@ -68,7 +68,7 @@ async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
 async fn compact_rows(node: &Node, shared: &Shared) -> Result<(), NodeError> {
     loop {
         let rows = node.environment.rows.clone();
-        let result = node.environment.executor.run(Priority::Background, move || rows.compact()).await;
+        let result = node.environment.executor.run(Priority::Compaction, move || rows.compact()).await;
         if !result.map_err(NodeError::during("compact the row store"))? {
             shared.checkpoints.committed.notified().await;
         }

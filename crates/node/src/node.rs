@@ -16,6 +16,9 @@ use crate::service::Shared;
 use crate::worker::ShardContext;
 use crate::{AddressBook, Environment, Mailboxes, NodeConfig, NodeError};
 
+/// Where [`tailwater_storage::Wal::open`] keeps its files.
+const WAL_DIRECTORY: &str = "wal";
+
 /// One node. Its life is [`Node::open`], [`Node::wait_for_cluster`], [`Node::recover`], and then
 /// running the parts that recovery returns.
 pub struct Node {
@@ -62,7 +65,12 @@ impl Node {
     /// Replicas of unknown origin must not become part of a cluster.
     fn check_empty(&self) -> Result<(), NodeError> {
         let rows = self.environment.rows.snapshot().scan(&[][..]..&[u8::MAX; 32][..], 1);
-        if rows.map_err(NodeError::during("read the row store"))?.is_empty() {
+        let rows = rows.map_err(NodeError::during("read the row store"))?;
+        let wal_files = match self.environment.disk.list_files(WAL_DIRECTORY) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
+            result => result.map_err(NodeError::during("list the WAL files"))?,
+        };
+        if rows.is_empty() && wal_files.is_empty() {
             return Ok(());
         }
         Err(NodeError::Identity(

@@ -18,6 +18,7 @@ pub(crate) struct ThreadPools {
     foreground: mpsc::Sender<Task>,
     checkpoint: mpsc::Sender<Task>,
     background: mpsc::Sender<Task>,
+    compaction: mpsc::Sender<Task>,
 }
 
 impl ThreadPools {
@@ -25,8 +26,8 @@ impl ThreadPools {
         Ok(Self {
             foreground: start_pool("read", (2 * worker_count).clamp(4, 32), 0)?,
             checkpoint: start_pool("checkpoint", 1, CHECKPOINT_NICENESS)?,
-            // A long row-store compaction occupies one of these threads.
-            background: start_pool("background", (worker_count / 2).clamp(3, 8), BACKGROUND_NICENESS)?,
+            background: start_pool("background", (worker_count / 2).clamp(2, 8), BACKGROUND_NICENESS)?,
+            compaction: start_pool("compaction", 1, BACKGROUND_NICENESS)?,
         })
     }
 }
@@ -37,6 +38,7 @@ impl BlockingExecutor for ThreadPools {
             Priority::Foreground => &self.foreground,
             Priority::Checkpoint => &self.checkpoint,
             Priority::Background => &self.background,
+            Priority::Compaction => &self.compaction,
         };
         pool.send(task).expect("pool threads run until the pool is dropped");
     }

@@ -6,7 +6,7 @@
 //! | `wal` | Group commit |
 //! | `service` | Listeners, control calls and the object store's connections |
 //! | `maintenance`, `stored-reads`, `tiering` | One [`tailwater_node::Service`] each |
-//! | `read-N`, `checkpoint-0`, `background-N` | Blocking disk and CPU work, by priority |
+//! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
 mod admin;
 mod blocking;

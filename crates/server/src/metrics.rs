@@ -57,7 +57,7 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("raft_campaigns_total", "Pre-votes started.", sum_shards(|s| s.campaign_count)),
         ("raft_elections_won_total", "Elections won.", sum_shards(|s| s.won_election_count)),
         ("raft_transfers_total", "Leadership transfers started.", sum_shards(|s| s.transfer_count)),
-        ("raft_snapshots_total", "Snapshots installed.", sum_shards(|s| s.installed_snapshot_count)),
+        ("installed_snapshots_total", "Snapshots installed.", sum_shards(|s| s.installed_snapshot_count)),
         ("refused_writes_total", "Writes refused by a budget.", sum_shards(|s| s.refused_write_count)),
         ("replanned_reads_total", "Stored reads planned again.", sum_shards(|s| s.replanned_read_count)),
         ("router_requests", "Requests that wait for a leader's reply.", sum_routers(|r| r.request_count)),

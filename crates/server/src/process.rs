@@ -12,7 +12,6 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
 
 use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
@@ -20,6 +19,8 @@ use crate::transport::TransportMetrics;
 use crate::worker_thread::{WorkerHandle, start_worker_thread};
 use crate::{Settings, wiring};
 
+/// The libraries log routine work, such as each flush of the row store, at the level `info`.
+const DEFAULT_LOG_FILTER: &str = "warn,tailwater=info";
 const SERVICE_THREAD_COUNT: usize = 2;
 /// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -77,7 +78,7 @@ pub fn run_server(settings: Settings) -> anyhow::Result<()> {
 }
 
 fn configure_process() {
-    let filter = EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).from_env_lossy();
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).try_init().ok();
 

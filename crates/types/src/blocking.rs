@@ -9,8 +9,10 @@ pub enum Priority {
     Foreground,
     /// Checkpoints. They have their own thread, so that other background work cannot delay them.
     Checkpoint,
-    /// Uploads, snapshots and compaction.
+    /// Uploads and snapshots.
     Background,
+    /// Row-store compaction. It has its own thread, because one step can take many seconds.
+    Compaction,
 }
 
 /// A thread pool in production; a seeded scheduler in simulation.

@@ -1,0 +1,213 @@
+//! Runs whole nodes on one thread, over memory disks and a paused clock.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use tailwater_node::*;
+use tailwater_router::RouterHandle;
+use tailwater_storage::{MemoryDisk, MemoryMarker, MemoryRowStore};
+use tailwater_types::{Bytes, InlineExecutor, Message, NodeId, Outbox, RunId};
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, LocalSet, spawn_local};
+use tokio::time::{Instant, sleep, timeout};
+
+const WAL_SYNC_DURATION: Duration = Duration::from_millis(2);
+
+/// The running nodes, by address.
+#[derive(Clone, Default)]
+pub struct Network(Arc<Mutex<BTreeMap<String, Arc<Node>>>>);
+
+impl Network {
+    fn find_node(&self, address: &str) -> Option<Arc<Node>> {
+        self.0.lock().get(address).cloned()
+    }
+}
+
+impl ControlTransport for Network {
+    fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>> {
+        Box::pin(async move {
+            sleep(Duration::from_millis(1)).await;
+            let node = self.find_node(address).ok_or(io::ErrorKind::ConnectionRefused)?;
+            node.handle_control_request(&request).await.map_err(io::Error::other)
+        })
+    }
+}
+
+struct MemorySender {
+    source: Arc<Node>,
+    network: Network,
+}
+
+impl Outbox for MemorySender {
+    fn send(&mut self, destination: NodeId, message: Message) {
+        let address = self.source.get_addresses().find_address(destination).unwrap();
+        let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
+        if let Some(node) = self.network.find_node(&address).filter(is_same_cluster) {
+            let mut dispatcher = Dispatcher::new(node.get_mailboxes().clone(), 0);
+            dispatcher.dispatch(self.source.get_config().node_id, message, 0);
+            dispatcher.flush();
+        }
+    }
+}
+
+impl PeerSender for MemorySender {
+    fn flush(&mut self) {}
+}
+
+/// What outlives a node's process.
+#[derive(Clone, Default)]
+pub struct Machine {
+    pub disk: Arc<MemoryDisk>,
+    pub rows: Arc<MemoryRowStore>,
+    pub marker: Arc<MemoryMarker>,
+}
+
+impl Machine {
+    pub fn copy_disk(&self) -> Self {
+        Self {
+            disk: Arc::new(self.disk.copy_contents()),
+            rows: Arc::new(self.rows.copy_contents()),
+            marker: self.marker.clone(),
+        }
+    }
+}
+
+/// One run of a node. Dropping it kills the node.
+pub struct Process {
+    pub node: Arc<Node>,
+    pub task: JoinHandle<Result<(), NodeError>>,
+    router: futures::future::Shared<oneshot::Receiver<RouterHandle>>,
+    network: Network,
+}
+
+impl Process {
+    pub async fn wait_for_router(&self) -> RouterHandle {
+        self.router.clone().await.unwrap()
+    }
+
+    pub async fn is_ready(&self) -> bool {
+        self.wait_for_router().await;
+        self.node.get_stats().await.missing_voter_count == 0
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.task.abort();
+        self.network.0.lock().remove(&self.node.get_config().address);
+    }
+}
+
+/// Starts nodes whose seeds are the nodes 1 to 3.
+pub struct Launcher {
+    pub worker_count: usize,
+    /// Nodes with different prefixes have different addresses and seeds.
+    pub address_prefix: &'static str,
+    network: Network,
+    object_store: Arc<InMemory>,
+    start_time: Instant,
+    run_count: u64,
+}
+
+impl Launcher {
+    pub fn start_node(&mut self, id: u32, machine: &Machine) -> Result<Process, NodeError> {
+        self.run_count += 1;
+        let format_address = |id| format!("{}{id}", self.address_prefix);
+        let config = NodeConfig {
+            node_id: NodeId(id),
+            zone: String::new(),
+            address: format_address(id),
+            seeds: (1..=3).map(format_address).collect(),
+            worker_count: self.worker_count,
+            memory_budget_bytes: 256 << 20,
+            hot_budget_bytes: 1 << 30,
+            flush_interval: Duration::from_secs(2),
+            hot_retention: Duration::ZERO,
+            wal_file_bytes: 64 << 10,
+        };
+        let start_time = self.start_time;
+        let environment = Environment {
+            disk: machine.disk.clone(),
+            rows: machine.rows.clone(),
+            marker: machine.marker.clone(),
+            object_store: self.object_store.clone(),
+            executor: Arc::new(InlineExecutor),
+            control_transport: Arc::new(self.network.clone()),
+            wall_clock: Arc::new(move || 1_800_000_000_000 + start_time.elapsed().as_millis() as u64),
+            run_id: RunId(self.run_count),
+            seed: self.run_count,
+        };
+        let node = Node::open(config, environment)?;
+        self.network.0.lock().insert(format_address(id), node.clone());
+        let (router_sender, router) = oneshot::channel();
+        let task = spawn_local(run_node(node.clone(), self.network.clone(), router_sender));
+        Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
+    }
+
+    pub fn start_nodes(&mut self, machines: &[Machine; 3]) -> Vec<Process> {
+        (1..).zip(machines).map(|(id, machine)| self.start_node(id, machine).unwrap()).collect()
+    }
+
+    /// Starts three empty nodes, and waits until their new cluster has all its leaders.
+    pub async fn create_cluster(&mut self) -> ([Machine; 3], Vec<Process>) {
+        let machines = Default::default();
+        let processes = self.start_nodes(&machines);
+        processes[0].node.initialize_cluster(8, None).await.unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        (machines, processes)
+    }
+}
+
+async fn run_node(
+    node: Arc<Node>,
+    network: Network,
+    router_sender: oneshot::Sender<RouterHandle>,
+) -> Result<(), NodeError> {
+    node.wait_for_cluster().await?;
+    let NodeParts { workers, services, mut wal_committer } = node.recover()?;
+    let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
+    router_sender.send(workers[0].get_router()).ok();
+    let mut tasks: Vec<_> = services.into_iter().map(|service| service.run().boxed_local()).collect();
+    for worker in workers {
+        tasks.push(
+            worker.run(MemorySender { source: node.clone(), network: network.clone() }).map(Ok).boxed_local(),
+        );
+    }
+    let commit_batches = async move {
+        loop {
+            sleep(WAL_SYNC_DURATION).await;
+            wal_committer.commit_pending()?;
+        }
+    };
+    tasks.push(commit_batches.boxed_local());
+    try_join_all(tasks).await.map(drop)
+}
+
+pub async fn wait_until(condition: impl AsyncFn() -> bool) {
+    while !condition().await {
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Fails `test` if it needs more than two simulated minutes.
+pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    LocalSet::new().block_on(&runtime, async {
+        let launcher = Launcher {
+            worker_count: 2,
+            address_prefix: "a",
+            network: Network::default(),
+            object_store: Arc::default(),
+            start_time: Instant::now(),
+            run_count: 0,
+        };
+        timeout(Duration::from_secs(120), test(launcher)).await.expect("the test did not finish");
+    });
+}

@@ -1,0 +1,163 @@
+//! Founding, restarts and fatal errors of whole nodes.
+
+mod cluster;
+
+use std::time::Duration;
+
+use cluster::{Machine, Process, run_test, wait_until};
+use tailwater_node::{InitError, NodeError};
+use tailwater_storage::{Disk, DiskOperation};
+use tailwater_types::*;
+use tokio::time::sleep;
+
+fn build_name(index: usize) -> StreamName {
+    StreamName::parse(&format!("stream-{index}")).unwrap()
+}
+
+/// Creates streams that hold their own names.
+async fn create_streams(process: &Process, indexes: std::ops::Range<usize>) {
+    let router = process.wait_for_router().await;
+    for name in indexes.map(build_name) {
+        let data = Bytes::from(name.to_string());
+        let create =
+            Create { content_type: "text/plain".into(), expiry: Expiry::Retention, data, close: None };
+        let result = router.write(name, Operation::Create(create)).await;
+        assert!(matches!(result, Ok(Outcome::Created(_))), "{result:?}");
+    }
+}
+
+async fn check_streams(process: &Process, stream_count: usize) {
+    let router = process.wait_for_router().await;
+    for name in (0..stream_count).map(build_name) {
+        let start = ReadStart::Beginning;
+        let request =
+            ReadRequest { name: name.clone(), start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        assert_eq!(router.read(request).await.unwrap().unwrap().data, name.as_str());
+    }
+}
+
+#[test]
+fn create_one_cluster_from_concurrent_attempts() {
+    run_test(async |mut launcher| {
+        let processes = launcher.start_nodes(&Default::default());
+        sleep(Duration::from_secs(10)).await;
+        assert!(processes.iter().all(|process| process.node.get_descriptor().is_none()));
+
+        let attempts = processes.iter().map(|process| process.node.initialize_cluster(8, None));
+        let (successes, failures): (Vec<_>, Vec<_>) =
+            futures::future::join_all(attempts).await.into_iter().partition(Result::is_ok);
+        assert_eq!(successes.len(), 1);
+        assert!(failures.iter().all(|result| matches!(result, Err(InitError::AlreadyInitialized { .. }))));
+        for process in &processes {
+            assert_eq!(process.node.get_descriptor(), successes[0].as_ref().ok());
+            assert!(process.is_ready().await);
+        }
+    });
+}
+
+#[test]
+fn refuse_to_initialize_without_every_seed() {
+    run_test(async |mut launcher| {
+        let mut processes = launcher.start_nodes(&Default::default());
+        processes.pop();
+        let result = processes[0].node.initialize_cluster(8, Some(1)).await;
+        assert!(matches!(result, Err(InitError::SeedUnavailable { address, .. }) if address == "a3"));
+        assert!(processes.iter().all(|process| process.node.get_descriptor().is_none()));
+    });
+}
+
+#[test]
+fn keep_data_through_power_loss_and_change_of_worker_count() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..20).await;
+        wait_until(async || processes[0].node.get_stats().await.store.live_bytes > 0).await;
+        create_streams(&processes[1], 20..40).await;
+        drop(processes);
+        for (seed, machine) in (0..).zip(&machines) {
+            machine.disk.lose_power(seed);
+            machine.marker.clear_position();
+        }
+
+        launcher.worker_count = 3;
+        launcher.address_prefix = "b";
+        let processes = launcher.start_nodes(&machines);
+        assert!(!processes[2].is_ready().await);
+        check_streams(&processes[2], 40).await;
+    });
+}
+
+#[test]
+fn keep_empty_or_old_disk_out_of_quorum_until_it_catches_up() {
+    for is_wiped in [true, false] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            let replacement = if is_wiped { Machine::default() } else { machines[1].copy_disk() };
+            // Only the nodes 1 and 2 hold the streams.
+            processes.pop();
+            create_streams(&processes[0], 0..20).await;
+            processes.clear();
+
+            let processes = [
+                launcher.start_node(2, &replacement).unwrap(),
+                launcher.start_node(3, &machines[2]).unwrap(),
+            ];
+            let result = processes[0].node.initialize_cluster(8, None).await;
+            assert!(matches!(result, Err(InitError::AlreadyInitialized { .. })));
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 0);
+            assert!(!processes[0].is_ready().await);
+
+            let first_process = launcher.start_node(1, &machines[0]).unwrap();
+            wait_until(async || processes[0].is_ready().await).await;
+            drop(first_process);
+            check_streams(&processes[0], 20).await;
+        });
+    }
+}
+
+#[test]
+fn write_nothing_while_idle() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(20)).await;
+        let earlier_stats = processes[0].node.get_stats().await;
+        assert_eq!((earlier_stats.store.untiered_bytes, earlier_stats.store.live_bytes), (0, 0));
+        sleep(Duration::from_secs(20)).await;
+        let stats = processes[0].node.get_stats().await;
+        assert_eq!(stats.checkpoint_count, earlier_stats.checkpoint_count);
+        assert_eq!(stats.wal_sync_count, earlier_stats.wal_sync_count);
+        check_streams(&processes[0], 20).await;
+    });
+}
+
+#[test]
+fn stop_node_after_failed_fsync() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        machines[2].disk.inject_error(DiskOperation::Sync, 0);
+        create_streams(&processes[0], 0..20).await;
+        let error = (&mut processes[2].task).await.unwrap().unwrap_err();
+        assert!(error.to_string().starts_with("cannot write and fsync the WAL"), "{error}");
+        check_streams(&processes[1], 20).await;
+    });
+}
+
+#[test]
+fn refuse_foreign_or_damaged_data_directory() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        drop(processes);
+        assert!(matches!(launcher.start_node(2, &machines[0]), Err(NodeError::WrongNode { .. })));
+        machines[0].disk.flip_bit("identity", 100).unwrap();
+        assert!(matches!(launcher.start_node(1, &machines[0]), Err(NodeError::Identity(_))));
+        machines[0].disk.remove_file("identity").unwrap();
+        assert!(matches!(launcher.start_node(1, &machines[0]), Err(NodeError::Identity(_))));
+
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        processes.pop();
+        let mut process = launcher.start_node(3, &machines[2]).unwrap();
+        assert!(matches!((&mut process.task).await.unwrap(), Err(NodeError::WrongCluster { .. })));
+    });
+}
