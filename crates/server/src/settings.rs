@@ -62,6 +62,8 @@ pub struct Settings {
     pub(crate) memory_budget_bytes: u64,
     pub(crate) http_listen: SocketAddr,
     pub(crate) long_poll_timeout: Duration,
+    /// Zero never ends an SSE response.
+    pub(crate) sse_rotation_interval: Duration,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
     pub(crate) peer_advertise: Option<String>,
@@ -114,6 +116,7 @@ impl Settings {
             memory_budget_bytes: values.take("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64(),
             http_listen: values.take("http.listen")?.unwrap_or(loopback_address(4437)),
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
+            sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 60)?,
             peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
             peer_advertise: values.take("peer.advertise")?,
             seeds: split_list(&values.take::<String>("cluster.seeds")?.unwrap_or_default()),

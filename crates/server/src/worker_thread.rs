@@ -122,6 +122,8 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
         (file_limit * CLIENT_FILE_PERCENT / 100) as usize / server.settings.worker_count;
     GatewayConfig {
         long_poll_timeout: server.settings.long_poll_timeout,
+        sse_rotation_interval: Some(server.settings.sse_rotation_interval)
+            .filter(|interval| !interval.is_zero()),
         max_connection_count: max_connection_count.min(defaults.max_connection_count),
         max_tail_count: (server.settings.memory_budget_bytes / BUDGET_BYTES_PER_TAIL) as usize
             / server.settings.worker_count,
