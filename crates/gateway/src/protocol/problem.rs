@@ -54,6 +54,7 @@ define_error_codes! {
     OffsetTrimmed = 410 "offset_trimmed",
     BodyTooLarge = 413 "body_too_large",
     StreamFull = 413 "stream_full",
+    HeadTooLarge = 431 "head_too_large",
     StorageCorrupt = 500 "storage_corrupt",
     NotImplemented = 501 "not_implemented",
     NotInitialized = 503 "not_initialized",

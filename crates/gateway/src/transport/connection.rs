@@ -18,13 +18,11 @@ use tokio::net::TcpStream;
 use tokio::time::Instant;
 
 use super::activity::{Activity, Liveness, MonitoredSocket, TICKS_PER_TIMEOUT};
-use super::exchange::RequestHandler;
+use super::exchange::{MAX_HEAD_BYTES, RequestHandler};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
 use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
-/// Largest request head. It also bounds hyper's buffers for one HTTP/1.1 connection or HTTP/2 stream.
-const MAX_HEAD_BYTES: usize = 64 << 10;
 const MAX_HTTP2_STREAM_COUNT: u32 = 10_000;
 const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 4 << 20;

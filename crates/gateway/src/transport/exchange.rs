@@ -22,6 +22,8 @@ use crate::protocol::response::{CachePolicy, Header, HeaderSink, ResponseHead};
 use crate::service::{BodyAborted, Response, ResponseBody, StreamService};
 use crate::{AdminHandler, AdminRequest};
 
+/// Largest request head. It also bounds hyper's buffers for one HTTP/1.1 connection or HTTP/2 stream.
+pub const MAX_HEAD_BYTES: usize = 64 << 10;
 /// Largest body of a request outside `/v1/stream/`.
 const MAX_ADMIN_BODY_BYTES: usize = 1 << 20;
 /// Header values of consecutive responses share allocations of this size.
@@ -51,7 +53,7 @@ impl RequestHandler {
         self.service.metrics.requests.add(1);
         let (mut parts, body) = request.into_parts();
         let mut body = RequestBody::new(body, &parts.headers);
-        let route = parse_route(&parts);
+        let route = check_head_size(&parts).and_then(|()| parse_route(&parts));
         // The response reuses the map's allocation.
         parts.headers.clear();
         let headers = parts.headers;
@@ -122,6 +124,18 @@ impl RequestHandler {
         *response.headers_mut() = headers;
         response
     }
+}
+
+/// hyper applies its limit only to an incomplete head, so it accepts a larger one that arrives at once.
+fn check_head_size(parts: &Parts) -> Result<(), Problem> {
+    let target_bytes = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
+    let header_bytes: usize =
+        parts.headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
+    if target_bytes + header_bytes > MAX_HEAD_BYTES {
+        let detail = format!("the request head exceeds {MAX_HEAD_BYTES} bytes");
+        return Err(Problem::new(ErrorCode::HeadTooLarge, detail));
+    }
+    Ok(())
 }
 
 enum Route {
