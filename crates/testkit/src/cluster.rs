@@ -8,6 +8,7 @@ use std::process::{Child, Command, Stdio};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, kill_process_group, waitid};
 use serde::Deserialize;
 use serde_json::Value;
+use tailwater_storage::MappedMarker;
 use tempfile::TempDir;
 
 use crate::process::Process;
@@ -203,6 +204,16 @@ impl TestCluster {
             .expect("cannot empty the directory");
     }
 
+    /// Removes a node's freshness marker, as a reboot of its machine does.
+    pub fn remove_freshness_marker(&self, index: usize) {
+        remove_marker(&self.nodes[index]).expect("cannot remove the freshness marker");
+    }
+
+    /// Adds a setting that takes effect when the node is restarted.
+    pub fn add_node_setting(&mut self, index: usize, key: &str, value: &str) {
+        self.nodes[index].command.extend(["--set".into(), format!("{key}={value}")]);
+    }
+
     /// Starts a stopped node, and waits until it accepts requests. It may not be ready yet.
     pub fn restart_node(&mut self, index: usize) {
         restart_process(&mut self.nodes[index], &self.supervisor, "/healthz");
@@ -260,6 +271,8 @@ impl TestCluster {
 
 impl Drop for TestCluster {
     fn drop(&mut self) {
+        // Markers are outside the temporary directory. A node that has not restarted may have none.
+        self.nodes.iter().for_each(|node| drop(remove_marker(node)));
         for process in self.nodes.iter().chain([&self.object_store]).filter(|_| std::thread::panicking()) {
             let log = process.read_log();
             let lines: Vec<_> = log.lines().collect();
@@ -267,6 +280,10 @@ impl Drop for TestCluster {
             eprintln!("--- log of {} ---\n{tail}", process.url);
         }
     }
+}
+
+fn remove_marker(node: &Process) -> std::io::Result<()> {
+    fs::remove_file(MappedMarker::get_path(Path::new(MappedMarker::DEFAULT_DIRECTORY), &node.data_dir)?)
 }
 
 fn restart_process(process: &mut Process, supervisor: &Supervisor, health_path: &str) {

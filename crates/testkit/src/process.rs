@@ -17,7 +17,7 @@ pub(crate) struct Process {
     /// Absent after the process was killed.
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
-    command: Vec<String>,
+    pub command: Vec<String>,
     log: PathBuf,
     /// Present if the test restarted the process. Otherwise `tailwater dev` is its parent.
     #[serde(skip)]

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use tailwater_testkit::{ClusterOptions, PortRange, TestCluster, send_request};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_tailwater");
+use crate::support::PROGRAM;
 
 /// Runs `tailwater dev`, expects it to fail, and returns its error output.
 fn run_failing_dev(directory: &Path, port: u16, arguments: &[&str]) -> String {

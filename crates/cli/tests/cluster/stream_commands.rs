@@ -5,7 +5,7 @@ use std::process::{Child, Command, Output, Stdio};
 
 use tailwater_testkit::{ClusterOptions, TestCluster};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_tailwater");
+use crate::support::PROGRAM;
 
 /// Starts a stream command that prefers the first node.
 fn spawn_command(cluster: &TestCluster, arguments: &[&str]) -> Child {

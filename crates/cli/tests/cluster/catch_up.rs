@@ -1,0 +1,114 @@
+//! A node returns with missing log entries, an empty disk or an old disk.
+
+use std::fs;
+use std::process::Command;
+
+use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
+
+use crate::support::{
+    MIB, RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
+    create_stream_per_group, send_once, start_cluster, wait_until_leaders_balanced, wait_until_tiered,
+};
+
+const INSTALLED_SNAPSHOTS: &str = "tailwater_installed_snapshots_total";
+
+/// Shows that node 2 has caught up: it serves its groups as leader, and then completes every quorum.
+fn assert_last_node_caught_up(cluster: &mut TestCluster, streams: &mut [RecordedStream]) {
+    wait_until_leaders_balanced(cluster);
+    assert_streams_read_back(streams, &[2]);
+    cluster.kill_node(0);
+    append_to_streams(streams, 2, 300);
+    assert_streams_read_back(streams, &[1]);
+}
+
+#[test]
+fn catch_up_from_log() {
+    let mut cluster = start_cluster(ClusterOptions::default());
+    let mut streams = create_stream_per_group(&cluster);
+    cluster.kill_node(2);
+    (0..10).for_each(|_| append_to_streams(&mut streams, 0, 300));
+    cluster.restart_node(2);
+    assert_last_node_caught_up(&mut cluster, &mut streams);
+    assert_eq!(cluster.get_metric(2, INSTALLED_SNAPSHOTS), 0.0);
+}
+
+#[test]
+fn catch_up_from_snapshot_without_object_store() {
+    // The single worker keeps about 20 MiB of log entries, and the node misses 48 MiB.
+    let options = ClusterOptions { group_count: 6, ..build_tiering_options() };
+    let mut cluster =
+        start_cluster(options.with_setting("node.threads", "1").with_setting("node.memory_budget", "64MiB"));
+    cluster.set_store_faults(r#"{"outage":true}"#);
+    let mut streams = create_stream_per_group(&cluster);
+    cluster.kill_node(2);
+    (0..16).for_each(|_| append_to_streams(&mut streams, 0, MIB / 2));
+    cluster.restart_node(2);
+    assert_last_node_caught_up(&mut cluster, &mut streams);
+    assert!(cluster.get_metric(2, INSTALLED_SNAPSHOTS) > 0.0);
+}
+
+#[test]
+fn replace_every_disk_in_turn() {
+    let mut cluster = start_cluster(build_tiering_options());
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 3_000);
+    wait_until_tiered(&cluster, &[0, 1, 2]);
+    // The later appends cannot be uploaded, so they survive only if each node copies them.
+    cluster.set_store_faults(r#"{"outage":true}"#);
+    for index in 0..3 {
+        append_to_streams(&mut streams, index, 3_000);
+        cluster.kill_node(index);
+        cluster.erase_node_data(index);
+        cluster.restart_node(index);
+        cluster.wait_until_ready();
+    }
+    cluster.set_store_faults("{}");
+    assert_last_node_caught_up(&mut cluster, &mut streams);
+    streams.iter().for_each(|stream| stream.assert_retries_deduplicated(2));
+}
+
+/// Nodes 0 and 2 acknowledge appends without node 1. Node 0 then stops, and `damage_disk` makes node 2
+/// lose those appends. Nodes 1 and 2 must not form a quorum.
+fn check_node_with_lost_appends_cannot_vote(damage_disk: impl Fn(&TestCluster)) {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 3, ..ClusterOptions::default() });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 300);
+    cluster.kill_node(2);
+    let mut copy_command = Command::new("cp");
+    copy_command.arg("-R").arg(cluster.get_data_directory(2)).arg(cluster.get_directory().join("backup"));
+    assert!(copy_command.status().unwrap().success());
+    cluster.restart_node(2);
+    cluster.wait_until_ready();
+
+    cluster.kill_node(1);
+    append_to_streams(&mut streams, 0, 300);
+    cluster.kill_all_nodes();
+    damage_disk(&cluster);
+    cluster.restart_node(1);
+    cluster.restart_node(2);
+    wait_until("the node has joined with unverified replicas", || {
+        let response = send_request("GET", &format!("{}/readyz", cluster.get_node_url(2)), &[], &[]).unwrap();
+        assert_eq!(response.status, 503);
+        response.get_text().contains("not verified")
+    });
+    std::thread::scope(|scope| {
+        for url in streams.iter().flat_map(|stream| [stream.get_url(1), stream.get_url(2)]) {
+            scope.spawn(|| assert_eq!(send_once("GET", url, &[], &[]).status, 503));
+        }
+    });
+    cluster.restart_node(0);
+    assert_last_node_caught_up(&mut cluster, &mut streams);
+}
+
+#[test]
+fn exclude_node_with_empty_disk_from_quorum() {
+    check_node_with_lost_appends_cannot_vote(|cluster| cluster.erase_node_data(2));
+}
+
+#[test]
+fn exclude_node_with_old_disk_from_quorum() {
+    check_node_with_lost_appends_cannot_vote(|cluster| {
+        cluster.erase_node_data(2);
+        fs::rename(cluster.get_directory().join("backup"), cluster.get_data_directory(2)).unwrap();
+    });
+}

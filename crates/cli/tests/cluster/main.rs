@@ -1,0 +1,15 @@
+//! End-to-end tests. Each one starts real `tailwater` processes and uses only their public interfaces.
+
+mod bad_requests;
+mod bad_startup;
+mod catch_up;
+mod commands;
+mod dev;
+mod http2;
+mod main_job;
+mod recovery;
+mod stream_commands;
+mod streams;
+mod support;
+mod tails;
+mod tiering;

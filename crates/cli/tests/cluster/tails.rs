@@ -1,0 +1,69 @@
+//! Live reads through a node that does not lead the stream.
+
+use std::thread;
+
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+
+use crate::support::{
+    EventReader, RecordedStream, append_to_streams, create_stream_per_group, get_next_offset, send_once,
+    start_cluster, wait_until_leaders_balanced,
+};
+
+/// Tails every group through node 1 while `stop_node` takes away the leaders on node 0.
+fn check_tails_across_leader_change(stop_node: fn(&mut TestCluster)) {
+    let mut cluster = start_cluster(ClusterOptions::default());
+    let mut streams = create_stream_per_group(&cluster);
+    wait_until_leaders_balanced(&cluster);
+    let mut readers: Vec<_> = streams.iter().map(|stream| EventReader::open(stream.get_url(1), 0)).collect();
+    append_to_streams(&mut streams, 2, 300);
+    readers
+        .iter_mut()
+        .zip(&streams)
+        .for_each(|(reader, stream)| reader.assert_receives(stream.get_content()));
+
+    append_to_streams(&mut streams, 2, 300);
+    stop_node(&mut cluster);
+    append_to_streams(&mut streams, 2, 300);
+    for (reader, stream) in readers.into_iter().zip(&streams) {
+        stream.close_stream(2);
+        reader.assert_receives_closure(stream.get_content());
+    }
+}
+
+#[test]
+fn keep_tails_open_when_leader_is_killed() {
+    check_tails_across_leader_change(|cluster| cluster.kill_node(0));
+}
+
+#[test]
+fn keep_tails_open_when_leader_is_paused() {
+    check_tails_across_leader_change(|cluster| cluster.pause_node(0));
+}
+
+#[test]
+fn keep_tails_open_when_leader_shuts_down() {
+    check_tails_across_leader_change(|cluster| cluster.terminate_node(0));
+}
+
+#[test]
+fn answer_waiting_long_poll_with_next_append() {
+    let cluster = start_cluster(ClusterOptions::default().with_setting("http.long_poll_timeout", "50s"));
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    stream.append_bytes(0, b"Hello");
+    let url = format!("{}?offset=5&live=long-poll", stream.get_url(1));
+    let long_poll = thread::spawn(move || send_once("GET", &url, &[], &[]));
+    wait_until("the long-poll waits", || cluster.get_metric(1, "tailwater_http_tails") == 1.0);
+    stream.append_bytes(2, b", world");
+    let response = long_poll.join().unwrap();
+    assert_eq!((response.status, response.get_text()), (200, ", world".into()));
+    assert_eq!(get_next_offset(&response).offset, 12);
+}
+
+#[test]
+fn answer_idle_long_poll_without_content() {
+    let cluster = start_cluster(ClusterOptions::default().with_setting("http.long_poll_timeout", "200ms"));
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    stream.append_bytes(0, b"Hello");
+    let response = send_once("GET", &format!("{}?offset=now&live=long-poll", stream.get_url(1)), &[], &[]);
+    assert_eq!((response.status, get_next_offset(&response).offset), (204, 5));
+}
