@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_replica_store::{SnapshotConfig, StoreConfig};
 use tailwater_storage::{Disk, FreshnessMarker, RowStore};
-use tailwater_tiering::ObjectStore;
+use tailwater_tiering::{ObjectStore, TieringConfig};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis};
 
@@ -35,6 +36,21 @@ pub struct NodeConfig {
     pub hot_retention: Duration,
     /// The length of each WAL file.
     pub wal_file_bytes: usize,
+    /// Internal limits.
+    pub tuning: Tuning,
+}
+
+/// Limits that no setting exposes. The simulator shrinks them, so that little data reaches rare paths.
+#[derive(Debug, Clone, Default)]
+pub struct Tuning {
+    /// Replaces the division of the memory budget.
+    pub budgets: Option<Budgets>,
+    /// The replica store's values that no setting determines.
+    pub store: StoreConfig,
+    /// The tiering values that no setting determines.
+    pub tiering: TieringConfig,
+    /// The limits of snapshot transfers.
+    pub snapshots: SnapshotConfig,
 }
 
 /// Everything through which a node observes or changes the outside world, apart from peer messages
@@ -91,6 +107,9 @@ pub struct Budgets {
 impl NodeConfig {
     /// Divides the memory budget. About a quarter is left for connections, stacks and the allocator.
     pub fn get_budgets(&self) -> Budgets {
+        if let Some(budgets) = self.tuning.budgets {
+            return budgets;
+        }
         let get_node_share = |percent: u64| (self.memory_budget_bytes / 100 * percent) as usize;
         let get_worker_share = |percent| get_node_share(percent) / self.worker_count;
         let get_message_share = |percent| get_worker_share(percent).max(2 * MAX_MESSAGE_BYTES);

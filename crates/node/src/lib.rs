@@ -15,6 +15,7 @@ mod dispatch;
 mod error;
 mod founding;
 mod identity;
+mod inspection;
 mod jobs;
 mod mailbox;
 mod maintenance;
@@ -26,7 +27,7 @@ mod tiering_host;
 mod wal;
 mod worker;
 
-pub use config::{Budgets, Environment, NodeConfig};
+pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::Dispatcher;
 pub use error::NodeError;

@@ -37,7 +37,7 @@ impl Node {
             hot_budget_bytes: self.config.hot_budget_bytes,
             // Uploaded bytes are trimmed well before appends are refused for lack of space.
             min_available_bytes: 2 * self.config.get_budgets().reserved_disk_bytes,
-            ..StoreConfig::default()
+            ..self.config.tuning.store.clone()
         };
         let (store, mut checkpoint) =
             ReplicaStore::open(self.environment.disk.clone(), self.environment.rows.clone(), store_config)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use tailwater_placement::Placement;
-use tailwater_replica_store::{ReplicaStore, SnapshotConfig, SnapshotServer, SnapshotService};
+use tailwater_replica_store::{ReplicaStore, SnapshotServer, SnapshotService};
 use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -57,7 +57,7 @@ impl Shared {
         let (snapshots, snapshot_server) = SnapshotService::new(
             store.clone(),
             environment.executor.clone(),
-            SnapshotConfig::default(),
+            node.config.tuning.snapshots.clone(),
             environment.run_id,
             Arc::new(move |destination, message| {
                 mailboxes.push(SERVICE_WORKER.into(), Event::Send(destination, message))
@@ -94,7 +94,7 @@ fn create_tiering_context(node: &Node, store: Arc<ReplicaStore>) -> Arc<TieringC
         upload_budget_bytes: budgets.upload_bytes,
         footer_cache_bytes: budgets.footer_cache_bytes,
         seed: node.generate_random_number(),
-        ..TieringConfig::default()
+        ..node.config.tuning.tiering.clone()
     };
     let cluster_id = node.get_descriptor().expect("recovery requires a cluster").cluster_id;
     let environment = &node.environment;

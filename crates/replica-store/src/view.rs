@@ -49,6 +49,11 @@ impl GroupView {
         self.get_machine().map(|machine| &machine.header)
     }
 
+    /// Returns the Raft state that was saved with this view, or `None` if the group has no checkpoint.
+    pub fn get_raft_state(&self) -> Option<&Bytes> {
+        self.get_record().map(|record| &record.raft_state)
+    }
+
     /// Returns whether this view holds everything that was checkpointed of `segment_id`.
     pub fn is_segment_local(&self, segment_id: SegmentId) -> bool {
         self.get_local_generation(segment_id).is_some()

@@ -32,7 +32,10 @@ mod writes;
 pub use checkpoint::{CheckpointAction, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
-pub use recovery::{FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_founder_state};
+pub use recovery::{
+    FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,
+    encode_founder_state,
+};
 pub use shard::Shard;
 pub use status::{GroupStatus, LedGroup, ShardStats};
 pub use wal::WalSink;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::SavedReplica;
 use tailwater_streams::GroupHeader;
 use tailwater_types::codec::{self, DecodeError};
-use tailwater_types::{Bytes, GroupId, NodeId, Trust};
+use tailwater_types::{Bytes, GroupId, LogPosition, NodeId, Trust};
 
 use crate::wal::{FORMAT_VERSION, WalRecord};
 
@@ -50,6 +50,11 @@ impl RaftState {
 /// Every founder must pass the same `voters` in the same order. WAL sequence numbers must start above zero.
 pub fn encode_founder_state(voters: &[NodeId]) -> Bytes {
     RaftState { wal_sequence: 0, replica: SavedReplica::create_founder(voters) }.encode()
+}
+
+/// Returns the last entry that a checkpoint with `raft_state` has applied.
+pub fn decode_applied_position(raft_state: &[u8]) -> Result<LogPosition, FormatError> {
+    Ok(RaftState::decode(raft_state)?.replica.applied)
 }
 
 /// Returns the WAL batch that lowers every replica's trust to `trust`.

@@ -39,6 +39,7 @@ pub(crate) fn open_node(
         flush_interval: settings.flush_interval,
         hot_retention: settings.hot_retention,
         wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,
+        tuning: Default::default(),
     };
     let root = disk.get_root();
     let row_config = LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64 };
