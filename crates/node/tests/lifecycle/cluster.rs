@@ -130,6 +130,7 @@ impl Launcher {
             flush_interval: Duration::from_secs(2),
             hot_retention: Duration::ZERO,
             wal_file_bytes: 64 << 10,
+            tuning: Default::default(),
         };
         let start_time = self.start_time;
         let environment = Environment {
