@@ -43,10 +43,13 @@ impl Replica {
         }
     }
 
-    /// A voter of the committed membership may have to lead in order to commit its own removal.
+    /// A voter of the previous membership may have to lead in order to commit its own removal.
     pub(crate) fn can_campaign(&self) -> bool {
-        let (_, committed_membership) = self.log.get_membership_at(self.commit_index);
+        // The previous membership is always committed, although `commit_index` regresses in a restart.
+        let index = self.commit_index.max(self.log.get_membership_index().saturating_sub(1));
+        let (_, committed_membership) = self.log.get_membership_at(index);
         !self.is_leader()
+            && self.log.get_last() >= self.hard_state.vote_floor
             && (is_voter(self.log.get_membership(), self.node) || is_voter(committed_membership, self.node))
     }
 
@@ -133,12 +136,10 @@ impl Replica {
         match phase {
             VotePhase::PreVote => self.start_election(VotePhase::Vote, environment),
             VotePhase::Vote => {
-                let grants =
-                    if is_unanimous { std::mem::take(&mut election.grants) } else { SmallVec::new() };
-                if !is_verified {
-                    self.mark_verified();
-                }
-                self.become_leader(grants.iter().filter_map(|&(node, rejoin)| Some((node, rejoin?.run_id))));
+                let grants = election.grants.iter().filter(|_| is_unanimous);
+                let unverified_voters: SmallVec<[_; 5]> =
+                    grants.filter_map(|&(node, rejoin)| Some((node, rejoin?))).collect();
+                self.become_leader(&unverified_voters);
             }
         }
     }

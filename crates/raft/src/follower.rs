@@ -1,4 +1,4 @@
-//! Following a leader: appending its entries, rejoining, and restoring a snapshot.
+//! Following a leader: appending its entries and restoring a snapshot.
 
 use smallvec::SmallVec;
 use tailwater_types::{Entry, LogIndex, LogPosition, NodeId, RaftBody};
@@ -56,13 +56,6 @@ impl Replica {
         self.send(leader, body, environment);
     }
 
-    pub(crate) fn handle_verify(&mut self, index: LogIndex) {
-        let holds_entry = index <= self.commit_index || self.log.get_term(index) == Some(self.get_term());
-        if !self.is_verified() && holds_entry {
-            self.mark_verified();
-        }
-    }
-
     /// Moves to another replica's applied state, unless this replica has committed as much.
     ///
     /// If it returns true, the owner must durably replace its state machine and [`Replica::save`]
@@ -72,8 +65,9 @@ impl Replica {
         if position.index <= self.commit_index || self.is_leader() || self.hard_state.removed_at.is_some() {
             return false;
         }
-        if position.term > self.get_term() {
-            self.adopt_term(position.term);
+        // A later term than the entry's may have committed it, and earlier leaders may lack it.
+        if source.hard_state.term > self.get_term() {
+            self.adopt_term(source.hard_state.term);
         }
         let mut log = Log::new(position, source.membership);
         // Acknowledged entries after the snapshot may be committed, so a matching suffix must stay.

@@ -1,11 +1,12 @@
-//! Leading: replication, commitment, read confirmation, verification of followers, and transfer.
+//! Leading: replication, commitment, read confirmation, and transfer.
 
 use smallvec::SmallVec;
-use tailwater_types::{Bytes, Entry, LogIndex, LogPosition, NodeId, Payload, RaftBody, Rejoin, RunId};
+use tailwater_types::{Bytes, Entry, LogIndex, LogPosition, NodeId, Payload, RaftBody, Rejoin};
 
 use crate::log::get_entry_bytes;
 use crate::quorum::get_quorum_value;
 use crate::replica::Role;
+use crate::verification::{Condition, Verification};
 use crate::{Environment, Replica, get_members, has_quorum};
 
 /// An append holds one entry, or several up to this size.
@@ -13,24 +14,14 @@ const MAX_APPEND_MESSAGE_BYTES: usize = 256 << 10;
 /// Sending to a follower pauses while this many entries are unacknowledged.
 const MAX_UNACKNOWLEDGED_ENTRY_COUNT: u64 = 16_384;
 
-/// The conditions under which a follower's run becomes verified.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-struct Verification {
-    run_id: RunId,
-    /// The follower must hold this entry, which was appended after its run started.
-    index: LogIndex,
-    /// Whether the other replicas must commit the entry. False after a unanimous election.
-    requires_commit: bool,
-}
-
 /// The leader's view of one other member.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
-struct Follower {
-    node: NodeId,
+pub(crate) struct Follower {
+    pub(crate) node: NodeId,
     /// The follower holds the log through this index. It decreases if the follower loses its disk.
-    match_index: LogIndex,
+    pub(crate) match_index: LogIndex,
     /// The highest index that the follower acknowledged while verified. Only this counts for commits.
-    verified_index: LogIndex,
+    pub(crate) verified_index: LogIndex,
     /// The highest round that the follower acknowledged while verified.
     verified_round: u64,
     next_index: LogIndex,
@@ -38,7 +29,9 @@ struct Follower {
     is_probing: bool,
     /// Whether a verified response has arrived since the last quorum check.
     is_active: bool,
-    verification: Option<Verification>,
+    /// Whether the next [`Replica::replicate`] sends an append, even without entries.
+    pub(crate) is_heartbeat_requested: bool,
+    pub(crate) verification: Option<Verification>,
 }
 
 /// A follower's progress, as its leader sees it.
@@ -54,48 +47,51 @@ pub struct FollowerStatus {
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Leader {
-    followers: SmallVec<[Follower; 2]>,
+    pub(crate) followers: SmallVec<[Follower; 2]>,
     /// The first entry of this term.
-    first_index: LogIndex,
+    pub(crate) first_index: LogIndex,
     /// The leader's own log is durable through this index.
-    saved_index: LogIndex,
+    pub(crate) saved_index: LogIndex,
     /// The last entry when [`Replica::replicate`] last ran.
     offered_index: LogIndex,
     /// Carried by every append. Acknowledging it confirms leadership for the reads that arrived before it began.
+    /// It starts at one, since the rejection of an append from an earlier term carries zero.
     round: u64,
     is_round_requested: bool,
-    is_heartbeat_requested: bool,
+    /// Whether the election was unanimous and the voters have not yet confirmed it.
+    pub(crate) awaits_unanimity: bool,
     /// The transfer target, and whether it has been told to campaign.
     transfer: Option<(NodeId, bool)>,
 }
 
 impl Leader {
-    fn get_follower(&self, node: NodeId) -> Option<&Follower> {
+    pub(crate) fn get_follower(&self, node: NodeId) -> Option<&Follower> {
         self.followers.iter().find(|follower| follower.node == node)
     }
 }
 
 impl Replica {
-    /// `unanimous_runs` are the runs of the unverified voters, if the election was unanimous.
-    pub(crate) fn become_leader(&mut self, unanimous_runs: impl Iterator<Item = (NodeId, RunId)>) {
+    /// `unverified_voters` is empty unless the election was unanimous.
+    pub(crate) fn become_leader(&mut self, unverified_voters: &[(NodeId, Rejoin)]) {
         let first_index = self.log.get_last().index + 1;
         self.role = Role::Leader(Leader {
             followers: SmallVec::new(),
             first_index,
             saved_index: 0,
             offered_index: first_index - 1,
-            round: 0,
+            round: 1,
             is_round_requested: false,
-            is_heartbeat_requested: true,
+            awaits_unanimity: !unverified_voters.is_empty(),
             transfer: None,
         });
         self.update_followers();
         self.append_payload(Payload::Empty);
         let Role::Leader(leader) = &mut self.role else { return };
-        for (node, run_id) in unanimous_runs {
+        for &(node, Rejoin { run_id, .. }) in unverified_voters {
             if let Some(follower) = leader.followers.iter_mut().find(|follower| follower.node == node) {
+                let condition = Condition::Unanimity { has_responded: false };
                 follower.verification =
-                    Some(Verification { run_id, index: first_index, requires_commit: false });
+                    Some(Verification { run_id, index: first_index, condition, is_sent: false });
             }
         }
     }
@@ -115,9 +111,9 @@ impl Replica {
                     next_index: self.log.get_last().index + 1,
                     is_probing: false,
                     is_active: true,
+                    is_heartbeat_requested: true,
                     verification: None,
                 });
-                leader.is_heartbeat_requested = true;
             }
         }
     }
@@ -152,15 +148,16 @@ impl Replica {
     /// Returns the latest round in which a quorum confirmed this replica's leadership.
     pub fn get_confirmed_round(&self) -> u64 {
         let Role::Leader(leader) = &self.role else { return 0 };
+        let own_round = if self.is_verified() { leader.round } else { 0 };
         get_quorum_value(self.log.get_membership(), |node| {
-            leader.get_follower(node).map_or(leader.round, |follower| follower.verified_round)
+            leader.get_follower(node).map_or(own_round, |follower| follower.verified_round)
         })
     }
 
     /// Makes the next [`Replica::replicate`] send an append to every follower.
     pub fn request_heartbeat(&mut self) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.is_heartbeat_requested = true;
+            leader.followers.iter_mut().for_each(|follower| follower.is_heartbeat_requested = true);
         }
     }
 
@@ -169,14 +166,14 @@ impl Replica {
     pub fn replicate(&mut self, environment: &mut impl Environment) -> bool {
         let term = self.get_term();
         let Role::Leader(leader) = &mut self.role else { return false };
-        let must_send = std::mem::take(&mut leader.is_heartbeat_requested) | leader.is_round_requested;
-        leader.round += u64::from(std::mem::take(&mut leader.is_round_requested));
+        let is_new_round = std::mem::take(&mut leader.is_round_requested);
+        leader.round += u64::from(is_new_round);
         let (log, mut is_held_back) = (&self.log, false);
         for follower in &mut leader.followers {
             if follower.next_index <= log.get_base().index {
                 (follower.next_index, follower.is_probing) = (log.get_base().index + 1, true);
             }
-            let mut must_send = must_send;
+            let mut must_send = std::mem::take(&mut follower.is_heartbeat_requested) | is_new_round;
             loop {
                 let index = follower.next_index - 1;
                 let (mut entry_count, byte_count) = follower.measure_next_append(log);
@@ -246,11 +243,15 @@ impl Replica {
             Some(Rejoin { run_id, .. })
                 if follower.verification.is_none_or(|known| known.run_id != run_id) =>
             {
-                follower.verification =
-                    Some(Verification { run_id, index: last_index + 1, requires_commit: true });
+                follower.verification = Some(Verification {
+                    run_id,
+                    index: last_index + 1,
+                    condition: Condition::Commit,
+                    is_sent: false,
+                });
                 requires_new_entry = true;
             }
-            Some(_) => {}
+            Some(_) => follower.verification.iter_mut().for_each(|known| known.note_response(round)),
         }
         let mut requires_snapshot = false;
         match rejected_index {
@@ -261,7 +262,7 @@ impl Replica {
                 follower.next_index = index.min(rejected_index.saturating_sub(1)).max(base_index) + 1;
                 follower.is_probing = true;
                 requires_snapshot = rejected_index <= base_index;
-                leader.is_heartbeat_requested |= !requires_snapshot;
+                follower.is_heartbeat_requested |= !requires_snapshot;
             }
         }
         if requires_snapshot {
@@ -274,42 +275,20 @@ impl Replica {
     }
 
     fn advance_commit(&mut self, environment: &mut impl Environment) {
+        self.confirm_unanimity();
         let Role::Leader(leader) = &self.role else { return };
+        let own_index = if self.is_verified() { leader.saved_index } else { 0 };
         let quorum_index = get_quorum_value(self.log.get_membership(), |node| {
-            leader.get_follower(node).map_or(leader.saved_index, |follower| follower.verified_index)
+            leader.get_follower(node).map_or(own_index, |follower| follower.verified_index)
         });
         let previous_commit_index = self.commit_index;
         if quorum_index >= leader.first_index {
             self.commit_index = self.commit_index.max(quorum_index);
         }
-        self.replicated_index = self.commit_index;
-        for follower in &leader.followers {
-            self.replicated_index = self.replicated_index.min(follower.match_index);
-            if let Some(Verification { run_id, index, requires_commit }) = follower.verification
-                && follower.match_index >= index
-                && (!requires_commit || self.commit_index >= index)
-            {
-                self.send(follower.node, RaftBody::Verify { run_id, index }, environment);
-                // The response to this heartbeat is the follower's first verified acknowledgement.
-                if self.commit_index < index {
-                    self.send_probe(follower, leader.round, environment);
-                }
-            }
-        }
+        let match_indexes = leader.followers.iter().map(|follower| follower.match_index);
+        self.replicated_index = match_indexes.fold(self.commit_index, LogIndex::min);
+        self.send_verifications(environment);
         self.complete_membership_change(previous_commit_index, environment);
-    }
-
-    fn send_probe(&self, follower: &Follower, round: u64, environment: &mut impl Environment) {
-        let index = follower.match_index;
-        let Some(term) = self.log.get_term(index) else { return };
-        let body = RaftBody::Append {
-            previous: LogPosition { term, index },
-            entries: SmallVec::new(),
-            commit_index: self.commit_index,
-            replicated_index: self.replicated_index,
-            round,
-        };
-        self.send(follower.node, body, environment);
     }
 
     /// Iterates over the other members, if this replica leads.
@@ -326,8 +305,9 @@ impl Replica {
 
     /// Steps down unless a quorum of verified voters has responded since the previous check.
     pub fn check_quorum(&mut self, environment: &mut impl Environment) {
+        let is_verified = self.is_verified();
         let Role::Leader(leader) = &mut self.role else { return };
-        let is_active = |node| leader.get_follower(node).is_none_or(|follower| follower.is_active);
+        let is_active = |node| leader.get_follower(node).map_or(is_verified, |follower| follower.is_active);
         if has_quorum(self.log.get_membership(), is_active) {
             leader.followers.iter_mut().for_each(|follower| follower.is_active = false);
         } else {

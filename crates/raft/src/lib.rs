@@ -14,7 +14,9 @@
 //!   lacks that entry, so it can no longer win. The replica is verified once it holds the entry.
 //! - **Unanimous election.** If too few verified voters remain, a candidate needs the vote of every
 //!   voter, and every quorum must contain a voter that is not [`Trust::Lost`]. Its log then has all
-//!   committed entries. Each voter is verified once it holds that log.
+//!   committed entries. Nobody is verified, not even the leader, until every voter has answered an
+//!   append of the new term: the votes alone may be older than a later election. Each voter is then
+//!   verified once it holds the leader's log.
 //!
 //! A vote is never granted twice, not even to the same candidate, so a candidate that has forgotten
 //! a term cannot win it again.
@@ -30,6 +32,7 @@ mod quorum;
 mod reconfiguration;
 mod replica;
 mod saved;
+mod verification;
 
 pub use leader::FollowerStatus;
 pub use log::Log;

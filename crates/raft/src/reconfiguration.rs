@@ -89,17 +89,15 @@ impl Replica {
     pub(crate) fn notify_if_removed(&self, node: NodeId, environment: &mut impl Environment) {
         let index = self.log.get_membership_index();
         if index > 0 && index <= self.commit_index && !is_member(self.log.get_membership(), node) {
-            self.send(node, RaftBody::Removed { index }, environment);
+            self.send(node, RaftBody::Removed { index: self.commit_index }, environment);
         }
     }
 
-    /// Turns the replica into a tombstone, unless its log has a later membership that includes it.
+    /// Turns the replica into a tombstone, unless its log has a membership after `index`.
     ///
     /// The owner must then durably discard its state machine together with [`Replica::save`].
     pub(crate) fn handle_removed(&mut self, index: LogIndex) {
-        let is_added_again =
-            self.log.get_membership_index() > index && is_member(self.log.get_membership(), self.node);
-        if is_added_again || self.is_leader() {
+        if self.log.get_membership_index() > index || self.is_leader() {
             return;
         }
         self.hard_state.vote_floor = self.hard_state.vote_floor.max(self.log.get_last());
@@ -114,8 +112,12 @@ impl Replica {
     /// unanimous election in an outdated membership, until a later membership adds it again.
     pub(crate) fn accept_after_removal(&mut self, body: &RaftBody) -> bool {
         let Some(removed_at) = self.hard_state.removed_at else { return true };
-        let is_added_again =
-            matches!(body, RaftBody::Append { commit_index, .. } if *commit_index >= removed_at);
+        let is_added_again = match body {
+            RaftBody::Append { commit_index, .. } => *commit_index >= removed_at,
+            // Without a leader, the replica may be needed for a unanimous election. `vote_floor` keeps that safe.
+            RaftBody::VoteRequest { last, .. } => last.index > removed_at,
+            _ => false,
+        };
         if is_added_again {
             self.update_hard_state(|hard_state| hard_state.removed_at = None);
         }

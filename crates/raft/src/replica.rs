@@ -210,14 +210,6 @@ impl Replica {
         self.is_hard_state_unsaved = true;
     }
 
-    pub(crate) fn mark_verified(&mut self) {
-        self.update_hard_state(|hard_state| {
-            hard_state.trust = Trust::Verified;
-            hard_state.has_voted = true;
-            hard_state.vote_floor = LogPosition::default();
-        });
-    }
-
     pub(crate) fn push_entry(&mut self, entry: tailwater_types::Entry) -> LogIndex {
         self.log.push(entry);
         let index = self.log.get_last().index;

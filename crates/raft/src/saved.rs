@@ -12,7 +12,7 @@ pub struct HardState {
     pub has_voted: bool,
     /// Whether the replica counts toward a quorum.
     pub trust: Trust,
-    /// Present in a tombstone: the index of the committed membership that removed the replica.
+    /// Present in a tombstone: a committed index at which the replica was not a member.
     pub removed_at: Option<LogIndex>,
     /// The last entry before a removal discarded the log. A candidate's log must not be older.
     pub vote_floor: LogPosition,

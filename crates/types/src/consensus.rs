@@ -155,9 +155,9 @@ pub enum RaftBody {
     Campaign,
     /// The leader has stepped down, so the receiver need not wait for a timeout.
     Resign,
-    /// The committed membership at `index` does not include the receiver.
+    /// The membership in effect at `index` does not include the receiver.
     Removed {
-        /// The index of that membership's entry.
+        /// A committed index.
         index: LogIndex,
     },
 }

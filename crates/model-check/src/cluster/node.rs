@@ -1,0 +1,188 @@
+//! One replica with its disk, its unsynced writes and its faults.
+
+use std::collections::VecDeque;
+
+use tailwater_raft::{HardState, Replica, SavedReplica};
+use tailwater_types::{Entry, LogIndex, LogPosition, NodeId, RunId, Term, Trust};
+
+use super::{Envelope, Violation};
+
+/// The cause of a restart.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Fault {
+    /// The process dies. The freshness marker proves that the disk is current.
+    Crash,
+    /// The machine restarts. The disk is current, but nothing proves it.
+    Reboot,
+    /// The disk returns to its backup. The freshness marker detects it, unless the machine rebooted too.
+    Rollback {
+        /// Whether the node knows that it has lost state.
+        is_detected: bool,
+    },
+    /// The disk is empty.
+    Wipe,
+}
+
+impl Fault {
+    /// Returns whether the fault destroys synced state.
+    pub fn loses_state(self) -> bool {
+        matches!(self, Self::Rollback { .. } | Self::Wipe)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+enum Change {
+    Log { hard_state: Option<HardState>, suffix: Option<(LogIndex, Vec<Entry>)> },
+    Replacement(SavedReplica),
+}
+
+/// An atomic write that is not yet durable, and what waits for it.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+struct UnsyncedWrite {
+    change: Change,
+    /// The last entry, if the replica led when it wrote.
+    leader_position: Option<LogPosition>,
+    held_messages: Vec<Envelope>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+struct PendingRead {
+    term: Term,
+    round: u64,
+    index: LogIndex,
+    /// The highest index committed anywhere when the read started.
+    required_index: LogIndex,
+}
+
+/// A node of a [`super::Cluster`].
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Node {
+    pub(super) replica: Replica,
+    pub(super) fetched_snapshot: Option<SavedReplica>,
+    run_id: RunId,
+    disk: SavedReplica,
+    backup: SavedReplica,
+    unsynced_writes: VecDeque<UnsyncedWrite>,
+    read: Option<PendingRead>,
+    has_lost_state: bool,
+}
+
+impl Node {
+    pub(super) fn create(id: NodeId, disk: SavedReplica) -> Self {
+        Self {
+            replica: Replica::open(id, RunId(0), disk.clone()),
+            fetched_snapshot: None,
+            run_id: RunId(0),
+            backup: disk.clone(),
+            disk,
+            unsynced_writes: VecDeque::new(),
+            read: None,
+            has_lost_state: false,
+        }
+    }
+
+    /// Returns the ID of the current run.
+    pub fn get_run_id(&self) -> RunId {
+        self.run_id
+    }
+
+    /// Returns the durable state.
+    pub fn get_disk(&self) -> &SavedReplica {
+        &self.disk
+    }
+
+    /// Returns whether the node has lost synced state and is not yet durably verified again.
+    pub fn has_lost_state(&self) -> bool {
+        self.has_lost_state
+    }
+
+    /// Returns whether a read has started and has neither completed nor failed.
+    pub fn has_pending_read(&self) -> bool {
+        self.read.is_some()
+    }
+
+    pub(super) fn is_frozen(&self) -> bool {
+        self.unsynced_writes.back().is_some_and(|write| matches!(write.change, Change::Replacement(_)))
+    }
+
+    /// Returns the messages that wait for the last unsynced write, if there is one.
+    pub(super) fn get_held_messages(&mut self) -> Option<&mut Vec<Envelope>> {
+        self.unsynced_writes.back_mut().map(|write| &mut write.held_messages)
+    }
+
+    pub(super) fn queue_changes(&mut self) {
+        let Some(unsaved) = self.replica.take_unsaved() else { return };
+        let log = self.replica.get_log();
+        let suffix = unsaved.first_index.map(|index| (index, log.iter_from(index).cloned().collect()));
+        self.queue_write(Change::Log { hard_state: unsaved.hard_state, suffix });
+    }
+
+    pub(super) fn queue_replacement(&mut self) {
+        self.queue_write(Change::Replacement(self.replica.save(self.replica.get_commit_index())));
+    }
+
+    fn queue_write(&mut self, change: Change) {
+        let leader_position = self.replica.is_leader().then(|| self.replica.get_log().get_last());
+        self.unsynced_writes.push_back(UnsyncedWrite { change, leader_position, held_messages: Vec::new() });
+    }
+
+    pub(super) fn sync_write(&mut self) -> Option<(Option<LogPosition>, Vec<Envelope>)> {
+        let write = self.unsynced_writes.pop_front()?;
+        match write.change {
+            Change::Log { hard_state, suffix } => {
+                if let Some((first_index, entries)) = suffix {
+                    self.disk.replay_entries(first_index, entries);
+                }
+                self.disk.hard_state = hard_state.unwrap_or(self.disk.hard_state);
+            }
+            Change::Replacement(saved) => self.disk = saved,
+        }
+        self.has_lost_state &= self.disk.hard_state.trust != Trust::Verified;
+        Some((write.leader_position, write.held_messages))
+    }
+
+    pub(super) fn write_checkpoint(&mut self, index: LogIndex) {
+        let index = index.clamp(self.disk.applied.index, self.replica.get_commit_index());
+        self.disk = self.replica.save(index);
+        self.replica.compact_through(index);
+    }
+
+    pub(super) fn back_up_disk(&mut self) {
+        self.backup = self.disk.clone();
+    }
+
+    pub(super) fn restart(&mut self, id: NodeId, fault: Fault, trusts_disk: bool) {
+        match fault {
+            Fault::Crash | Fault::Reboot => {}
+            Fault::Rollback { .. } => self.disk = self.backup.clone(),
+            Fault::Wipe => self.disk = SavedReplica::create_empty(),
+        }
+        self.disk.distrust(match fault {
+            Fault::Crash => Trust::Verified,
+            Fault::Reboot | Fault::Rollback { is_detected: false } if trusts_disk => Trust::Verified,
+            Fault::Reboot | Fault::Rollback { is_detected: false } => Trust::Unverified,
+            Fault::Rollback { is_detected: true } | Fault::Wipe => Trust::Lost,
+        });
+        self.has_lost_state |= fault.loses_state();
+        self.run_id.0 += 1;
+        self.replica = Replica::open(id, self.run_id, self.disk.clone());
+        self.unsynced_writes.clear();
+        (self.read, self.fetched_snapshot) = (None, None);
+    }
+
+    pub(super) fn start_read(&mut self, required_index: LogIndex) {
+        let term = self.replica.get_term();
+        let create_read = |(round, index)| PendingRead { term, round, index, required_index };
+        self.read = self.replica.request_read().map(create_read);
+    }
+
+    /// Ends the pending read if it can be served or has failed, and checks what it would observe.
+    pub(super) fn complete_read(&mut self) -> Option<Violation> {
+        let replica = &self.replica;
+        self.read.take_if(|read| !replica.is_leader() || replica.get_term() != read.term);
+        let read = self.read.take_if(|read| {
+            read.round <= replica.get_confirmed_round() && read.index <= replica.get_commit_index()
+        })?;
+        (read.index < read.required_index).then_some(Violation::StaleRead)
+    }
+}

@@ -1,0 +1,56 @@
+//! Switches off one rule of the restart protocol by rewriting messages, so the core needs no test hooks.
+
+use tailwater_types::{RaftBody, RaftMessage};
+
+use super::{Cluster, Envelope};
+
+/// A rule of the restart protocol that is switched off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Weakness {
+    /// Votes and acknowledgements are sent before the state that they promise is durable.
+    SendBeforeSync,
+    /// A rebooted node stays verified.
+    TrustDiskAfterReboot,
+    /// The vote of an unverified replica counts toward a quorum.
+    CountUnverifiedVotes,
+    /// The acknowledgement of an unverified replica counts toward a quorum.
+    CountUnverifiedAcknowledgements,
+    /// A replica is verified once it holds an entry of the leader's term, committed or not.
+    VerifyWithoutCommit,
+    /// A verification addressed to an earlier run is accepted.
+    IgnoreRunId,
+    /// Replicas that are known to have lost state do not say so.
+    HideLostState,
+}
+
+impl Weakness {
+    /// Rewrites a message that is being sent.
+    pub(super) fn rewrite_message(self, envelope: &mut Envelope, cluster: &mut Cluster) {
+        let Envelope { source, destination, message: RaftMessage { term, body } } = envelope;
+        match (self, body) {
+            (Self::CountUnverifiedVotes, RaftBody::VoteResponse { rejoin, .. })
+            | (Self::CountUnverifiedAcknowledgements, RaftBody::AppendResponse { rejoin, .. }) => {
+                *rejoin = None
+            }
+            (Self::HideLostState, RaftBody::VoteResponse { rejoin: Some(rejoin), .. }) => {
+                rejoin.is_lost = false
+            }
+            (
+                Self::VerifyWithoutCommit,
+                RaftBody::AppendResponse { index, rejected_index: None, rejoin: Some(rejoin), .. },
+            ) => {
+                let body = RaftBody::Verify { run_id: rejoin.run_id, index: *index };
+                let message = RaftMessage { term: *term, body };
+                cluster.network.push_back(Envelope { source: *destination, destination: *source, message });
+            }
+            _ => {}
+        }
+    }
+
+    /// Rewrites a message that is being delivered.
+    pub(super) fn rewrite_delivery(self, envelope: &mut Envelope, cluster: &Cluster) {
+        if let (Self::IgnoreRunId, RaftBody::Verify { run_id, .. }) = (self, &mut envelope.message.body) {
+            *run_id = cluster.get_node(envelope.destination).get_run_id();
+        }
+    }
+}

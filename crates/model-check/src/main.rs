@@ -1,0 +1,102 @@
+//! Checks the models within larger bounds than the tests do. An argument selects bounds by name.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use tailwater_model_check::restart::{Budget, RestartModel};
+use tailwater_model_check::tiering::TieringModel;
+use tailwater_model_check::{Report, explore_model};
+
+fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
+    let loss = Budget { campaign_count: 2, state_loss_count: 1, ..Budget::default() };
+    let one_campaign = Budget { campaign_count: 1, ..loss };
+    let rejoin = Budget { proposal_count: 2, state_loss_count: 2, ..one_campaign };
+    let replacement = Budget { membership_step_count: 1, power_loss_count: 1, ..one_campaign };
+    vec![
+        (
+            "restart/delayed-votes",
+            RestartModel::create(3, Budget { delay_count: 1, reboot_count: 1, ..loss }),
+        ),
+        (
+            "restart/power-loss",
+            RestartModel::create(
+                3,
+                Budget { power_loss_count: 1, proposal_count: 1, backup_count: 1, ..loss },
+            ),
+        ),
+        (
+            "restart/power-loss-delayed",
+            RestartModel::create(3, Budget { power_loss_count: 1, delay_count: 1, ..loss }),
+        ),
+        ("restart/unsynced", RestartModel::create(3, Budget { crash_count: 1, proposal_count: 1, ..loss })),
+        ("restart/successive-losses", RestartModel::create(3, rejoin).with_leader()),
+        (
+            "restart/reads",
+            RestartModel::create(3, Budget { read_count: 1, delay_count: 1, ..one_campaign }).with_leader(),
+        ),
+        (
+            "restart/snapshots",
+            RestartModel::create(
+                3,
+                Budget { checkpoint_count: 1, proposal_count: 1, power_loss_count: 1, ..one_campaign },
+            )
+            .with_leader(),
+        ),
+        (
+            "restart/majority-loss",
+            RestartModel::create(3, Budget { state_loss_count: 2, proposal_count: 1, ..loss })
+                .with_detected_majority_loss(),
+        ),
+        (
+            "restart/five-voters",
+            RestartModel::create(5, Budget { state_loss_count: 2, ..one_campaign }).with_leader(),
+        ),
+        ("restart/replace-leader", RestartModel::create_replacement(0, replacement)),
+        ("restart/replace-follower", RestartModel::create_replacement(2, replacement)),
+    ]
+}
+
+fn list_tiering_models() -> Vec<(&'static str, TieringModel)> {
+    let base = TieringModel {
+        segment_count: 2,
+        upload_count: 2,
+        term_count: 3,
+        late_put_count: 2,
+        has_reader: true,
+        weakness: None,
+    };
+    let three_uploads =
+        TieringModel { upload_count: 3, term_count: 2, late_put_count: 1, has_reader: false, ..base };
+    vec![
+        ("tiering/three-terms", TieringModel { segment_count: 3, ..base }),
+        ("tiering/three-uploads", three_uploads),
+        (
+            "tiering/three-uploads-reader",
+            TieringModel { segment_count: 1, has_reader: true, ..three_uploads },
+        ),
+    ]
+}
+
+/// Prints the result of `check` and returns whether all properties hold.
+fn run_check(name: &str, check: impl FnOnce() -> Report) -> bool {
+    let started_at = Instant::now();
+    let Report { state_count, counterexample } = check();
+    println!("{name}: {state_count} states in {:.0?}", started_at.elapsed());
+    counterexample.inspect(|counterexample| println!("{counterexample:#?}")).is_none()
+}
+
+fn main() -> ExitCode {
+    let filter = std::env::args().nth(1).unwrap_or_default();
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let mut results = Vec::new();
+    for (name, model) in list_restart_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
+        results.push(run_check(name, || explore_model(model, thread_count)));
+    }
+    for (name, model) in list_tiering_models().into_iter().filter(|(name, _)| name.contains(&filter)) {
+        results.push(run_check(name, || explore_model(model, thread_count)));
+    }
+    if results.is_empty() {
+        eprintln!("no bounds have a name that contains {filter:?}");
+    }
+    if !results.is_empty() && !results.contains(&false) { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

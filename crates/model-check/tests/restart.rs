@@ -1,0 +1,90 @@
+//! The restart protocol within small bounds, and a counterexample for each rule that is switched off.
+
+use tailwater_model_check::cluster::{Fault, Weakness};
+use tailwater_model_check::restart::{Budget, RestartModel};
+use tailwater_model_check::{explore_model, find_counterexample};
+use tailwater_types::{NodeId, RaftBody};
+
+fn create_budget() -> Budget {
+    Budget { campaign_count: 1, proposal_count: 1, state_loss_count: 1, ..Budget::default() }
+}
+
+#[track_caller]
+fn assert_holds(model: RestartModel) {
+    let budget = model.budget;
+    let report = explore_model(model, 1);
+    println!("{budget:?}: {} states", report.state_count);
+    assert!(report.counterexample.is_none(), "{:#?}", report.counterexample);
+    assert!(report.state_count > 1000, "only {} states are reachable", report.state_count);
+}
+
+/// The same bounds must hold with the rule, and fail without it.
+#[track_caller]
+fn assert_rule_is_necessary(model: RestartModel, weakness: Weakness) {
+    assert_holds(model.clone());
+    let counterexample = find_counterexample(model.with_weakness(weakness)).expect("no counterexample");
+    println!("{weakness:?}: {} steps: {}", counterexample.actions.len(), counterexample.actions.join(" "));
+    assert_eq!(counterexample.property, "safety");
+}
+
+#[test]
+fn survive_power_loss_with_state_loss() {
+    let budget = Budget { campaign_count: 2, proposal_count: 0, power_loss_count: 1, ..create_budget() };
+    assert_holds(RestartModel::create(3, budget));
+}
+
+#[test]
+fn serve_no_stale_read_after_state_loss() {
+    assert_holds(
+        RestartModel::create(3, Budget { proposal_count: 0, read_count: 1, ..create_budget() }).with_leader(),
+    );
+}
+
+#[test]
+fn survive_power_loss_while_replacing_leader() {
+    let budget =
+        Budget { membership_step_count: 1, power_loss_count: 1, state_loss_count: 1, ..Budget::default() };
+    assert_holds(RestartModel::create_replacement(0, budget));
+}
+
+#[test]
+fn require_sync_before_acknowledgement() {
+    let budget = Budget { state_loss_count: 0, crash_count: 1, ..create_budget() };
+    assert_rule_is_necessary(RestartModel::create(3, budget).with_leader(), Weakness::SendBeforeSync);
+}
+
+#[test]
+fn require_verification_after_state_loss() {
+    for weakness in [
+        Weakness::TrustDiskAfterReboot,
+        Weakness::CountUnverifiedVotes,
+        Weakness::CountUnverifiedAcknowledgements,
+        Weakness::VerifyWithoutCommit,
+    ] {
+        assert_rule_is_necessary(RestartModel::create(3, create_budget()).with_leader(), weakness);
+    }
+}
+
+#[test]
+fn require_refusal_after_detected_majority_loss() {
+    let model = RestartModel::create(3, Budget { state_loss_count: 2, ..create_budget() });
+    assert_rule_is_necessary(model.with_leader().with_detected_majority_loss(), Weakness::HideLostState);
+}
+
+/// The search starts with a rebooted node whose verification is in flight twice.
+#[test]
+fn require_run_id_in_verification() {
+    let mut model = RestartModel::create(3, Budget { delay_count: 1, ..create_budget() }).with_leader();
+    let cluster = &mut model.cluster;
+    cluster.restart_node(NodeId(1), Fault::Reboot);
+    cluster.send_heartbeat(NodeId(0));
+    let mut verification = None;
+    cluster.deliver_matching(|envelope| {
+        let is_verification = matches!(envelope.message.body, RaftBody::Verify { .. });
+        verification = is_verification.then(|| envelope.clone()).or(verification.take());
+        !is_verification
+    });
+    cluster.back_up_disk(NodeId(1));
+    cluster.network.extend([verification.clone().unwrap(), verification.unwrap()]);
+    assert_rule_is_necessary(model, Weakness::IgnoreRunId);
+}
