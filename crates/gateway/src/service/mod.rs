@@ -1,6 +1,7 @@
 //! Executes valid requests through the router. Independent of the HTTP library.
 
 mod catch_up;
+pub mod dispatch;
 mod event_stream;
 mod live;
 mod page_stream;

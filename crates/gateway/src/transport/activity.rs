@@ -7,7 +7,6 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 
 /// Checks of a connection in one `client_timeout`.
 pub const TICKS_PER_TIMEOUT: u32 = 2;
@@ -96,19 +95,19 @@ impl Drop for RequestGuard {
 }
 
 /// A socket that reports its progress to an [`Activity`].
-pub struct MonitoredSocket {
-    pub socket: TcpStream,
+pub struct MonitoredSocket<S> {
+    pub socket: S,
     pub activity: Rc<Activity>,
 }
 
-impl MonitoredSocket {
+impl<S> MonitoredSocket<S> {
     fn record_write(&self, result: Poll<io::Result<usize>>) -> Poll<io::Result<usize>> {
         self.activity.blocked_write.set_condition(result.is_pending());
         result
     }
 }
 
-impl AsyncRead for MonitoredSocket {
+impl<S: AsyncRead + Unpin> AsyncRead for MonitoredSocket<S> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
@@ -123,7 +122,7 @@ impl AsyncRead for MonitoredSocket {
     }
 }
 
-impl AsyncWrite for MonitoredSocket {
+impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredSocket<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,

@@ -13,7 +13,7 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto;
 use slab::Slab;
 use tailwater_router::RouterHandle;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
@@ -78,6 +78,17 @@ impl Gateway {
 
     /// Serves HTTP/1.1 or HTTP/2 on `socket` until it closes. Spawn it on the worker's `LocalSet`.
     pub async fn serve_connection(self, socket: TcpStream) {
+        if socket.set_nodelay(true).is_ok() {
+            self.serve_socket(socket, false).await;
+        }
+    }
+
+    /// Like [`Self::serve_connection`], for a socket whose TLS handshake is complete.
+    pub async fn serve_tls_connection(self, socket: impl AsyncRead + AsyncWrite + Unpin + 'static) {
+        self.serve_socket(socket, true).await;
+    }
+
+    async fn serve_socket(self, socket: impl AsyncRead + AsyncWrite + Unpin + 'static, is_tls: bool) {
         let StreamService { config, metrics, .. } = self.get_service();
         if self.0.connections.borrow().len() >= config.max_connection_count {
             metrics.refused_connections.add(1);
@@ -87,17 +98,16 @@ impl Gateway {
         }
         let _registration =
             Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-        if socket.set_nodelay(true).is_ok() {
-            self.drive_connection(socket).await;
-        }
+        self.drive_connection(socket, is_tls).await;
     }
 
-    async fn drive_connection(&self, socket: TcpStream) {
+    async fn drive_connection(&self, socket: impl AsyncRead + AsyncWrite + Unpin + 'static, is_tls: bool) {
         let StreamService { config, metrics, .. } = self.get_service();
         let activity = Rc::<Activity>::default();
         let socket = TokioIo::new(MonitoredSocket { socket, activity: activity.clone() });
-        let service =
-            service_fn(|request| self.0.handler.clone().handle_request(request, activity.begin_request()));
+        let service = service_fn(|request| {
+            self.0.handler.clone().handle_request(request, activity.begin_request(), is_tls)
+        });
         let mut connection = pin!(self.0.builder.serve_connection(socket, service));
         let tick_interval = config.client_timeout / TICKS_PER_TIMEOUT;
         let idle_tick_limit = config.idle_timeout.div_duration_f64(tick_interval).ceil() as u32;
@@ -127,7 +137,7 @@ impl Gateway {
     }
 
     fn get_service(&self) -> &StreamService {
-        &self.0.handler.service
+        &self.0.handler.dispatcher.service
     }
 }
 
@@ -152,7 +162,10 @@ impl Drop for Registration<'_> {
 }
 
 /// Answers 503 in HTTP/1.1 without parsing the request.
-async fn refuse_connection(mut socket: TcpStream, max_connection_count: usize) -> std::io::Result<()> {
+async fn refuse_connection(
+    mut socket: impl AsyncRead + AsyncWrite + Unpin,
+    max_connection_count: usize,
+) -> std::io::Result<()> {
     let detail = format!("the limit of {max_connection_count} connections per worker is reached");
     let (_, body) = Problem::new(ErrorCode::Overloaded, detail).into_parts();
     let head = format!(

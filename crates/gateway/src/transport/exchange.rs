@@ -11,28 +11,23 @@ use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use http_body::{Frame, SizeHint};
 use hyper::body::Incoming;
-use tailwater_types::ByteString;
-use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use super::activity::RequestGuard;
 use super::request_body::RequestBody;
+use crate::AdminHandler;
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::{RequestHead, STREAM_PATH_PREFIX, StreamRequest};
-use crate::protocol::response::{CachePolicy, Header, HeaderSink, ResponseHead};
+use crate::protocol::response::{Header, HeaderSink};
+use crate::service::dispatch::{Dispatcher, ParsedRequest, RawHead};
 use crate::service::{BodyAborted, Response, ResponseBody, StreamService};
-use crate::{AdminHandler, AdminRequest};
 
 /// Largest request head. It also bounds hyper's buffers for one HTTP/1.1 connection or HTTP/2 stream.
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
-/// Largest body of a request outside `/v1/stream/`.
-const MAX_ADMIN_BODY_BYTES: usize = 1 << 20;
 /// Header values of consecutive responses share allocations of this size.
 const VALUE_BLOCK_BYTES: usize = 1024;
 
 /// Answers the requests of all connections of one worker.
 pub struct RequestHandler {
-    pub service: StreamService,
-    admin: AdminHandler,
+    pub dispatcher: Dispatcher,
     /// Indexed by [`Header`].
     header_names: Vec<HeaderName>,
     value_block: RefCell<BytesMut>,
@@ -41,7 +36,7 @@ pub struct RequestHandler {
 impl RequestHandler {
     pub fn new(service: StreamService, admin: AdminHandler) -> Self {
         let header_names = Header::NAMES.iter().map(|name| HeaderName::from_static(name)).collect();
-        Self { service, admin, header_names, value_block: RefCell::default() }
+        Self { dispatcher: Dispatcher { service, admin }, header_names, value_block: RefCell::default() }
     }
 
     /// Parses the head at once, so that the future holds neither it nor hyper's read buffer.
@@ -49,56 +44,37 @@ impl RequestHandler {
         self: Rc<Self>,
         request: http::Request<Incoming>,
         guard: RequestGuard,
+        is_tls: bool,
     ) -> impl Future<Output = Result<http::Response<OutgoingBody>, Infallible>> {
-        self.service.metrics.requests.add(1);
+        self.dispatcher.service.metrics.requests.add(1);
         let (mut parts, body) = request.into_parts();
         let mut body = RequestBody::new(body, &parts.headers);
-        let route = check_head_size(&parts).and_then(|()| parse_route(&parts));
+        let head = RawHead {
+            method: parts.method.as_str(),
+            path: parts.uri.path(),
+            query: parts.uri.query().unwrap_or_default(),
+            authority: parts.uri.authority().map(|authority| authority.as_str().as_bytes()),
+            is_tls,
+        };
+        let fields: Vec<_> =
+            parts.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
+        let request = check_head_size(&parts).map_or_else(ParsedRequest::from, |()| {
+            self.dispatcher.parse_request(head, fields.iter().copied())
+        });
         // The response reuses the map's allocation.
         parts.headers.clear();
         let headers = parts.headers;
         async move {
-            let result = match route {
-                Ok(Route::Stream(request)) => self.serve_stream_request(request, &mut body).await,
-                Ok(Route::Admin(request)) => Box::pin(self.serve_admin_request(*request, &mut body)).await,
-                Err(problem) => Err(problem),
+            let service = &self.dispatcher.service;
+            let mut permit = service.request_budget.create_permit();
+            let bytes = match request.get_body_limit() {
+                Some(limit_bytes) => body.read_to_end(service, &mut permit, limit_bytes).await,
+                None => Ok(Bytes::new()),
             };
-            body.discard_remainder(self.service.config.client_timeout, &guard);
-            Ok(self.build_response(result.unwrap_or_else(Response::from), headers, guard))
+            let response = self.dispatcher.execute_request(request, bytes).await;
+            body.discard_remainder(service.config.client_timeout, &guard);
+            Ok(self.build_response(response, headers, guard))
         }
-    }
-
-    async fn serve_stream_request(
-        &self,
-        request: StreamRequest,
-        body: &mut RequestBody,
-    ) -> Result<Response, Problem> {
-        let mut permit = self.service.request_budget.create_permit();
-        let bytes = match request.uses_body() {
-            true => body.read_to_end(&self.service, &mut permit, MAX_APPEND_BYTES).await?,
-            false => Bytes::new(),
-        };
-        self.service.execute_request(request, bytes).await
-    }
-
-    async fn serve_admin_request(
-        &self,
-        mut request: AdminRequest,
-        body: &mut RequestBody,
-    ) -> Result<Response, Problem> {
-        let mut permit = self.service.request_budget.create_permit();
-        request.body = body.read_to_end(&self.service, &mut permit, MAX_ADMIN_BODY_BYTES).await?;
-        let response = (self.admin)(request).await.ok_or_else(|| {
-            let detail =
-                format!("no endpoint has this method and path; streams are under {STREAM_PATH_PREFIX}");
-            Problem::new(ErrorCode::PathNotFound, detail)
-        })?;
-        let head = ResponseHead {
-            content_type: Some(ByteString::from_static(response.content_type)),
-            cache_policy: Some(CachePolicy::NoStore),
-            ..ResponseHead::new(response.status)
-        };
-        Ok(Response { head, body: ResponseBody::Complete(response.body) })
     }
 
     fn build_response(
@@ -108,11 +84,6 @@ impl RequestHandler {
         guard: RequestGuard,
     ) -> http::Response<OutgoingBody> {
         let Response { head, body } = response;
-        match head.status {
-            400..500 => self.service.metrics.client_errors.add(1),
-            500.. => self.service.metrics.server_errors.add(1),
-            _ => {}
-        }
         let value_block = &mut self.value_block.borrow_mut();
         head.write_headers(&mut HeaderMapSink {
             headers: &mut headers,
@@ -136,33 +107,6 @@ fn check_head_size(parts: &Parts) -> Result<(), Problem> {
         return Err(Problem::new(ErrorCode::HeadTooLarge, detail));
     }
     Ok(())
-}
-
-enum Route {
-    Stream(StreamRequest),
-    Admin(Box<AdminRequest>),
-}
-
-fn parse_route(parts: &Parts) -> Result<Route, Problem> {
-    let (path, query) = (parts.uri.path(), parts.uri.query().unwrap_or_default());
-    let Some(encoded_name) = path.strip_prefix(STREAM_PATH_PREFIX) else {
-        let request = AdminRequest {
-            method: parts.method.clone(),
-            path: path.into(),
-            query: query.into(),
-            body: Bytes::new(),
-        };
-        return Ok(Route::Admin(Box::new(request)));
-    };
-    let mut head =
-        RequestHead { method: parts.method.as_str(), encoded_name, query, ..RequestHead::default() };
-    for (name, value) in &parts.headers {
-        head.headers.add_header(name.as_str(), value.as_bytes())?;
-    }
-    if let Some(authority) = parts.uri.authority() {
-        head.headers.host = Some(authority.as_str().as_bytes());
-    }
-    StreamRequest::parse(&head).map(Route::Stream)
 }
 
 struct HeaderMapSink<'a> {

@@ -1,0 +1,129 @@
+//! The interface between `transport` and the protocol: a raw head and a body in, a response out.
+
+use bytes::Bytes;
+use tailwater_types::ByteString;
+use tailwater_types::limits::MAX_APPEND_BYTES;
+
+use super::{Response, ResponseBody, StreamService};
+use crate::protocol::problem::{ErrorCode, Problem};
+use crate::protocol::request::{RequestHead, STREAM_PATH_PREFIX, StreamRequest};
+use crate::protocol::response::{CachePolicy, ResponseHead};
+use crate::{AdminHandler, AdminRequest};
+
+/// Largest body of a request outside `/v1/stream/`.
+const MAX_ADMIN_BODY_BYTES: usize = 1 << 20;
+
+/// A request head as it arrived, without its headers.
+#[derive(Clone, Copy)]
+pub struct RawHead<'a> {
+    pub method: &'a str,
+    /// Still percent-encoded.
+    pub path: &'a str,
+    pub query: &'a str,
+    /// `:authority`, or the host of an absolute target. It overrides `Host`.
+    pub authority: Option<&'a [u8]>,
+    pub is_tls: bool,
+}
+
+/// What remains of a request's head while its body arrives.
+pub struct ParsedRequest {
+    route: Result<Route, Problem>,
+}
+
+enum Route {
+    Stream(StreamRequest),
+    Admin(Box<AdminRequest>),
+}
+
+impl ParsedRequest {
+    /// Returns the largest allowed body, or `None` if the request is answered without its body.
+    pub fn get_body_limit(&self) -> Option<usize> {
+        match self.route.as_ref().ok()? {
+            Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
+            Route::Admin(_) => Some(MAX_ADMIN_BODY_BYTES),
+        }
+    }
+}
+
+/// A request whose head cannot be parsed.
+impl From<Problem> for ParsedRequest {
+    fn from(problem: Problem) -> Self {
+        Self { route: Err(problem) }
+    }
+}
+
+/// Answers the requests of all connections of one worker.
+pub struct Dispatcher {
+    pub service: StreamService,
+    pub admin: AdminHandler,
+}
+
+impl Dispatcher {
+    /// Parses a head. The names in `headers` are in lower case.
+    pub fn parse_request<'a>(
+        &self,
+        head: RawHead<'a>,
+        headers: impl Iterator<Item = (&'a str, &'a [u8])> + Clone,
+    ) -> ParsedRequest {
+        ParsedRequest { route: parse_route(head, headers) }
+    }
+
+    /// Answers `request`. `body` is the complete body, or why it was not received.
+    pub async fn execute_request(&self, request: ParsedRequest, body: Result<Bytes, Problem>) -> Response {
+        let result = match (request.route, body) {
+            (Err(problem), _) | (_, Err(problem)) => Err(problem),
+            (Ok(Route::Stream(request)), Ok(body)) => self.service.execute_request(request, body).await,
+            (Ok(Route::Admin(request)), Ok(body)) => {
+                Box::pin(self.execute_admin_request(request, body)).await
+            }
+        };
+        let response = result.unwrap_or_else(Response::from);
+        match response.head.status {
+            400..500 => self.service.metrics.client_errors.add(1),
+            500.. => self.service.metrics.server_errors.add(1),
+            _ => {}
+        }
+        response
+    }
+
+    async fn execute_admin_request(
+        &self,
+        request: Box<AdminRequest>,
+        body: Bytes,
+    ) -> Result<Response, Problem> {
+        let response = (self.admin)(AdminRequest { body, ..*request }).await.ok_or_else(|| {
+            let detail =
+                format!("no endpoint has this method and path; streams are under {STREAM_PATH_PREFIX}");
+            Problem::new(ErrorCode::PathNotFound, detail)
+        })?;
+        let head = ResponseHead {
+            content_type: Some(ByteString::from_static(response.content_type)),
+            cache_policy: Some(CachePolicy::NoStore),
+            ..ResponseHead::new(response.status)
+        };
+        Ok(Response { head, body: ResponseBody::Complete(response.body) })
+    }
+}
+
+fn parse_route<'a>(
+    raw: RawHead<'a>,
+    headers: impl Iterator<Item = (&'a str, &'a [u8])>,
+) -> Result<Route, Problem> {
+    let RawHead { method, path, query, .. } = raw;
+    let Some(encoded_name) = path.strip_prefix(STREAM_PATH_PREFIX) else {
+        let method = method
+            .parse()
+            .map_err(|_| Problem::new(ErrorCode::MethodNotAllowed, "the method is not a token"))?;
+        let request = AdminRequest { method, path: path.into(), query: query.into(), body: Bytes::new() };
+        return Ok(Route::Admin(Box::new(request)));
+    };
+    let mut head = RequestHead { method, encoded_name, query, ..RequestHead::default() };
+    for (name, value) in headers {
+        head.headers.add_header(name, value)?;
+    }
+    head.headers.host = raw.authority.or(head.headers.host);
+    if raw.is_tls {
+        head.headers.forwarded_protocol.get_or_insert(b"https");
+    }
+    StreamRequest::parse(&head).map(Route::Stream)
+}
