@@ -32,7 +32,7 @@ pub struct ShardConfig {
     pub worker: WorkerIndex,
     /// The node's number of workers.
     pub worker_count: usize,
-    /// Messages for a group ID at or above this are ignored.
+    /// Number of groups that own streams. The metadata group has this ID, and higher ones are ignored.
     pub group_count: u32,
     /// Seeds the timer jitter.
     pub seed: u64,

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{Environment, Replica};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
-    GroupId, LogIndex, Message, NodeId, NodeList, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
+    GroupId, LogIndex, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
 };
 
 use crate::checkpoint::Replacement;
@@ -15,6 +15,7 @@ use crate::leadership::Timers;
 use crate::peers::PeerTable;
 use crate::reads::PendingRead;
 use crate::subscriptions::{SubscriberCounts, Subscriptions};
+use crate::target::Target;
 use crate::writes::{ParkedWrite, Proposal};
 use crate::{Job, NodeCondition, ShardConfig, ShardStats};
 
@@ -114,8 +115,9 @@ pub(crate) struct Group {
     pub(crate) reads: VecDeque<PendingRead>,
     pub(crate) subscriptions: Subscriptions,
     pub(crate) timers: Timers,
-    /// The desired voters, preferred leader first. Empty keeps the current ones.
-    pub(crate) target: NodeList,
+    pub(crate) target: Target,
+    /// The cost of all requests so far, in units of one small request.
+    pub(crate) load_count: u64,
     /// While present, the replica is frozen until a checkpoint replaces its state on disk.
     pub(crate) replacement: Option<Box<Replacement>>,
     /// This log's share of the shard's log memory.
@@ -145,7 +147,8 @@ impl Group {
             reads: VecDeque::new(),
             subscriptions: Subscriptions::default(),
             timers: Timers::new(now),
-            target: NodeList::new(),
+            target: Target::default(),
+            load_count: 0,
             replacement: None,
             accounted_log_bytes: 0,
             accounted_membership_index: 0,
@@ -184,7 +187,7 @@ impl Group {
                 .get_transfer_target()
                 .or(self.replica.get_leader().filter(|_| is_leader_known)),
             term: self.replica.get_term(),
-            voters: self.replica.get_log().get_membership().voters.clone(),
+            voters: self.get_voter_hint(),
         }
     }
 

@@ -19,7 +19,7 @@ pub(crate) struct GroupTable {
 
 impl GroupTable {
     pub(crate) fn new(config: &ShardConfig) -> Self {
-        let slot_count = (config.group_count as usize).div_ceil(config.worker_count);
+        let slot_count = (config.group_count as usize + 1).div_ceil(config.worker_count);
         Self {
             worker_count: config.worker_count,
             slots: std::iter::repeat_with(|| None).take(slot_count).collect(),

@@ -220,6 +220,7 @@ impl Group {
         if context.time.is_some() && !context.is_disk_stalled {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
             context.stats.campaign_count += 1;
+            self.query_removal(context);
             self.call_replica(context, |replica, environment| replica.campaign(environment));
         }
     }
@@ -229,7 +230,7 @@ impl Group {
     fn get_campaign_rank(&self, context: &Context) -> u32 {
         let own_node = context.config.node_id;
         let membership = self.replica.get_log().get_membership();
-        let preferred_leader = self.target.first().or(membership.voters.first()).copied();
+        let preferred_leader = self.target.voters.first().or(membership.voters.first()).copied();
         let get_priority = |node: NodeId| {
             let hash = (u64::from(self.id.0) << 32 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             (Some(node) != preferred_leader, (hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9))
@@ -259,7 +260,7 @@ impl Group {
             self.call_replica(context, |replica, environment| replica.check_quorum(environment));
         }
         self.replica.request_heartbeat();
-        self.replica.advance_membership(&self.target);
+        self.advance_membership();
         if self.replica.accepts_proposals()
             && let Some(successor) = self.choose_successor(context)
         {
@@ -271,7 +272,7 @@ impl Group {
 
     fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
         let membership = self.replica.get_log().get_membership();
-        let preferred_leader = self.target.first().copied();
+        let preferred_leader = self.target.voters.first().copied();
         if !context.declines_leadership()
             && preferred_leader.is_none_or(|node| node == context.config.node_id)
         {

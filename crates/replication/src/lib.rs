@@ -26,6 +26,7 @@ mod recovery;
 mod shard;
 mod status;
 mod subscriptions;
+mod target;
 mod wal;
 mod writes;
 

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tailwater_raft::get_members;
-use tailwater_types::{GroupId, Heartbeat, Message, NodeId, NodeList, UnixMillis};
+use tailwater_types::{GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
 use crate::config::{DISK_STALL_TIMEOUT, NODE_HEARTBEAT_INTERVAL};
 use crate::log_cache::LogPressure;
 use crate::peers::get_local_time;
+use crate::target::Target;
 
 /// Transfers toward preferred leaders that a shard starts in one tick.
 const TRANSFERS_PER_TICK: usize = 8;
@@ -30,8 +31,8 @@ pub(crate) struct Liveness {
     pub(crate) are_peers_outdated: bool,
     /// Whether the node declined leadership in the previous tick.
     declined_leadership: bool,
-    /// Targets that include this node, for groups without a local replica.
-    pub(crate) pending_targets: FxHashMap<GroupId, NodeList>,
+    /// The targets of the groups without a local replica.
+    pub(crate) pending_targets: FxHashMap<GroupId, Target>,
 }
 
 impl Liveness {

@@ -96,17 +96,6 @@ impl Shard {
         self.liveness.are_peers_outdated = true;
     }
 
-    /// Sets the voters that `group` should have, preferred leader first. Its leader moves toward them.
-    pub fn set_target(&mut self, group: GroupId, voters: &[NodeId]) {
-        if let Some(group) = self.groups.get_mut(group) {
-            group.target = voters.into();
-        } else if voters.contains(&self.context.config.node_id) {
-            self.liveness.pending_targets.insert(group, voters.into());
-        } else {
-            self.liveness.pending_targets.remove(&group);
-        }
-    }
-
     /// Updates the state of the node around the shard.
     pub fn set_condition(&mut self, condition: NodeCondition) {
         self.context.condition = condition;
@@ -136,7 +125,7 @@ impl Shard {
     fn receive_raft_message(&mut self, from: NodeId, id: GroupId, message: RaftMessage) {
         if self.groups.get_mut(id).is_none() {
             let config = &self.context.config;
-            let is_owned = id.0 < config.group_count && id.get_worker(config.worker_count) == config.worker;
+            let is_owned = id.0 <= config.group_count && id.get_worker(config.worker_count) == config.worker;
             if !is_owned || !matches!(message.body, RaftBody::Append { .. } | RaftBody::VoteRequest { .. }) {
                 return;
             }
@@ -149,9 +138,12 @@ impl Shard {
 
     fn receive_request(&mut self, id: GroupId, requester: Requester, request: Request) {
         let Some(group) = self.groups.get_ready(id) else {
-            let reply = Reply::NotLeader { leader: None, term: 0, voters: NodeList::new() };
+            let target = self.liveness.pending_targets.get(&id);
+            let voters = target.map_or_else(NodeList::new, |target| target.voters.clone());
+            let reply = Reply::NotLeader { leader: None, term: 0, voters };
             return self.context.send_reply(requester, reply);
         };
+        group.add_load(&request);
         match request {
             Request::Write(command) => group.handle_write(requester, command, &mut self.context),
             Request::Read(request) => group.handle_read(requester, request, &mut self.context),

@@ -57,12 +57,16 @@ pub struct GroupStatus {
     pub trust: Trust,
     /// The membership in effect.
     pub membership: Membership,
+    /// Whether the entry of `membership` is committed.
+    pub is_membership_committed: bool,
     /// On the leader, the followers that are up, verified and accepting entries.
     pub healthy_followers: NodeList,
     /// The commit index.
     pub commit_index: LogIndex,
     /// The applied index.
     pub applied_index: LogIndex,
+    /// The cost of all requests so far, in units of one small request.
+    pub load_count: u64,
 }
 
 /// A group that this shard leads.
@@ -77,10 +81,10 @@ pub struct LedGroup {
 }
 
 impl Shard {
-    /// Returns the shard's counters. It visits every group.
+    /// Returns the shard's counters. It visits every group that owns streams.
     pub fn get_stats(&self) -> ShardStats {
         let mut stats = self.context.stats;
-        for group in self.groups.iter().filter(|group| !group.is_removed()) {
+        for group in self.iter_stream_groups().filter(|group| !group.is_removed()) {
             let is_voter = is_voter(group.replica.get_log().get_membership(), self.context.config.node_id);
             stats.replica_count += 1;
             stats.verified_voter_count += usize::from(is_voter && group.replica.is_verified());
@@ -102,6 +106,9 @@ impl Shard {
             is_available: group.replica.is_established_leader(),
             trust: group.replica.get_hard_state().trust,
             membership: group.replica.get_log().get_membership().clone(),
+            is_membership_committed: group.replica.get_log().get_membership_index()
+                <= group.replica.get_commit_index(),
+            load_count: group.load_count,
             healthy_followers: (group.replica.iter_followers())
                 .filter(|follower| follower.is_replicating && self.context.peers.is_up(follower.node))
                 .map(|follower| follower.node)
@@ -111,12 +118,10 @@ impl Shard {
         })
     }
 
-    /// Iterates over the groups that this shard leads and in which it has applied all earlier terms.
+    /// Iterates over the stream groups that this shard leads and in which it has applied all earlier terms.
     pub fn iter_led_groups(&self) -> impl Iterator<Item = LedGroup> {
-        self.groups.iter().filter_map(|group| {
-            let term = group
-                .led_term
-                .filter(|&term| group.replica.get_log().get_term(group.applied_index) == Some(term))?;
+        self.iter_stream_groups().filter_map(|group| {
+            let term = group.get_applied_led_term()?;
             Some(LedGroup {
                 group: group.id,
                 term,

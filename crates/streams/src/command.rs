@@ -36,6 +36,8 @@ pub enum Command {
         /// The new fence. Must not be from a later epoch or term than the entry.
         key: ObjectKey,
     },
+    /// Replaces [`crate::GroupHeader::cluster_map`].
+    SetClusterMap(bytes::Bytes),
 }
 
 /// The payload of a log entry.

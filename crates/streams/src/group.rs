@@ -79,6 +79,7 @@ impl Group {
             Command::Stream(command) => _ = self.find_command_slots(cache, command),
             Command::Renew { name } | Command::Expire { name, .. } => _ = self.find_stream_slot(cache, name),
             Command::Seal { .. } | Command::CommitObject(_) | Command::RaiseFence { .. } => {}
+            Command::SetClusterMap(_) => {}
         }
     }
 
@@ -107,6 +108,10 @@ impl Group {
                 .then(|| self.writes.put_row(&keys::build_manifest_key(object.last_segment), object))
                 .is_some(),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
+            Command::SetClusterMap(cluster_map) => {
+                self.header.cluster_map = cluster_map.clone();
+                true
+            }
         };
         self.is_header_changed |= is_accepted;
         Ok(Applied { result: ApplyResult::Maintenance { is_accepted }, event: None })

@@ -26,6 +26,8 @@ pub struct GroupHeader {
     pub last_stream_id: StreamId,
     /// Number of existing streams.
     pub stream_count: u64,
+    /// The encoded cluster map. Empty except in the metadata group.
+    pub cluster_map: bytes::Bytes,
 }
 
 impl GroupHeader {

@@ -1,0 +1,105 @@
+//! A shard's part in placement: the voters that each group should have, its load, and the metadata group.
+
+use tailwater_types::{
+    Bytes, GroupId, LogPosition, NodeId, NodeList, RaftBody, RaftMessage, Request, Term, VotePhase,
+};
+
+use crate::Shard;
+use crate::group::{Context, Group};
+
+/// A write counts as one more request for each this many bytes.
+const BYTES_PER_LOAD_UNIT: usize = 4 << 10;
+
+/// A group's entry in the cluster map.
+#[derive(Debug, Default)]
+pub(crate) struct Target {
+    /// The desired voters, preferred leader first. Empty if unknown.
+    pub(crate) voters: NodeList,
+    /// Whether the leader changes the membership to `voters`. It is false outside a move, so that a
+    /// leader with an outdated cluster map does not undo a later move.
+    is_moving: bool,
+}
+
+impl Group {
+    pub(crate) fn add_load(&mut self, request: &Request) {
+        self.load_count += match request {
+            Request::Write(command) => 1 + (command.operation.get_byte_count() / BYTES_PER_LOAD_UNIT) as u64,
+            Request::Read(_) => 1,
+        };
+    }
+
+    /// Returns the nodes that a router should ask. A removed replica knows only the target.
+    pub(crate) fn get_voter_hint(&self) -> NodeList {
+        let voters = &self.replica.get_log().get_membership().voters;
+        if voters.is_empty() { self.target.voters.clone() } else { voters.clone() }
+    }
+
+    /// Takes the next step of a move. A joint membership is always completed.
+    pub(crate) fn advance_membership(&mut self) {
+        let membership = self.replica.get_log().get_membership();
+        if self.target.is_moving {
+            self.replica.advance_membership(&self.target.voters);
+        } else if !membership.outgoing_voters.is_empty() {
+            self.replica.advance_membership(&membership.voters.clone());
+        }
+    }
+
+    /// Asks the target voters whether this replica was removed, because after a long absence none of
+    /// the members that it knows may be left. The request is a pre-vote that no replica grants.
+    pub(crate) fn query_removal(&self, context: &mut Context) {
+        if self.target.voters.contains(&context.config.node_id) {
+            return;
+        }
+        let (last, run_id) = (LogPosition::default(), context.config.run_id);
+        for &node in &self.target.voters {
+            let body = RaftBody::VoteRequest { phase: VotePhase::PreVote, last, run_id };
+            context.raft_messages.push((self.id, node, RaftMessage { term: 0, body }));
+        }
+    }
+
+    /// Returns the term of this replica's leadership, once it has applied all earlier terms.
+    pub(crate) fn get_applied_led_term(&self) -> Option<Term> {
+        self.led_term.filter(|&term| self.replica.get_log().get_term(self.applied_index) == Some(term))
+    }
+}
+
+impl Shard {
+    /// Starts moving `group` to `voters`, preferred leader first. Its leader takes all steps.
+    pub fn set_target(&mut self, group: GroupId, voters: &[NodeId]) {
+        self.store_target(group, Target { voters: voters.into(), is_moving: true });
+    }
+
+    /// Like [`Self::set_target`], but only leadership moves: the membership stays as it is.
+    pub fn set_preferred_leader(&mut self, group: GroupId, voters: &[NodeId]) {
+        self.store_target(group, Target { voters: voters.into(), is_moving: false });
+    }
+
+    fn store_target(&mut self, id: GroupId, target: Target) {
+        match self.groups.get_ready(id) {
+            Some(group) => {
+                if target.is_moving {
+                    group.expedite_leader_duties(self.context.now);
+                }
+                group.target = target;
+            }
+            None => drop(self.liveness.pending_targets.insert(id, target)),
+        }
+    }
+
+    /// Iterates over all replicas but that of the metadata group.
+    pub(crate) fn iter_stream_groups(&self) -> impl Iterator<Item = &Group> {
+        self.groups.iter().filter(|group| group.id.0 < self.context.config.group_count)
+    }
+
+    /// Returns the leader that this shard's replica of the metadata group follows, or this node.
+    pub fn find_metadata_leader(&mut self) -> Option<NodeId> {
+        self.groups.get_mut(GroupId(self.context.config.group_count))?.replica.get_leader()
+    }
+
+    /// Returns the term and the applied cluster map, if this shard leads the metadata group.
+    pub fn find_led_cluster_map(&mut self) -> Option<(Term, Bytes)> {
+        let id = GroupId(self.context.config.group_count);
+        let term = self.groups.get_mut(id)?.get_applied_led_term()?;
+        Some((term, self.context.machines.get_header(id).cluster_map.clone()))
+    }
+}
