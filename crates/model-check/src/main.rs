@@ -18,7 +18,7 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
             RestartModel::create(3, Budget { delay_count: 1, reboot_count: 1, ..loss }),
         ),
         (
-            "restart/power-loss",
+            "restart/power-loss-backup",
             RestartModel::create(
                 3,
                 Budget { power_loss_count: 1, proposal_count: 1, backup_count: 1, ..loss },
@@ -69,7 +69,7 @@ fn list_tiering_models() -> Vec<(&'static str, TieringModel)> {
         TieringModel { upload_count: 3, term_count: 2, late_put_count: 1, has_reader: false, ..base };
     vec![
         ("tiering/three-terms", TieringModel { segment_count: 3, ..base }),
-        ("tiering/three-uploads", three_uploads),
+        ("tiering/three-uploads-two-segments", three_uploads),
         (
             "tiering/three-uploads-reader",
             TieringModel { segment_count: 1, has_reader: true, ..three_uploads },

@@ -35,15 +35,21 @@ where
     build_report(&builder.spawn_dfs().join())
 }
 
-/// Returns a shortest counterexample, by a breadth-first search on one thread.
+/// Returns a shortest counterexample, by breadth-first searches on one thread.
 pub fn find_counterexample<M>(model: M) -> Option<Counterexample>
 where
     M: Model<State: Hash + Clone + PartialEq + Send + Sync, Action: Debug + Clone + PartialEq>
+        + Clone
         + Send
         + Sync
         + 'static,
 {
-    build_report(&model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()).counterexample
+    // The checker reports the last violation of a batch of states, so repeat with a lower depth limit.
+    let search = |depth_limit| {
+        let builder = model.clone().checker().target_max_depth(depth_limit);
+        build_report(&builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()).counterexample
+    };
+    std::iter::successors(search(usize::MAX), |previous| search(previous.actions.len() + 1)).last()
 }
 
 fn build_report<M: Model<State: Clone + PartialEq, Action: Debug + Clone + PartialEq>>(

@@ -7,7 +7,7 @@ use tailwater_types::{
 
 use crate::quorum::{has_any_majority, is_unanimous};
 use crate::replica::Role;
-use crate::{Environment, Replica, get_members, has_quorum, is_voter};
+use crate::{Environment, Replica, get_members, has_quorum, is_member, is_voter};
 
 /// The grants of one election phase, the candidate's own included.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -43,14 +43,17 @@ impl Replica {
         }
     }
 
-    /// A voter of the previous membership may have to lead in order to commit its own removal.
+    /// A voter of the previous membership may have to lead in order to commit its own removal, and
+    /// a learner if its log is the longest and an uncommitted membership requires its vote.
     pub(crate) fn can_campaign(&self) -> bool {
         // The previous membership is always committed, although `commit_index` regresses in a restart.
         let index = self.commit_index.max(self.log.get_membership_index().saturating_sub(1));
         let (_, committed_membership) = self.log.get_membership_at(index);
+        let is_eligible = if self.is_blocking_election { is_member } else { is_voter };
         !self.is_leader()
             && self.log.get_last() >= self.hard_state.vote_floor
-            && (is_voter(self.log.get_membership(), self.node) || is_voter(committed_membership, self.node))
+            && (is_eligible(self.log.get_membership(), self.node)
+                || is_eligible(committed_membership, self.node))
     }
 
     pub(crate) fn start_election(&mut self, phase: VotePhase, environment: &mut impl Environment) {
@@ -104,6 +107,7 @@ impl Replica {
             }
         };
         let is_granted = is_available && last >= self.log.get_last().max(self.hard_state.vote_floor);
+        self.is_blocking_election |= is_available && !is_granted && !self.can_campaign();
         if is_granted && phase == VotePhase::Vote {
             self.update_hard_state(|hard_state| hard_state.has_voted = true);
             self.role = Role::Follower { leader: None };

@@ -59,6 +59,8 @@ pub struct Replica {
     /// Every member is known to hold the log through this index.
     pub(crate) replicated_index: LogIndex,
     pub(crate) role: Role,
+    /// Whether this replica, as a non-voter, has refused a candidate since it last heard from a leader.
+    pub(crate) is_blocking_election: bool,
     pub(crate) is_hard_state_unsaved: bool,
     pub(crate) first_unsaved_index: Option<LogIndex>,
 }
@@ -76,6 +78,7 @@ impl Replica {
             commit_index: saved.applied.index,
             replicated_index: 0,
             role: Role::Follower { leader: None },
+            is_blocking_election: false,
             is_hard_state_unsaved: false,
             first_unsaved_index: None,
         }
@@ -172,7 +175,7 @@ impl Replica {
         match body {
             RaftBody::Append { previous, entries, commit_index, replicated_index, round } if is_current => {
                 self.role = Role::Follower { leader: Some(from) };
-                self.replicated_index = replicated_index;
+                (self.replicated_index, self.is_blocking_election) = (replicated_index, false);
                 self.handle_append(from, previous, entries, commit_index, round, environment);
             }
             RaftBody::Append { previous, .. } => self.reject_append(from, previous.index, 0, environment),

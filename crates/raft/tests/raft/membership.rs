@@ -138,3 +138,29 @@ fn recover_from_power_loss_with_outdated_tombstone() {
     assert!(is_removed(&cluster, D));
     assert_recovery(&mut cluster, &[A, B, D]);
 }
+
+/// A needs the vote of D for its uncommitted joint membership, and B and C need the vote of A.
+#[test]
+fn elect_learner_with_longest_log() {
+    let mut cluster = begin_joint_consensus(&[B, C, D]);
+    cluster.network.clear();
+    cluster.campaign(C);
+    let votes =
+        deliver_and_delay(&mut cluster, |envelope| envelope.destination == A || is_vote_request(envelope));
+    votes.into_iter().filter(|vote| vote.destination == B).for_each(|vote| cluster.deliver_message(vote));
+    cluster.syncs_immediately = false;
+    cluster.deliver_within(&[B, C, D]);
+    cluster.sync_node(D);
+    cluster.network.clear();
+    lose_power(&mut cluster);
+    assert!([A, B, C].iter().all(|&id| cluster.get_replica(id).get_log().get_last().term == 2));
+    assert_eq!(cluster.get_replica(D).get_log().get_last().term, 3);
+    assert_recovery(&mut cluster, &[B, C, D]);
+}
+
+#[test]
+fn keep_learner_from_campaigning_unless_it_blocks_an_election() {
+    let mut cluster = begin_joint_consensus(&[B, C, D]);
+    cluster.network.clear();
+    assert!(!run_election(&mut cluster, D, &[B, C, D]));
+}
