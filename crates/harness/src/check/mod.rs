@@ -1,0 +1,133 @@
+//! Checks a history against the guarantees.
+//!
+//! A stream is an append-only log and no two appends have the same bytes, so its final content fixes the
+//! order of its writes. Linearizability then needs no search: each response is compared with that content,
+//! and with the responses that ended before its request started.
+
+mod content;
+mod model;
+mod order;
+mod producers;
+mod report;
+mod responses;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::{bail, ensure};
+
+use self::model::StreamModel;
+use self::report::{Promise, Report};
+use crate::history::{Entry, HISTORY_VERSION, HistoryWriter, Operation, ReadMode, Request, read_entries};
+
+/// A history is split by stream into partitions of about this compressed size, which bounds memory.
+const PARTITION_BYTES: u64 = 16 << 20;
+
+/// The entries of a history other than its operations.
+#[derive(Default)]
+struct RunFacts {
+    run_id: u64,
+    unreachable_times: HashMap<usize, Vec<Range<u64>>>,
+    unfinished_streams: Vec<u64>,
+}
+
+/// Prints the report on the history at `path`, and fails if it shows a violation.
+pub fn check_history(path: &Path) -> anyhow::Result<()> {
+    let report = build_report(path, PARTITION_BYTES)?;
+    println!("{report}");
+    let violated_promises = report.list_violated_promises();
+    ensure!(violated_promises.is_empty(), "{path:?} violates {violated_promises:?}");
+    ensure!(report.get_check_count(Promise::Durability) > 0, "{path:?} has no acknowledged append");
+    Ok(())
+}
+
+fn build_report(path: &Path, partition_bytes: u64) -> anyhow::Result<Report> {
+    let mut entries = read_entries(path)?;
+    let Some(Entry::Start { version, run_id, .. }) = entries.next().transpose()? else {
+        bail!("{path:?} does not begin with a start entry");
+    };
+    ensure!(version == HISTORY_VERSION, "unsupported history version {version}; expected {HISTORY_VERSION}");
+    let directory = tempfile::tempdir()?;
+    let partition_count = path.metadata()?.len() / partition_bytes + 1;
+    let paths: Vec<_> = (0..partition_count).map(|index| directory.path().join(index.to_string())).collect();
+    let writers = paths.iter().map(|path| HistoryWriter::create(path)).collect::<anyhow::Result<Vec<_>>>()?;
+    let (mut facts, mut has_end) = (RunFacts { run_id, ..RunFacts::default() }, false);
+    for entry in entries {
+        match entry? {
+            ref entry @ Entry::Operation(Operation { stream, .. }) => {
+                writers[(stream % partition_count) as usize].write_entry(entry);
+            }
+            Entry::Unreachable { node, start_us, end_us } => {
+                facts.unreachable_times.entry(node).or_default().push(start_us..end_us);
+            }
+            Entry::Unfinished { stream } => facts.unfinished_streams.push(stream),
+            Entry::End { .. } => has_end = true,
+            Entry::Start { .. } | Entry::Note { .. } => {}
+        }
+    }
+    ensure!(has_end, "{path:?} has no end entry: the recorder did not finish");
+    let mut report = Report::default();
+    for (writer, path) in writers.iter().zip(&paths) {
+        writer.finish()?;
+        check_partition(path, &facts, &mut report)?;
+    }
+    Ok(report)
+}
+
+fn check_partition(path: &Path, facts: &RunFacts, report: &mut Report) -> anyhow::Result<()> {
+    let mut streams: BTreeMap<u64, Vec<Operation>> = BTreeMap::new();
+    for entry in read_entries(path)? {
+        if let Entry::Operation(operation) = entry? {
+            streams.entry(operation.stream).or_default().push(operation);
+        }
+    }
+    streams.into_iter().for_each(|(stream, operations)| check_stream(facts, stream, operations, report));
+    Ok(())
+}
+
+fn check_stream(facts: &RunFacts, stream: u64, mut operations: Vec<Operation>, report: &mut Report) {
+    operations.sort_by_key(|operation| operation.start_us);
+    report.current_stream = stream;
+    report.stream_count += 1;
+    report.operation_count += operations.len() as u64;
+    for operation in &operations {
+        responses::check_response(operation, report);
+        let unreachable_times = facts.unreachable_times.get(&operation.node).map_or(&[][..], Vec::as_slice);
+        responses::check_answer_time(operation, unreachable_times, report);
+    }
+    let model = StreamModel::new(facts.run_id, stream, &operations);
+    for (&number, incarnation) in &model.incarnations {
+        content::check_durability(incarnation, report);
+        content::check_dense_offsets(&model, incarnation, report);
+        content::check_refusals(&model, incarnation, report);
+        content::check_returned_bytes(&model, number, incarnation, report);
+        producers::check_retries(incarnation, report);
+        producers::check_producer_order(&model, incarnation, report);
+        order::check_read_after_acknowledgement(incarnation, report);
+        order::check_append_order(&model, incarnation, report);
+        order::check_closure(&model, incarnation, report);
+        responses::measure_tail_delay(incarnation, report);
+    }
+    producers::check_single_copies(&model, report);
+    producers::check_producer_refusals(&model, report);
+    order::check_offset_refusals(&model, report);
+    order::check_lifetime(&model, report);
+    responses::measure_write_pause(&model, report);
+    check_recovery(facts, &model, report);
+}
+
+/// Once the faults stop, every writer finishes, every tail reaches the closure, and the stream reads back.
+fn check_recovery(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
+    let is_read_back = model.operations.iter().any(|Operation { request, response, .. }| {
+        matches!(request, Request::Read { mode: ReadMode::ReadBack, .. })
+            && (response.is_up_to_date || response.is_closed || response.status == 404)
+    });
+    report.check(
+        Promise::Recovery,
+        is_read_back && !facts.unfinished_streams.contains(&model.stream),
+        || ("its clients or its read-back did not finish".into(), model.operations.iter().rev().collect()),
+    );
+}

@@ -1,0 +1,101 @@
+//! Checks of single responses, and the measured pauses.
+
+use std::ops::Range;
+
+use super::model::{Incarnation, StreamModel};
+use super::report::{Promise, Report};
+use crate::history::{Operation, ReadMode, Request, Response};
+
+/// A node retries a request for 20 s, and the official Python client waits for 30 s.
+const MAX_ANSWER_US: u64 = 30_000_000;
+/// The default of `http.long_poll_timeout`.
+const LONG_POLL_US: u64 = 20_000_000;
+
+/// Every response is one that the HTTP API documents for its request.
+pub fn check_response(operation: &Operation, report: &mut Report) {
+    let Operation { request, response, .. } = operation;
+    let Response { status, code, .. } = response;
+    let is_documented = match (request, *status, code.as_str()) {
+        (_, 0 | 503, _) | (Request::Delete, 204, _) => true,
+        (Request::Head, 404, _) | (Request::Read { mode: ReadMode::Sse { .. }, .. }, 200, _) => true,
+        (Request::Create { .. }, 200 | 201, _)
+        | (Request::Append { .. } | Request::Read { mode: ReadMode::LongPoll, .. }, 204, _)
+        | (Request::Append { producer: Some(_), .. } | Request::Read { .. } | Request::Head, 200, _)
+        | (Request::Append { .. }, 409, "stream_closed") => response.next_offset.is_some(),
+        (Request::Create { .. }, 409, "configuration_mismatch")
+        | (Request::Create { .. } | Request::Append { .. } | Request::Delete, 504, "outcome_unknown")
+        | (Request::Append { .. } | Request::Read { .. } | Request::Delete, 404, "stream_not_found")
+        | (Request::Append { producer: Some(_), .. }, 403, "stale_epoch")
+        | (Request::Append { producer: Some(_), .. }, 409, "producer_seq_gap")
+        | (Request::Append { producer: Some(_), .. } | Request::Read { .. }, 500, "storage_corrupt")
+        | (Request::Read { .. }, 400, "offset_beyond_tail") => true,
+        (Request::Read { cursor, .. }, 410, "stream_recreated") => cursor.get_incarnation().is_some(),
+        // A paused node can find that an upload has been idle for too long.
+        (Request::Append { .. }, 408, "body_timeout") => true,
+        _ => false,
+    };
+    report.check(Promise::DocumentedResponses, is_documented && response.syntax_error.is_none(), || {
+        ("the response is malformed or not documented for this request".into(), vec![operation])
+    });
+    match status {
+        0 => report.count_event("no response"),
+        200..300 => {}
+        _ => report.count_event(format!("status {status} {code}").trim_end()),
+    }
+}
+
+/// A node that the recorder can reach answers in bounded time, whatever state its peers are in.
+pub fn check_answer_time(operation: &Operation, unreachable_times: &[Range<u64>], report: &mut Report) {
+    let Operation { request, response, start_us, end_us, .. } = operation;
+    let limit_us = match request {
+        Request::Read { mode: ReadMode::Sse { .. }, .. } if response.status == 200 => return,
+        Request::Read { mode: ReadMode::LongPoll, .. } => MAX_ANSWER_US + LONG_POLL_US,
+        _ => MAX_ANSWER_US,
+    };
+    // A connection that was open during an outage can stay in retransmission backoff after it.
+    let is_excused = || {
+        unreachable_times
+            .iter()
+            .any(|range| range.start <= *end_us && *start_us <= 2 * range.end - range.start)
+    };
+    report.check(Promise::BoundedAnswerTime, end_us - start_us <= limit_us || is_excused(), || {
+        (format!("no answer within {limit_us} us from a reachable node"), vec![operation])
+    });
+}
+
+/// Measures the longest time from an append's first attempt to the stream's next acknowledgement.
+pub fn measure_write_pause(model: &StreamModel, report: &mut Report) {
+    // Only producers retry until they are answered.
+    let attempts = model
+        .operations
+        .iter()
+        .filter(|operation| matches!(operation.request, Request::Append { producer: Some(_), .. }));
+    let answers = attempts.clone().filter(|attempt| !attempt.response.is_retryable());
+    let mut answer_times: Vec<_> = answers.map(|attempt| attempt.end_us).collect();
+    answer_times.sort_unstable();
+    for write in model.writes.values().filter(|write| write.producer.is_some()) {
+        let first_attempt = write.attempts[0];
+        let index = answer_times.partition_point(|&time_us| time_us < first_attempt.start_us);
+        if let Some(&answer_us) = answer_times.get(index) {
+            report.longest_write_pause.update(model.stream, first_attempt.start_us..answer_us);
+        }
+    }
+}
+
+/// Measures the longest time for which an open SSE response lacked bytes that another response had shown.
+pub fn measure_tail_delay(incarnation: &Incarnation, report: &mut Report) {
+    let watermark = incarnation.build_position_watermark();
+    let mut previous = None;
+    for observation in
+        incarnation.observations.iter().filter(|item| !item.operation.response.events.is_empty())
+    {
+        if let Some((operation, position, time_us)) = previous
+            && std::ptr::eq(operation, observation.operation)
+            && let Some(known_us) = watermark.find_first_time(|known| known.offset.position > position)
+        {
+            let stream = observation.operation.stream;
+            report.longest_tail_delay.update(stream, known_us.max(time_us)..observation.time_us);
+        }
+        previous = Some((observation.operation, observation.offset.position, observation.time_us));
+    }
+}

@@ -1,0 +1,245 @@
+//! The history file: zstd-compressed JSON lines, one for each request with its response.
+//!
+//! Times are microseconds on the recorder's monotonic clock. An operation's `start_us` is read before
+//! its first byte is sent, and `end_us` after its last byte was received.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+pub const HISTORY_VERSION: u32 = 1;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    /// The first entry. `run_id` is part of every stream name and payload.
+    Start {
+        version: u32,
+        run_id: u64,
+        unix_time_ms: u64,
+        endpoints: Vec<String>,
+    },
+    Operation(Operation),
+    /// The endpoint with index `node` did not answer `/healthz` in this interval.
+    Unreachable {
+        node: usize,
+        start_us: u64,
+        end_us: u64,
+    },
+    /// A fault or phase, for diagnosis only.
+    Note {
+        time_us: u64,
+        text: String,
+    },
+    /// The clients of a stream did not finish after the faults had stopped.
+    Unfinished {
+        stream: u64,
+    },
+    /// The last entry.
+    End {
+        time_us: u64,
+    },
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Operation {
+    pub stream: u64,
+    /// Index of the endpoint.
+    pub node: usize,
+    pub start_us: u64,
+    pub end_us: u64,
+    pub request: Request,
+    pub response: Response,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    Create { ttl_seconds: Option<u64> },
+    Append { payload: Option<Payload>, producer: Option<ProducerTuple>, closes: bool },
+    Delete,
+    Head,
+    Read { cursor: Cursor, mode: ReadMode },
+}
+
+/// Identifies an append's bytes within a stream; see [`crate::payload`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Payload {
+    pub id: u32,
+    pub length: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProducerTuple {
+    pub id: u32,
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+/// A decoded offset token.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Offset {
+    pub incarnation: u64,
+    pub position: u64,
+}
+
+/// The ways to say where a read starts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cursor {
+    Start,
+    Now,
+    Position(u64),
+    Token(Offset),
+    LastEventId(Offset),
+}
+
+impl Cursor {
+    /// Returns `None` for [`Cursor::Now`].
+    pub fn get_position(self) -> Option<u64> {
+        match self {
+            Self::Start => Some(0),
+            Self::Now => None,
+            Self::Position(position) => Some(position),
+            Self::Token(offset) | Self::LastEventId(offset) => Some(offset.position),
+        }
+    }
+
+    pub fn get_incarnation(self) -> Option<u64> {
+        match self {
+            Self::Token(offset) | Self::LastEventId(offset) => Some(offset.incarnation),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReadMode {
+    CatchUp,
+    /// One page of a catch-up read of the whole stream.
+    ReadBack,
+    LongPoll,
+    /// The client disconnects after `max_event_count` control events.
+    Sse {
+        is_base64: bool,
+        max_event_count: u32,
+    },
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Response {
+    /// Zero if no complete response arrived. An SSE response keeps its status when it is cut.
+    pub status: u16,
+    /// The problem code, or the transport error.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub code: String,
+    /// Set if the response breaks the protocol's syntax.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub syntax_error: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_offset: Option<Offset>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_up_to_date: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_closed: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub body: Option<BodySummary>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<TailEvent>,
+}
+
+impl Response {
+    pub fn is_success(&self) -> bool {
+        (200..300).contains(&self.status)
+    }
+
+    /// Whether the server promises that the request had no effect.
+    pub fn is_refusal(&self) -> bool {
+        self.status == 503 || (400..500).contains(&self.status)
+    }
+
+    /// Whether a client would send the request again.
+    pub fn is_retryable(&self) -> bool {
+        self.status == 0 || self.status >= 500
+    }
+}
+
+/// The stream bytes of a response.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct BodySummary {
+    pub length: u64,
+    pub hash: u64,
+    /// The index in the body and the ID of each payload header. Only recorded where the stream's
+    /// content must be learned from this response.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub headers: Vec<(u64, u32)>,
+}
+
+/// An SSE control event.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct TailEvent {
+    pub time_us: u64,
+    /// Stream bytes received since the previous control event.
+    pub length: u64,
+    pub next_offset: Offset,
+    pub is_up_to_date: bool,
+    pub is_closed: bool,
+}
+
+/// Writes entries from any thread, and owns the history's clock.
+pub struct HistoryWriter {
+    origin: Instant,
+    /// An error is kept until [`Self::finish`], and so is the fact that it was called.
+    encoder: Mutex<io::Result<zstd::Encoder<'static, File>>>,
+}
+
+impl HistoryWriter {
+    pub fn create(path: &Path) -> anyhow::Result<Self> {
+        let file = File::create(path).with_context(|| format!("cannot create {path:?}"))?;
+        Ok(Self { origin: Instant::now(), encoder: Mutex::new(Ok(zstd::Encoder::new(file, 3)?)) })
+    }
+
+    pub fn get_time_us(&self) -> u64 {
+        self.origin.elapsed().as_micros() as u64
+    }
+
+    pub fn write_entry(&self, entry: &Entry) {
+        let mut line = serde_json::to_vec(entry).expect("every entry is valid JSON");
+        line.push(b'\n');
+        let mut encoder = self.encoder.lock();
+        if let Ok(Err(error)) = encoder.as_mut().map(|encoder| encoder.write_all(&line)) {
+            *encoder = Err(error);
+        }
+    }
+
+    /// Adds a note to the history and to standard error.
+    pub fn write_note(&self, text: impl Into<String>) {
+        let (time_us, text) = (self.get_time_us(), text.into());
+        eprintln!("{:9.3} {text}", time_us as f64 / 1e6);
+        self.write_entry(&Entry::Note { time_us, text });
+    }
+
+    /// Writes [`Entry::End`]. Later entries are discarded.
+    pub fn finish(&self) -> anyhow::Result<()> {
+        self.write_entry(&Entry::End { time_us: self.get_time_us() });
+        let encoder = std::mem::replace(&mut *self.encoder.lock(), Err(io::Error::other("already finished")));
+        encoder.and_then(zstd::Encoder::finish).context("cannot write the history")?;
+        Ok(())
+    }
+}
+
+pub fn read_entries(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::Result<Entry>> + use<>> {
+    let file = File::open(path).with_context(|| format!("cannot open {path:?}"))?;
+    let lines = BufReader::new(zstd::Decoder::new(file)?).lines();
+    Ok(lines.enumerate().map(|(index, line)| {
+        let entry = line.and_then(|line| Ok(serde_json::from_str(&line)?));
+        entry.with_context(|| format!("invalid or truncated history at line {}", index + 1))
+    }))
+}

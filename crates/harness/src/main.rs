@@ -1,0 +1,57 @@
+//! Records what clients send and receive while nodes fail, and checks the record against the guarantees.
+
+mod check;
+mod history;
+mod payload;
+mod record;
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Parser;
+
+use crate::record::{Recorder, WorkloadOptions};
+
+#[derive(Parser)]
+#[command(about, version)]
+enum Command {
+    /// Runs concurrent clients against a cluster, and writes their history
+    Record {
+        /// URLs of the nodes, separated by commas
+        #[arg(long, required = true, value_delimiter = ',')]
+        endpoint: Vec<String>,
+        /// Duration of the load. Faults must stop within --finish-timeout of its end
+        #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+        duration: Duration,
+        /// The file to write: JSON lines, compressed with zstd
+        #[arg(long)]
+        history: PathBuf,
+        #[command(flatten)]
+        workload: WorkloadOptions,
+    },
+    /// Checks a history against each guarantee, and exits non-zero on a violation
+    Check {
+        /// A file that `record` or `run` wrote
+        history: PathBuf,
+    },
+}
+
+fn main() -> anyhow::Result<()> {
+    let command = Command::parse();
+    raise_open_file_limit()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+    match command {
+        Command::Record { endpoint, duration, history, workload } => runtime.block_on(async {
+            Recorder::create(&endpoint, workload, &history)?
+                .record_history(tokio::time::sleep(duration))
+                .await
+        }),
+        Command::Check { history } => check::check_history(&history),
+    }
+}
+
+fn raise_open_file_limit() -> std::io::Result<()> {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let limit = getrlimit(Resource::Nofile);
+    Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
+}

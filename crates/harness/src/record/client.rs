@@ -1,0 +1,161 @@
+//! Sends the requests of one stream, each to a random node, and records every attempt.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+
+use super::{Recorder, http, sse};
+use crate::history::{Entry, Offset, Operation, Payload, ReadMode, Request, Response};
+use crate::payload::HEADER_BYTES;
+
+/// Above the checker's limit, so that a late answer is seen as late.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a client waits before it also tries another node. The first attempt stays open.
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub struct StreamClient {
+    pub recorder: Arc<Recorder>,
+    pub stream: u64,
+    /// Set for a stream that may vanish before its read-back, so that every read must describe its content.
+    is_transient: bool,
+    next_payload_id: AtomicU32,
+    greatest_offset: Mutex<Option<Offset>>,
+    rng: Mutex<StdRng>,
+}
+
+impl StreamClient {
+    pub fn new(recorder: Arc<Recorder>, stream: u64, is_transient: bool) -> Arc<Self> {
+        let rng = Mutex::new(StdRng::seed_from_u64(recorder.options.seed.rotate_left(32) ^ stream));
+        let (next_payload_id, greatest_offset) = Default::default();
+        Arc::new(Self { recorder, stream, is_transient, next_payload_id, greatest_offset, rng })
+    }
+
+    pub fn lock_rng(&self) -> MutexGuard<'_, StdRng> {
+        self.rng.lock()
+    }
+
+    pub fn draw_bool(&self, probability: f64) -> bool {
+        self.lock_rng().random_bool(probability)
+    }
+
+    pub fn draw_number(&self, range: std::ops::RangeInclusive<u64>) -> u64 {
+        self.lock_rng().random_range(range)
+    }
+
+    /// Sleeps for `interval_count` append intervals on average.
+    pub async fn sleep_intervals(&self, interval_count: f64) {
+        let factor = self.lock_rng().random_range(0.0..2.0 * interval_count);
+        sleep(self.recorder.options.append_interval.mul_f64(factor)).await;
+    }
+
+    /// Returns the greatest offset of any response so far.
+    pub fn get_greatest_offset(&self) -> Option<Offset> {
+        *self.greatest_offset.lock()
+    }
+
+    /// Most payloads are small; a few span several compressed blocks.
+    pub fn create_payload(&self) -> Payload {
+        let max_length = match self.draw_number(0..=999) {
+            0..=1 => 200_000,
+            2..=30 => 5_000,
+            _ => 400,
+        };
+        let id = self.next_payload_id.fetch_add(1, Ordering::Relaxed);
+        Payload { id, length: self.draw_number(HEADER_BYTES..=max_length) }
+    }
+
+    /// Starts one attempt. It runs to its end and is recorded even if the handle is dropped.
+    pub async fn start_attempt(self: &Arc<Self>, request: Request) -> JoinHandle<Response> {
+        let permit = self.recorder.attempt_permits.clone().acquire_owned().await;
+        let client = self.clone();
+        tokio::spawn(async move {
+            let _permit = permit;
+            client.run_attempt(request).await
+        })
+    }
+
+    /// Makes one attempt, and returns its response unless it takes long.
+    pub async fn send_once(self: &Arc<Self>, request: Request) -> Option<Response> {
+        timeout(HEDGE_DELAY, self.start_attempt(request).await).await.ok()?.ok()
+    }
+
+    /// Retries until an attempt gets an answer that is not retryable.
+    pub async fn send_with_retries(self: &Arc<Self>, request: Request) -> Response {
+        self.send_with_replacement(request, |_| {}).await.1
+    }
+
+    /// Like [`Self::send_with_retries`], but calls `replace_request` whenever every attempt so far has
+    /// got 503. Returns the request that was answered.
+    pub async fn send_with_replacement(
+        self: &Arc<Self>,
+        mut request: Request,
+        replace_request: impl Fn(&mut Request),
+    ) -> (Request, Response) {
+        let (mut attempts, mut is_ambiguous) = (FuturesUnordered::new(), false);
+        let mut retry_delay = Duration::from_millis(2);
+        if self.draw_bool(0.03) {
+            attempts.push(self.start_attempt(request).await);
+        }
+        loop {
+            attempts.push(self.start_attempt(request).await);
+            let hedge_delay = HEDGE_DELAY * attempts.len() as u32;
+            let Ok(Some(result)) = timeout(hedge_delay, attempts.next()).await else { continue };
+            let response = result.expect("an attempt does not panic");
+            if !response.is_retryable() {
+                return (request, response);
+            }
+            is_ambiguous |= !response.is_refusal();
+            if !is_ambiguous && attempts.is_empty() {
+                replace_request(&mut request);
+            }
+            sleep(retry_delay).await;
+            retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+        }
+    }
+
+    /// Makes one attempt, and records it.
+    pub async fn run_attempt(&self, request: Request) -> Response {
+        let Recorder { history, endpoints, .. } = &*self.recorder;
+        let node = self.lock_rng().random_range(0..endpoints.len());
+        let start_us = history.get_time_us();
+        let result = self.exchange_messages(&endpoints[node], request).await;
+        let end_us = history.get_time_us();
+        let response = result
+            .unwrap_or_else(|error| Response { code: error.root_cause().to_string(), ..Response::default() });
+        let offset = response.next_offset.or(response.events.last().map(|event| event.next_offset));
+        let mut greatest_offset = self.greatest_offset.lock();
+        *greatest_offset = offset.max(*greatest_offset);
+        drop(greatest_offset);
+        self.recorder.count_response(request, &response);
+        let operation =
+            Operation { stream: self.stream, node, start_us, end_us, request, response: response.clone() };
+        history.write_entry(&Entry::Operation(operation));
+        response
+    }
+
+    async fn exchange_messages(&self, endpoint: &str, request: Request) -> anyhow::Result<Response> {
+        let Recorder { history, clients, run_id, .. } = &*self.recorder;
+        let client = &clients[usize::from(self.draw_bool(0.5))];
+        let http_request = http::build_request(endpoint, *run_id, self.stream, request);
+        let response = timeout(REQUEST_TIMEOUT, client.request(http_request)).await??;
+        match request {
+            Request::Read { mode: ReadMode::Sse { max_event_count, .. }, .. } if response.status() == 200 => {
+                Ok(sse::read_events(response, max_event_count, self.is_transient, history).await)
+            }
+            _ => {
+                let is_read_back = matches!(request, Request::Read { mode: ReadMode::ReadBack, .. });
+                let reading = http::read_response(request, response, is_read_back || self.is_transient);
+                timeout(REQUEST_TIMEOUT, reading).await?
+            }
+        }
+    }
+}

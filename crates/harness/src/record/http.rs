@@ -1,0 +1,130 @@
+//! Translates between history requests and HTTP. It shares no code with the server or its client.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::Bytes;
+use http::{HeaderMap, Method};
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper_util::client::legacy::Client;
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+
+use crate::history::{Cursor, Offset, ReadMode, Request, Response};
+use crate::payload::{build_payload_bytes, summarize_body};
+
+pub type HttpClient = Client<HttpConnector, Full<Bytes>>;
+pub type HttpRequest = http::Request<Full<Bytes>>;
+
+pub fn build_client(uses_http2: bool) -> HttpClient {
+    let mut connector = HttpConnector::new();
+    connector.set_nodelay(true);
+    connector.set_connect_timeout(Some(Duration::from_secs(5)));
+    let mut builder = Client::builder(TokioExecutor::new());
+    builder.timer(TokioTimer::new()).pool_timer(TokioTimer::new()).pool_max_idle_per_host(256);
+    // A hidden retry would be a request that the history lacks.
+    builder.retry_canceled_requests(false);
+    builder.http2_only(uses_http2).http2_keep_alive_interval(Duration::from_secs(5));
+    builder.build(connector)
+}
+
+pub fn get_stream_name(run_id: u64, stream: u64) -> String {
+    format!("harness/{run_id:x}/{stream}")
+}
+
+pub fn build_request(endpoint: &str, run_id: u64, stream: u64, request: Request) -> HttpRequest {
+    let mut url = format!("{endpoint}/v1/stream/{}", get_stream_name(run_id, stream));
+    let (mut headers, mut body) = (Vec::new(), Vec::new());
+    let method = match request {
+        Request::Create { ttl_seconds } => {
+            headers.push(("content-type", "text/plain".to_owned()));
+            headers.extend(ttl_seconds.map(|seconds| ("stream-ttl", seconds.to_string())));
+            Method::PUT
+        }
+        Request::Append { payload, producer, closes } => {
+            headers.push(("content-type", "text/plain".to_owned()));
+            headers.extend(closes.then(|| ("stream-closed", "true".to_owned())));
+            if let Some(producer) = producer {
+                headers.push(("producer-id", format!("producer-{}", producer.id)));
+                headers.push(("producer-epoch", producer.epoch.to_string()));
+                headers.push(("producer-seq", producer.sequence.to_string()));
+            }
+            body = payload.map_or(body, |payload| build_payload_bytes(run_id, stream, payload));
+            Method::POST
+        }
+        Request::Delete => Method::DELETE,
+        Request::Head => Method::HEAD,
+        Request::Read { cursor, mode } => {
+            if let Cursor::LastEventId(offset) = cursor {
+                headers.push(("last-event-id", format_offset(offset)));
+            }
+            url += &build_read_query(cursor, mode);
+            Method::GET
+        }
+    };
+    let builder = http::Request::builder().method(method).uri(url);
+    let builder = headers.into_iter().fold(builder, |builder, (name, value)| builder.header(name, value));
+    builder.body(body.into()).expect("the endpoint was validated")
+}
+
+fn build_read_query(cursor: Cursor, mode: ReadMode) -> String {
+    let offset = match cursor {
+        Cursor::Start | Cursor::LastEventId(_) => "-1".into(),
+        Cursor::Now => "now".into(),
+        Cursor::Position(position) => position.to_string(),
+        Cursor::Token(offset) => format_offset(offset),
+    };
+    let live_parameters = match mode {
+        ReadMode::CatchUp | ReadMode::ReadBack => "",
+        ReadMode::LongPoll => "&live=long-poll",
+        ReadMode::Sse { is_base64: false, .. } => "&live=sse",
+        ReadMode::Sse { is_base64: true, .. } => "&live=sse&encoding=base64",
+    };
+    format!("?offset={offset}{live_parameters}")
+}
+
+fn format_offset(offset: Offset) -> String {
+    format!("{:016}_{:016}", offset.incarnation, offset.position)
+}
+
+pub fn parse_offset(token: &str) -> anyhow::Result<Offset> {
+    let parse = |(incarnation, position): (&str, &str)| {
+        Some(Offset { incarnation: incarnation.parse().ok()?, position: position.parse().ok()? })
+    };
+    token.split_once('_').and_then(parse).with_context(|| format!("invalid offset token {token:?}"))
+}
+
+pub fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
+    headers.get(name)?.to_str().ok()
+}
+
+/// Reads any response but a successful SSE response.
+pub async fn read_response(
+    request: Request,
+    response: http::Response<Incoming>,
+    lists_headers: bool,
+) -> anyhow::Result<Response> {
+    let (parts, body) = response.into_parts();
+    let bytes = body.collect().await?.to_bytes();
+    let mut response = Response {
+        status: parts.status.as_u16(),
+        is_up_to_date: get_header(&parts.headers, "stream-up-to-date") == Some("true"),
+        is_closed: get_header(&parts.headers, "stream-closed") == Some("true"),
+        ..Response::default()
+    };
+    match get_header(&parts.headers, "stream-next-offset").map(parse_offset).transpose() {
+        Ok(offset) => response.next_offset = offset,
+        Err(error) => response.syntax_error = Some(error.to_string()),
+    }
+    if response.status == 503 && !parts.headers.contains_key("retry-after") {
+        response.syntax_error = Some("503 without Retry-After".into());
+    }
+    if !response.is_success() {
+        let problem: serde_json::Value = serde_json::from_slice(&bytes).unwrap_or_default();
+        response.code = problem["code"].as_str().unwrap_or_default().into();
+    } else if matches!(request, Request::Read { .. }) {
+        response.body = Some(summarize_body(&bytes, lists_headers));
+    }
+    Ok(response)
+}

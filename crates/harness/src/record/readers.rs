@@ -1,0 +1,74 @@
+//! The reading clients of a stream.
+
+use std::sync::Arc;
+
+use super::client::StreamClient;
+use crate::history::{Cursor, Offset, ReadMode, Request};
+use crate::payload::HEADER_BYTES;
+
+/// Follows one incarnation until it is closed or gone, through disconnects, node changes and both live modes.
+pub async fn run_tail(client: &Arc<StreamClient>) {
+    let mut offset: Option<Offset> = None;
+    let uses_sse = client.draw_bool(0.7);
+    loop {
+        let cursor = match (offset, client.draw_number(0..=2)) {
+            (None, _) => Cursor::Start,
+            (Some(offset), 0) if uses_sse => Cursor::LastEventId(offset),
+            (Some(offset), 1) => Cursor::Position(offset.position),
+            (Some(offset), _) => Cursor::Token(offset),
+        };
+        // A tail that never disconnects by itself shows whether the server resumes it after a fault.
+        let max_event_count =
+            if client.draw_bool(0.3) { u32::MAX } else { client.draw_number(1..=40) as u32 };
+        let sse_mode = ReadMode::Sse { is_base64: client.draw_bool(0.3), max_event_count };
+        let mode = if uses_sse { sse_mode } else { ReadMode::LongPoll };
+        let response = client.run_attempt(Request::Read { cursor, mode }).await;
+        let last_event = response.events.last();
+        let is_closed = response.is_closed || last_event.is_some_and(|event| event.is_closed);
+        if is_closed || !(response.is_success() || response.is_retryable()) {
+            return;
+        }
+        offset = response.next_offset.or(last_event.map(|event| event.next_offset)).or(offset);
+        client.sleep_intervals(if response.is_success() { 2.0 } else { 5.0 }).await;
+    }
+}
+
+/// Returns a HEAD, or a catch-up read at any byte that some response has shown to exist.
+pub fn draw_probe(client: &StreamClient) -> Request {
+    let Some(tail) = client.get_greatest_offset() else { return Request::Head };
+    let max_distance = if client.draw_bool(0.5) { tail.position } else { tail.position.min(500) };
+    let position = tail.position - client.draw_number(0..=max_distance);
+    let cursor = match client.draw_number(0..=9) {
+        0..=2 => return Request::Head,
+        3 => Cursor::Now,
+        4 => Cursor::Token(tail),
+        5..=6 => Cursor::Token(Offset { position, ..tail }),
+        _ => Cursor::Position(position),
+    };
+    Request::Read { cursor, mode: ReadMode::CatchUp }
+}
+
+/// Sends probes until it is dropped.
+pub async fn run_probes(client: &Arc<StreamClient>) {
+    loop {
+        client.send_once(draw_probe(client)).await;
+        client.sleep_intervals(4.0).await;
+    }
+}
+
+/// Reads the whole stream, page by page.
+pub async fn read_back_stream(client: &Arc<StreamClient>) {
+    let mut cursor = Cursor::Start;
+    loop {
+        let response = client.send_with_retries(Request::Read { cursor, mode: ReadMode::ReadBack }).await;
+        cursor = match (response.next_offset, &response.body) {
+            _ if response.status == 410 && cursor != Cursor::Start => Cursor::Start,
+            (Some(offset), Some(body)) if !response.is_up_to_date && !response.is_closed => {
+                // Pages overlap, so that each payload header is whole in one of them.
+                let overlap = if body.length >= HEADER_BYTES { HEADER_BYTES - 1 } else { 0 };
+                Cursor::Token(Offset { position: offset.position.saturating_sub(overlap), ..offset })
+            }
+            _ => return,
+        };
+    }
+}
