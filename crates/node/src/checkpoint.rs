@@ -89,11 +89,13 @@ async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeE
         let groups = captures.into_iter().map(encode_capture).collect();
         store.write_checkpoint(Checkpoint { wal_replay_from, minimum_next_sequence, groups }, wall_time)
     };
+    *shared.disk_health.checkpoint_start_time.lock() = Some(Instant::now());
     node.environment
         .executor
         .run(Priority::Checkpoint, write)
         .await
         .map_err(NodeError::during("write a checkpoint"))?;
+    *shared.disk_health.checkpoint_start_time.lock() = None;
 
     node.call_workers(|context| context.shard.finish_checkpoint()).await;
     shared.wal.queue.release_before(wal_replay_from);

@@ -45,7 +45,7 @@ pub enum NodeError {
     #[error("cannot recover the replicas: {0}")]
     Recovery(#[from] FormatError),
     /// Saved data failed verification.
-    #[error("cannot {operation}: {cause}; empty the data directory to restore this node from its peers")]
+    #[error("cannot {operation}: {cause}")]
     Corrupt {
         /// What the node was doing.
         operation: &'static str,

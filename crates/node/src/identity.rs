@@ -1,6 +1,7 @@
 //! The file that binds a data directory to one node of one cluster.
 //!
 //! Layout: the magic `TWID`, a version (u32), the encoded [`Identity`], and a CRC32C of all that.
+//! A second copy replaces the file if it is damaged or missing.
 
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
@@ -11,6 +12,7 @@ use tailwater_types::{NodeId, codec};
 use crate::NodeError;
 
 const PATH: &str = "identity";
+const BACKUP_PATH: &str = "identity.backup";
 const MAGIC: [u8; 4] = *b"TWID";
 const VERSION: u32 = 1;
 
@@ -26,10 +28,28 @@ fn compute_checksum(content: &[u8]) -> [u8; 4] {
     (crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, content) as u32).to_le_bytes()
 }
 
+/// Returns the number of replicas of each group in the cluster that `disk` belongs to, if any.
+pub fn read_replica_count(disk: &dyn Disk) -> Result<Option<u8>, NodeError> {
+    Ok(Identity::load(disk)?.map(|identity| identity.descriptor.replica_count))
+}
+
 impl Identity {
     /// Returns `None` on an empty node.
     pub fn load(disk: &dyn Disk) -> Result<Option<Self>, NodeError> {
-        let content = disk.read_file(PATH).map_err(NodeError::during("read the identity file"))?;
+        let [primary, backup] = [PATH, BACKUP_PATH].map(|path| Self::load_copy(disk, path));
+        match (primary, backup) {
+            (Ok(Some(identity)), Ok(Some(_))) => Ok(Some(identity)),
+            (Ok(Some(identity)), _) | (_, Ok(Some(identity))) => {
+                tracing::warn!("restoring a damaged or missing copy of the identity file");
+                identity.save(disk)?;
+                Ok(Some(identity))
+            }
+            (primary, backup) => primary.and(backup),
+        }
+    }
+
+    fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>, NodeError> {
+        let content = disk.read_file(path).map_err(NodeError::during("read the identity file"))?;
         content.map(|content| Self::decode(&content).map_err(NodeError::Identity)).transpose()
     }
 
@@ -37,7 +57,11 @@ impl Identity {
         let mut content = [MAGIC, VERSION.to_le_bytes()].concat();
         codec::encode_into(self, &mut content);
         content.extend(compute_checksum(&content));
-        disk.replace_file(PATH, &content).map_err(NodeError::during("save the identity file"))
+        // The backup is never older than the file.
+        [BACKUP_PATH, PATH]
+            .iter()
+            .try_for_each(|path| disk.replace_file(path, &content))
+            .map_err(NodeError::during("save the identity file"))
     }
 
     fn decode(content: &[u8]) -> Result<Self, String> {
@@ -45,7 +69,7 @@ impl Identity {
             .split_last_chunk()
             .filter(|(content, checksum)| compute_checksum(content) == **checksum)
             .and_then(|(content, _)| content.strip_prefix(&MAGIC)?.split_first_chunk())
-            .ok_or("it is damaged; empty the directory to restore this node from its peers")?;
+            .ok_or("it is damaged and has no intact copy; empty the directory to restore this node from its peers")?;
         let version = u32::from_le_bytes(*version);
         if version != VERSION {
             return Err(format!("it has format version {version}; this release supports version {VERSION}"));

@@ -93,13 +93,17 @@ impl ReadJob {
     pub async fn run(self, node: &Node, reader: &StoredReader) -> Result<(), NodeError> {
         match self {
             Self::Read(group, read, ticket) => {
-                let result = reader.read(group, read).await.map_err(convert_read_error);
+                let result = reader.read(group, read).await;
+                node.report_read_failure(group, result.as_ref().err())?;
+                let result = result.map_err(convert_read_error);
                 node.notify_worker(node.get_worker(group), |context| {
                     context.shard.complete_stored_read(ticket, result)
                 });
             }
             Self::FindReceipt(group, query, ticket) => {
-                let result = reader.find_receipt(group, query).await.map_err(convert_read_error);
+                let result = reader.find_receipt(group, query).await;
+                node.report_read_failure(group, result.as_ref().err())?;
+                let result = result.map_err(convert_read_error);
                 node.notify_worker(node.get_worker(group), |context| {
                     context.shard.complete_receipt_lookup(ticket, result)
                 });

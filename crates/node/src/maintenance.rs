@@ -30,6 +30,7 @@ pub(crate) async fn run_maintenance(
         run_jobs(jobs, |job| job.run(node, shared)),
         maintain_disk(node, shared),
         compact_rows(node, shared),
+        crate::repair::watch_disk(node, shared),
         snapshot_server.run().map(Ok),
         node.introduce_to_seeds(),
     )?;

@@ -30,6 +30,7 @@ pub(crate) struct Shared {
     /// Bounded by one snapshot fetch for each group.
     pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
     pub is_disk_full: AtomicBool,
+    pub disk_health: crate::repair::DiskHealth,
     pub declines_leadership: AtomicBool,
 }
 
@@ -69,6 +70,7 @@ impl Shared {
             tiering: create_tiering_context(node, store.clone()),
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
+            disk_health: Default::default(),
             declines_leadership: AtomicBool::new(false),
             placement,
             store,

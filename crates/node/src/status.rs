@@ -36,6 +36,8 @@ pub struct NodeStats {
     pub wal_sync_count: u64,
     /// Checkpoints since the start.
     pub checkpoint_count: u64,
+    /// Replicas with a damaged fragment that is in no object.
+    pub damaged_replica_count: usize,
 }
 
 /// A node's answer to [`ControlRequest::GetReport`].
@@ -104,6 +106,7 @@ impl Node {
             shards,
             routers,
             store: shared.store.get_stats(),
+            damaged_replica_count: shared.disk_health.damaged_replica_count.load(Ordering::Relaxed),
             wal_bytes: shared.wal.queue.get_live_bytes(),
             wal_sync_count: shared.wal.sync_count.load(Ordering::Relaxed),
             checkpoint_count: shared.checkpoints.committed_count.load(Ordering::Relaxed),

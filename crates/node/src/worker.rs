@@ -166,9 +166,13 @@ impl Worker {
     fn tick(&mut self, now: Duration) {
         let is_over_budget =
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
+        let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
         self.context.shard.set_condition(NodeCondition {
-            is_full: is_over_budget || self.shared.is_disk_full.load(Ordering::Relaxed),
-            declines_leadership: self.shared.declines_leadership.load(Ordering::Relaxed),
+            is_full: is_over_budget || is_disk_full,
+            is_disk_full,
+            declines_leadership: is_disk_full
+                || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)
+                || self.shared.declines_leadership.load(Ordering::Relaxed),
         });
         self.context.shard.tick(now, self.node.get_wall_time());
         self.context.router.tick(now);

@@ -7,8 +7,6 @@ use tailwater_segment::{SegmentIdentity, SegmentWriter, WriterOptions};
 use tailwater_types::{Bytes, Fragment, GroupId, ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::StoreError;
-use crate::hot_files::{HotFiles, get_file_path};
-use crate::layout::FragmentRecord;
 
 /// A stored fragment ends once it has this much content, and holds at most about twice as much.
 /// It is the unit of disk reads, copies and snapshot transfers.
@@ -66,19 +64,6 @@ impl EncodedFragment {
 
 pub(crate) fn compute_checksum(data: &[u8]) -> u32 {
     crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32
-}
-
-/// Reads a fragment and verifies its checksum.
-pub(crate) fn read_fragment(hot_files: &HotFiles, fragment: &FragmentRecord) -> Result<Vec<u8>, StoreError> {
-    let FragmentRecord { file_id, offset, summary } = *fragment;
-    let data = hot_files.read(file_id, offset, summary.byte_count as usize)?;
-    if compute_checksum(&data) != summary.checksum {
-        let path = get_file_path(file_id);
-        return Err(StoreError::Corrupt(format!(
-            "the fragment at offset {offset} of {path} has a wrong checksum"
-        )));
-    }
-    Ok(data)
 }
 
 /// Lazily encodes `fragment` as any number of stored fragments, in order.

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tailwater_storage::{Disk, DiskFile};
 
 use crate::StoreError;
+use crate::damage::DamagedSegments;
 use crate::layout::{FileId, FragmentId};
 
 pub(crate) const HOT_DIRECTORY: &str = "hot";
@@ -32,13 +33,14 @@ pub(crate) fn parse_file_name(name: &str) -> Option<FileId> {
 /// Reads hot files through a bounded cache of open files.
 pub(crate) struct HotFiles {
     pub disk: Arc<dyn Disk>,
+    pub damaged_segments: DamagedSegments,
     /// The most recently used file is first.
     open_files: Mutex<VecDeque<(FileId, Arc<dyn DiskFile>)>>,
 }
 
 impl HotFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, open_files: Mutex::default() }
+        Self { disk, damaged_segments: Mutex::default(), open_files: Mutex::default() }
     }
 
     /// Reads bytes that a row refers to, so that their absence is corruption.

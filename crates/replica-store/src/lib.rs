@@ -10,6 +10,7 @@
 
 mod checkpoint;
 mod config;
+mod damage;
 mod error;
 mod fragment;
 mod hot_files;
@@ -25,6 +26,7 @@ mod writer;
 
 pub use checkpoint::{Checkpoint, GroupAction, GroupCheckpoint, Recovered, SavedGroup};
 pub use config::StoreConfig;
+pub use damage::ScrubCursor;
 pub use error::StoreError;
 pub use snapshot::{FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotService};
 pub use staging::StagedSnapshot;

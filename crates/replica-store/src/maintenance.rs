@@ -9,7 +9,6 @@ use std::time::Duration;
 use tailwater_types::{Bytes, UnixMillis, codec};
 
 use crate::StoreError;
-use crate::fragment::read_fragment;
 use crate::layout::{
     FileId, FileRecord, FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, GroupRecord, Table, TrimEntry,
     TrimTarget, build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range,
@@ -244,7 +243,12 @@ impl Writer {
         if fragment.file_id != file_id {
             return Ok(0);
         }
-        let data = read_fragment(&self.hot_files, &fragment)?;
+        // A damaged fragment stays in its file until it is trimmed or its replica is repaired.
+        let Ok(data) =
+            self.hot_files.read_fragment(fragment_id.generation, fragment_id.segment_id, &fragment)
+        else {
+            return Ok(0);
+        };
         self.release_fragment(&fragment)?;
         self.write_fragment(fragment_id, fragment.summary, &data)?;
         Ok(data.len())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tailwater_storage::{Disk, RowStore};
 use tailwater_types::{Bytes, GroupId, codec};
 
-use crate::hot_files::{HOT_DIRECTORY, HotFiles, get_file_path, parse_file_name};
+use crate::hot_files::{HOT_DIRECTORY, HotFiles, parse_file_name};
 use crate::layout::{FileId, Generation, Metadata, Table, parse_key_field};
 use crate::transaction::{Transaction, visit_rows};
 use crate::writer::{FileState, Garbage, Writer};
@@ -49,7 +49,7 @@ pub(crate) fn recover_writer(
         None => writer.commit()?,
     }
     load_tables(&mut writer)?;
-    reconcile_hot_files(&writer, &file_ids)?;
+    remove_unreferenced_files(&writer, &file_ids)?;
     if !is_initialized {
         disk.create_file(&format!("{HOT_DIRECTORY}/{INITIALIZED_FILE_NAME}"))?.sync()?;
     }
@@ -76,21 +76,8 @@ fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {
     })
 }
 
-/// Verifies every referenced file, and only then removes the others: a corrupt store stays as found.
-fn reconcile_hot_files(writer: &Writer, file_ids: &BTreeSet<FileId>) -> Result<(), StoreError> {
-    for (file_id, file) in &writer.files {
-        let path = get_file_path(*file_id);
-        if !file_ids.contains(file_id) {
-            return Err(StoreError::Corrupt(format!("{path} is missing")));
-        }
-        let byte_count = writer.hot_files.disk.open_file(&path)?.get_length()?;
-        let expected_count = file.record.byte_count;
-        if byte_count < expected_count {
-            return Err(StoreError::Corrupt(format!(
-                "{path} has {byte_count} bytes; expected {expected_count}"
-            )));
-        }
-    }
+/// Removes the files that no row refers to.
+fn remove_unreferenced_files(writer: &Writer, file_ids: &BTreeSet<FileId>) -> Result<(), StoreError> {
     for file_id in file_ids.iter().filter(|file_id| !writer.files.contains_key(file_id)) {
         writer.hot_files.remove_file(*file_id)?;
     }

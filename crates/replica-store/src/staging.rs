@@ -62,7 +62,10 @@ impl ReplicaStore {
     pub(crate) fn stage_page(&self, snapshot: &mut StagedSnapshot, page: Page) -> Result<(), StoreError> {
         let Some(header) = &snapshot.header else { return Ok(()) };
         let available_bytes = self.hot_files.disk.get_available_bytes()?;
-        if available_bytes < self.config.min_available_bytes {
+        // A snapshot in which more segments are uploaded frees their fragments, so it may use the reserve.
+        let frees_fragments = (self.open_view(snapshot.group).get_header())
+            .is_some_and(|current| current.first_uncommitted_segment < header.first_uncommitted_segment);
+        if available_bytes < self.config.min_available_bytes / if frees_fragments { 8 } else { 1 } {
             return Err(StoreError::DiskFull { available_bytes });
         }
         self.with_writer(|writer| {

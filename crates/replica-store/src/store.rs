@@ -67,7 +67,8 @@ pub struct ReplicaStore {
 impl ReplicaStore {
     /// Opens or creates the store, and removes what an interrupted checkpoint left behind.
     ///
-    /// Returns [`StoreError::Corrupt`] if a hot file is missing or truncated, or the row store is lost.
+    /// Returns [`StoreError::Corrupt`] if the row store is damaged or lost. Damage in hot files is
+    /// found by reads and by [`Self::scrub_fragments`].
     pub fn open(
         disk: Arc<dyn Disk>,
         rows: Arc<dyn RowStore>,
@@ -126,6 +127,10 @@ impl ReplicaStore {
     /// Returns the space usage. Does not block.
     pub fn get_stats(&self) -> StoreStats {
         self.committed.lock().stats
+    }
+
+    pub(crate) fn get_committed_state(&self) -> Arc<CommittedState> {
+        self.committed.lock().clone()
     }
 
     /// Runs `operation` exclusively. An error ends the writer.

@@ -9,7 +9,6 @@ use tailwater_streams::{GroupHeader, RowSource};
 use tailwater_types::{Bytes, GroupId, ProducerTuple, SegmentId, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::StoreError;
-use crate::fragment::read_fragment;
 use crate::hot_files::HotFiles;
 use crate::layout::{
     FragmentRecord, GENERATION_PREFIX_BYTES, Generation, GroupRecord, MachineRecord, build_replicated_key,
@@ -158,7 +157,8 @@ impl GroupView {
         segment_id: SegmentId,
         fragment: &FragmentRecord,
     ) -> Result<(Footer, Vec<u8>), StoreError> {
-        let data = read_fragment(&self.hot_files, fragment)?;
+        let machine = self.get_machine().expect("a fragment belongs to a state machine");
+        let data = self.hot_files.read_fragment(machine.generation, segment_id, fragment)?;
         Ok((Footer::decode_expected(&data, SegmentIdentity::for_fragment(self.group, segment_id))?, data))
     }
 }

@@ -155,10 +155,13 @@ impl Shard {
                 return false;
             }
         };
-        let is_accepted = group.replica.restore_snapshot(source);
+        let applied_index = source.applied.index;
+        let is_accepted =
+            group.is_repaired_by(&source, self.context.now) || group.replica.restore_snapshot(source);
         if is_accepted {
             self.context.stats.installed_snapshot_count += 1;
             group.begin_replacement(Replacement::Snapshot(header), &mut self.context);
+            group.applied_index = applied_index;
         }
         is_accepted
     }

@@ -52,6 +52,8 @@ pub struct ShardConfig {
 pub struct NodeCondition {
     /// The hot-storage budget is exhausted, or the disk is nearly full.
     pub is_full: bool,
+    /// The disk is nearly full. Implies `is_full`.
+    pub is_disk_full: bool,
     /// The node hands over its leaderships and avoids new ones, as before a shutdown.
     pub declines_leadership: bool,
 }

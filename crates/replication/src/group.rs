@@ -14,6 +14,7 @@ use crate::checkpoint::Replacement;
 use crate::leadership::Timers;
 use crate::peers::PeerTable;
 use crate::reads::PendingRead;
+use crate::repair::Repair;
 use crate::subscriptions::{SubscriberCounts, Subscriptions};
 use crate::target::Target;
 use crate::writes::{ParkedWrite, Proposal};
@@ -125,6 +126,7 @@ pub(crate) struct Group {
     /// The membership entry that the shard's set of heartbeat peers reflects.
     pub(crate) accounted_membership_index: LogIndex,
     pub(crate) is_fetching_snapshot: bool,
+    pub(crate) repair: Option<Box<Repair>>,
     /// Whether the group is in the shard's list for the next flush.
     pub(crate) is_ready: bool,
     /// Whether the next checkpoint must include the group.
@@ -153,6 +155,7 @@ impl Group {
             accounted_log_bytes: 0,
             accounted_membership_index: 0,
             is_fetching_snapshot: false,
+            repair: None,
             is_ready: false,
             is_changed: false,
         }

@@ -35,7 +35,7 @@ pub enum Job {
         group: GroupId,
         /// The group's leader.
         source: NodeId,
-        /// The index that the local replica has applied.
+        /// The index that the local replica has applied. Zero if its state is damaged.
         applied_index: LogIndex,
     },
     /// Start a checkpoint soon.
@@ -82,6 +82,7 @@ pub struct ReadTicket {
 /// Identifies a receipt lookup in progress.
 #[derive(Debug)]
 pub struct ReceiptTicket {
+    pub(crate) group: GroupId,
     pub(crate) requester: Requester,
     pub(crate) index: LogIndex,
 }

@@ -92,7 +92,12 @@ impl Group {
         let is_current = message.term >= self.replica.get_term();
         let now = context.now;
         match &mut message.body {
-            RaftBody::Append { entries, .. } if is_current => {
+            RaftBody::Damaged { index } => return self.handle_peer_damage(from, *index, context),
+            RaftBody::Append { entries, commit_index, .. } if is_current => {
+                if self.lacks_space_for_entries(context) {
+                    entries.clear();
+                    self.skip_ahead(from, *commit_index, context);
+                }
                 // The leader sends dropped entries again when its next append is rejected.
                 let is_apply_behind = self.applied_index < self.replica.get_commit_index();
                 if context.is_backlogged || (context.is_overloaded && is_apply_behind) {
@@ -133,13 +138,13 @@ impl Group {
             && !self.is_leader_alive(now)
     }
 
-    fn fetch_snapshot(&mut self, source: NodeId, index: u64, context: &mut Context) {
+    pub(crate) fn fetch_snapshot(&mut self, source: NodeId, index: u64, context: &mut Context) {
         if index > self.replica.get_commit_index() && !self.is_fetching_snapshot && !self.is_removed() {
             self.is_fetching_snapshot = true;
             context.jobs.push(Job::FetchSnapshot {
                 group: self.id,
                 source,
-                applied_index: self.applied_index,
+                applied_index: if self.is_damaged(context.now) { 0 } else { self.applied_index },
             });
         }
     }
@@ -241,7 +246,8 @@ impl Group {
                 && context.peers.can_lead(*node, Duration::ZERO, context.now)
                 && get_priority(*node) < get_priority(own_node)
         };
-        let is_last_resort = context.declines_leadership() || !self.replica.is_verified();
+        let is_last_resort =
+            context.declines_leadership() || self.is_damaged(context.now) || !self.replica.is_verified();
         let penalty = if is_last_resort && membership.voters.len() > 1 { 3 } else { 0 };
         get_members(membership).into_iter().filter(is_ahead).count() as u32 + penalty
     }
@@ -271,22 +277,22 @@ impl Group {
     }
 
     fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
+        let declines_leadership = context.declines_leadership() || self.is_damaged(context.now);
         let membership = self.replica.get_log().get_membership();
         let preferred_leader = self.target.voters.first().copied();
-        if !context.declines_leadership()
-            && preferred_leader.is_none_or(|node| node == context.config.node_id)
-        {
+        if !declines_leadership && preferred_leader.is_none_or(|node| node == context.config.node_id) {
             return None;
         }
-        let uptime = if context.declines_leadership() { Duration::ZERO } else { PREFERRED_LEADER_UPTIME };
+        let uptime = if declines_leadership { Duration::ZERO } else { PREFERRED_LEADER_UPTIME };
         let candidates: tailwater_types::NodeList = (self.replica.iter_followers())
             .filter(|follower| follower.is_replicating && membership.voters.contains(&follower.node))
             .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
             .map(|follower| follower.node)
             .filter(|&node| context.peers.can_lead(node, uptime, context.now))
+            .filter(|&node| !self.is_peer_damaged(node, context.now))
             .collect();
         let preferred_candidate = preferred_leader.filter(|node| candidates.contains(node));
-        if context.declines_leadership() {
+        if declines_leadership {
             let choose_any =
                 || candidates.get(context.random.random_range(0..candidates.len().max(1))).copied();
             return preferred_candidate.or_else(choose_any);

@@ -23,6 +23,7 @@ mod log_cache;
 mod peers;
 mod reads;
 mod recovery;
+mod repair;
 mod shard;
 mod status;
 mod subscriptions;
@@ -37,6 +38,7 @@ pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,
     encode_founder_state,
 };
+pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;
 pub use status::{GroupStatus, LedGroup, ShardStats};
 pub use wal::WalSink;

@@ -33,6 +33,10 @@ impl LogPressure {
 
 impl Group {
     pub(crate) fn compact_log(&mut self, pressure: LogPressure, context: &Context) {
+        // A repair may have to apply the retained entries again.
+        if pressure < LogPressure::High && self.is_damaged(context.now) {
+            return;
+        }
         let get_live_match_index = || {
             let live_followers =
                 self.replica.iter_followers().filter(|follower| context.peers.is_up(follower.node));

@@ -147,6 +147,7 @@ impl Shard {
                 context.stats.replanned_read_count += 1;
                 return group.queue_read(read, context);
             }
+            (Err(_), Some(group)) if group.can_redirect_request(context) => group.build_not_leader_reply(),
             (Err(StoredReadFailure::Corrupt), _) => Reply::Refused(Refusal::StorageCorrupt),
             (Err(_), _) => Reply::Refused(Refusal::StorageUnavailable),
         };

@@ -127,7 +127,7 @@ impl Group {
             }
             (Proposer::Router(requester), ApplyResult::NeedsReceipt(query), _) => {
                 if context.reserve_read_bytes(RECEIPT_LOOKUP_BYTES) {
-                    let ticket = ReceiptTicket { requester, index };
+                    let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.jobs.push(Job::FindReceipt { group: self.id, query, ticket });
                 } else {
                     context.send_reply(requester, Reply::Refused(Refusal::Overloaded));
@@ -224,6 +224,14 @@ impl Shard {
         self.context.stored_read_bytes -= RECEIPT_LOOKUP_BYTES;
         let reply = match result {
             Ok(outcome) => Reply::Applied { outcome, index: ticket.index },
+            Err(_)
+                if self
+                    .groups
+                    .get_mut(ticket.group)
+                    .is_some_and(|group| group.can_redirect_request(&self.context)) =>
+            {
+                Reply::NotLeader { leader: None, term: 0, voters: Default::default() }
+            }
             Err(StoredReadFailure::Corrupt) => Reply::Refused(Refusal::StorageCorrupt),
             Err(StoredReadFailure::Unavailable) => Reply::Refused(Refusal::StorageUnavailable),
             Err(StoredReadFailure::Replan) => {

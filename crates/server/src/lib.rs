@@ -13,6 +13,7 @@ mod blocking;
 mod listeners;
 mod metrics;
 mod process;
+mod quarantine;
 mod settings;
 mod startup_http;
 mod transport;

@@ -8,6 +8,7 @@ use anyhow::Context;
 use futures::future::select_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_node::{Node, NodeError, WalCommitter};
+use tailwater_storage::LocalDisk;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
@@ -17,7 +18,7 @@ use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
 use crate::transport::TransportMetrics;
 use crate::worker_thread::{WorkerHandle, start_worker_thread};
-use crate::{Settings, wiring};
+use crate::{Settings, quarantine, wiring};
 
 /// The libraries log routine work, such as each flush of the row store, at the level `info`.
 const DEFAULT_LOG_FILTER: &str = "warn,tailwater=info";
@@ -71,10 +72,12 @@ pub fn run_server(settings: Settings) -> anyhow::Result<()> {
         .thread_name("service")
         .enable_all()
         .build()?;
-    let result = runtime.block_on(serve_until_stopped(settings));
+    let disk = Arc::new(wiring::lock_data_directory(&settings)?);
+    quarantine::quarantine_damaged_replicas(&disk)?;
+    let result = runtime.block_on(serve_until_stopped(settings, disk.clone()));
     // Dropping the runtime could wait for a hung disk, and would fail tasks that workers still await.
     std::mem::forget(runtime);
-    result
+    result.map_err(|error| quarantine::restart_after_damage(error, &disk))
 }
 
 fn configure_process() {
@@ -95,15 +98,14 @@ fn configure_process() {
     }
 }
 
-async fn serve_until_stopped(settings: Settings) -> anyhow::Result<()> {
+async fn serve_until_stopped(settings: Settings, disk: Arc<LocalDisk>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let disk = wiring::lock_data_directory(&settings)?;
     let client_listener = bind_listener("http.listen", settings.http_listen)?;
     let peer_listener = bind_listener("peer.listen", settings.peer_listen)?;
     let (http_address, peer_address) = (client_listener.local_addr()?, peer_listener.local_addr()?);
     let describe_node = format!("node {} in {}", settings.node_id, settings.data_directory.display());
     let server = Arc::new(Server {
-        node: wiring::open_node(&settings, disk, peer_address)
+        node: wiring::open_node(&settings, disk.clone(), peer_address)
             .with_context(|| format!("cannot start {describe_node}"))?,
         settings,
         transport_metrics: Arc::default(),
@@ -114,6 +116,8 @@ async fn serve_until_stopped(settings: Settings) -> anyhow::Result<()> {
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
     tokio::spawn(accept_peers(peer_listener, server.clone()));
+
+    tokio::spawn(quarantine::release_quarantine(server.clone(), disk));
 
     let node_task = tokio::spawn(run_node(server.clone()));
     let wait_for_signal = async {

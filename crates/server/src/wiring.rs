@@ -25,7 +25,7 @@ pub(crate) fn lock_data_directory(settings: &Settings) -> anyhow::Result<LocalDi
 
 pub(crate) fn open_node(
     settings: &Settings,
-    disk: LocalDisk,
+    disk: Arc<LocalDisk>,
     peer_address: SocketAddr,
 ) -> anyhow::Result<Arc<Node>> {
     let config = NodeConfig {
@@ -54,7 +54,7 @@ pub(crate) fn open_node(
         wall_clock: Arc::new(read_wall_clock),
         run_id: RunId(rand::random()),
         seed: rand::random(),
-        disk: Arc::new(disk),
+        disk,
     };
     Ok(Node::open(config, environment)?)
 }

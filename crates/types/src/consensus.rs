@@ -160,4 +160,9 @@ pub enum RaftBody {
         /// A committed index.
         index: LogIndex,
     },
+    /// The sender's state machine is damaged, so it should not lead. Its term is always zero.
+    Damaged {
+        /// The sender can use a snapshot that includes this index.
+        index: LogIndex,
+    },
 }

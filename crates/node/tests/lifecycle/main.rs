@@ -150,9 +150,10 @@ fn refuse_foreign_or_damaged_data_directory() {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);
         assert!(matches!(launcher.start_node(2, &machines[0]), Err(NodeError::WrongNode { .. })));
-        machines[0].disk.flip_bit("identity", 100).unwrap();
+        let identity_paths = ["identity", "identity.backup"];
+        identity_paths.iter().for_each(|path| machines[0].disk.flip_bit(path, 100).unwrap());
         assert!(matches!(launcher.start_node(1, &machines[0]), Err(NodeError::Identity(_))));
-        machines[0].disk.remove_file("identity").unwrap();
+        identity_paths.iter().for_each(|path| machines[0].disk.remove_file(path).unwrap());
         assert!(matches!(launcher.start_node(1, &machines[0]), Err(NodeError::Identity(_))));
 
         let (_machines, mut processes) = launcher.create_cluster().await;

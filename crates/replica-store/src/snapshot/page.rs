@@ -5,7 +5,7 @@ use tailwater_streams::GroupHeader;
 use tailwater_types::{Bytes, SegmentId, codec};
 
 use super::FetchError;
-use crate::fragment::{EncodedFragment, compute_checksum, read_fragment};
+use crate::fragment::{EncodedFragment, compute_checksum};
 use crate::layout::{
     FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, Table, get_fragment_range, get_successor,
 };
@@ -42,11 +42,12 @@ impl Page {
         range.start = range.start.max(cursor.start_key.clone());
         visit_rows_until(&*view.state.rows, range, |key, value| {
             let record: FragmentRecord = codec::decode(&value)?;
-            let data = Bytes::from(read_fragment(&view.hot_files, &record)?);
+            let segment_id = FragmentId::parse_segment_id(&key)?;
+            let data = Bytes::from(view.hot_files.read_fragment(machine.generation, segment_id, &record)?);
             let index = Bytes::copy_from_slice(record.summary.index);
             let byte_count = data.len() + index.len();
             let fragment = EncodedFragment { data, checksum: record.summary.checksum, index };
-            page.fragments.push((FragmentId::parse_segment_id(&key)?, fragment));
+            page.fragments.push((segment_id, fragment));
             Ok(page.finish_item(&key, byte_count, page_bytes))
         })?;
         if page.next_cursor.is_none() {

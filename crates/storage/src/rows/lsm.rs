@@ -71,7 +71,7 @@ impl LsmRowStore {
             .map_err(convert_error)?;
         sequence_counter.set(tree.get_highest_persisted_seqno().map_or(1, |sequence| sequence + 1));
         Ok(Self {
-            latest_snapshot: Mutex::new(Arc::new(LsmSnapshot::capture_tables(&tree))),
+            latest_snapshot: Mutex::new(Arc::new(LsmSnapshot::capture_tables(&tree, Arc::default()))),
             tree,
             publication_lock: Mutex::default(),
             compaction_lock: Mutex::default(),
@@ -96,7 +96,8 @@ impl LsmRowStore {
 
     fn publish_snapshot(&self) {
         let _guard = self.publication_lock.lock();
-        let snapshot = Arc::new(LsmSnapshot::capture_tables(&self.tree));
+        let damage = self.latest_snapshot.lock().damage.clone();
+        let snapshot = Arc::new(LsmSnapshot::capture_tables(&self.tree, damage));
         let previous = std::mem::replace(&mut *self.latest_snapshot.lock(), snapshot);
         // This may unlink table files, so `latest_snapshot` must already be unlocked.
         drop(previous);
@@ -117,6 +118,11 @@ impl RowStore for LsmRowStore {
 
     fn snapshot(&self) -> Arc<dyn RowSnapshot> {
         self.latest_snapshot.lock().clone()
+    }
+
+    fn check_damage(&self) -> io::Result<()> {
+        let damage = self.latest_snapshot.lock().damage.get().cloned();
+        damage.map_or(Ok(()), |description| Err(crate::CorruptionError::build_io_error(description)))
     }
 
     fn compact(&self) -> io::Result<bool> {

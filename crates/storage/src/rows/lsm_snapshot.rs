@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use lsm_tree::merge::Merger;
@@ -16,13 +17,23 @@ use super::lsm_recovery::convert_error;
 pub struct LsmSnapshot {
     /// Newest first. The tables of one run are sorted and disjoint.
     runs: Vec<Vec<Table>>,
+    /// The first damage that a read has found. All snapshots of a store share it.
+    pub damage: Arc<OnceLock<String>>,
 }
 
 impl LsmSnapshot {
-    pub fn capture_tables(tree: &AnyTree) -> Self {
+    pub fn capture_tables(tree: &AnyTree, damage: Arc<OnceLock<String>>) -> Self {
         let version = tree.current_version();
         let runs = version.iter_levels().flat_map(|level| level.iter());
-        Self { runs: runs.map(|run| run.to_vec()).collect() }
+        Self { runs: runs.map(|run| run.to_vec()).collect(), damage }
+    }
+
+    fn record_error(&self, error: lsm_tree::Error) -> io::Error {
+        let error = convert_error(error);
+        if crate::is_corruption(&error) {
+            self.damage.get_or_init(|| error.to_string());
+        }
+        error
     }
 }
 
@@ -36,7 +47,9 @@ impl RowSnapshot for LsmSnapshot {
         let key_hash = BloomBuilder::get_hash(key);
         let tables = self.runs.iter().filter_map(|run| skip_tables_before(run, key).first());
         for table in tables.filter(|table| table.metadata.key_range.contains_key(key)) {
-            if let Some(row) = table.get(key, SeqNo::MAX, key_hash).map_err(convert_error)? {
+            if let Some(row) =
+                table.get(key, SeqNo::MAX, key_hash).map_err(|error| self.record_error(error))?
+            {
                 // Copying prevents a cached row from retaining its whole block.
                 return Ok((!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value)));
             }
@@ -58,7 +71,7 @@ impl RowSnapshot for LsmSnapshot {
             .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))
             .take(limit)
             .map(|row| {
-                let row = row.map_err(convert_error)?;
+                let row = row.map_err(|error| self.record_error(error))?;
                 Ok((Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value)))
             })
             .collect()

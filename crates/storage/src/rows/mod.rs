@@ -32,6 +32,11 @@ pub trait RowStore: Send + Sync {
 
     /// Runs one compaction step, concurrently with commits. Returns whether it did any work.
     fn compact(&self) -> io::Result<bool>;
+
+    /// Fails if a read of any snapshot has found damage. Never blocks on I/O.
+    fn check_damage(&self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// An immutable state of a [`RowStore`]. It retains that state's disk space until it is dropped.

@@ -1,0 +1,110 @@
+//! Watches the disk: scrubs fragments, drives the repair of damaged replicas, and notices a stalled checkpoint.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tailwater_replica_store::ScrubCursor;
+use tailwater_replication::REPAIR_INTERVAL;
+use tailwater_tiering::StoredReadError;
+use tailwater_types::{GroupId, Priority};
+use tokio::time::{Instant, sleep};
+
+use crate::service::Shared;
+use crate::{Node, NodeError};
+
+/// With [`SCRUB_STEP_INTERVAL`], a scrub reads at most 10 MiB/s.
+const SCRUB_STEP_BYTES: usize = 1 << 20;
+const SCRUB_STEP_INTERVAL: Duration = Duration::from_millis(100);
+/// The pause between two passes is the flush interval, but at most this.
+const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(60);
+/// A node hands over its leaderships while one checkpoint has been writing for this long.
+const CHECKPOINT_STALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What the node knows about the condition of its disk.
+#[derive(Default)]
+pub(crate) struct DiskHealth {
+    /// Present while a checkpoint writes.
+    pub checkpoint_start_time: Mutex<Option<Instant>>,
+    pub is_checkpoint_stalled: AtomicBool,
+    pub damaged_replica_count: AtomicUsize,
+}
+
+impl Node {
+    fn has_other_replicas(&self) -> bool {
+        self.get_descriptor().is_some_and(|descriptor| descriptor.replica_count > 1)
+    }
+
+    /// Fails if a read has found damaged rows and peers can restore them. The only replica instead
+    /// keeps serving the intact rows.
+    fn check_rows(&self) -> Result<(), NodeError> {
+        let result = if self.has_other_replicas() { self.environment.rows.check_damage() } else { Ok(()) };
+        result.map_err(NodeError::during("read rows"))
+    }
+
+    /// Tells the shard about the damage that a failed read has found, before the read is answered.
+    pub(crate) fn report_read_failure(
+        &self,
+        group: GroupId,
+        error: Option<&StoredReadError>,
+    ) -> Result<(), NodeError> {
+        if error.is_none_or(|error| *error == StoredReadError::Replan) {
+            return Ok(());
+        }
+        let shared = self.shared.get().expect("reads start after recovery");
+        if shared.store.list_damaged_groups().contains(&group) {
+            self.request_repair(group);
+        }
+        self.check_rows()
+    }
+
+    fn request_repair(&self, group: GroupId) {
+        self.notify_worker(self.get_worker(group), move |context| context.shard.repair_replica(group));
+    }
+}
+
+pub(crate) async fn watch_disk(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+    futures::try_join!(report_damage(node, shared), scrub_fragments(node, shared)).map(drop)
+}
+
+async fn report_damage(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+    let health = &shared.disk_health;
+    loop {
+        node.check_rows()?;
+        let damaged_groups = shared.store.list_damaged_groups();
+        let damaged_count = damaged_groups.len();
+        if health.damaged_replica_count.swap(damaged_count, Ordering::Relaxed) < damaged_count {
+            tracing::warn!(
+                damaged_count,
+                has_other_replicas = node.has_other_replicas(),
+                "replicas have damaged hot files; each keeps its data until an intact peer replaces it"
+            );
+        }
+        damaged_groups.into_iter().for_each(|group| node.request_repair(group));
+
+        let start_time = *health.checkpoint_start_time.lock();
+        let is_stalled = start_time.is_some_and(|time| time.elapsed() >= CHECKPOINT_STALL_TIMEOUT);
+        if health.is_checkpoint_stalled.swap(is_stalled, Ordering::Relaxed) != is_stalled {
+            tracing::warn!(is_stalled, "a node declines leadership while its checkpoint is stalled");
+        }
+        sleep(REPAIR_INTERVAL).await;
+    }
+}
+
+async fn scrub_fragments(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+    let mut cursor = ScrubCursor::default();
+    loop {
+        let store = shared.store.clone();
+        let scrub = move || store.scrub_fragments(&cursor, SCRUB_STEP_BYTES);
+        // The scrub reports only errors of the row store, which `check_rows` acts on.
+        let next_cursor =
+            node.environment.executor.run(Priority::Background, scrub).await.unwrap_or_else(|error| {
+                tracing::error!(%error, "cannot list the fragments to scrub");
+                None
+            });
+        let pause = MAX_SCRUB_PAUSE.min(node.config.flush_interval);
+        sleep(if next_cursor.is_some() { SCRUB_STEP_INTERVAL } else { pause }).await;
+        cursor = next_cursor.unwrap_or_default();
+    }
+}

@@ -1,0 +1,140 @@
+//! Replaces a replica's state machine when its files are damaged or its disk is full.
+//!
+//! Damage in a checkpoint does not affect the log, term or vote, so the replica keeps counting toward
+//! its quorum. It hands over leadership, stages a peer's snapshot, and only then drops its own copy.
+//! If the snapshot is behind, the replica applies its retained log again.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tailwater_raft::{SavedReplica, get_members, has_quorum};
+use tailwater_types::{GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage};
+
+use crate::group::{Context, Group};
+use crate::{Job, Shard};
+
+/// How often the owner calls [`Shard::repair_replica`] for a damaged replica.
+pub const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
+/// A replica counts as intact when its owner has not reported damage for this long.
+const OWN_DAMAGE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
+const PEER_DAMAGE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least interval between the snapshots by which a full follower skips ahead.
+const SKIP_INTERVAL: Duration = Duration::from_secs(5);
+
+const _: () = assert!(MAX_ATTEMPT_INTERVAL.as_millis() < PEER_DAMAGE_TIMEOUT.as_millis());
+
+/// Allocated when a group first has a damaged or full replica.
+#[derive(Debug, Default)]
+pub(crate) struct Repair {
+    damaged_until: Duration,
+    next_attempt_at: Duration,
+    attempt_count: u32,
+    next_skip_at: Duration,
+    /// The peers that have reported damage, and when each report expires.
+    damaged_peers: SmallVec<[(NodeId, Duration); 2]>,
+}
+
+impl Group {
+    pub(crate) fn is_damaged(&self, now: Duration) -> bool {
+        self.repair.as_ref().is_some_and(|repair| now < repair.damaged_until)
+    }
+
+    pub(crate) fn is_peer_damaged(&self, node: NodeId, now: Duration) -> bool {
+        let is_reported = |&(peer, expires_at): &(NodeId, Duration)| peer == node && now < expires_at;
+        self.repair.as_ref().is_some_and(|repair| repair.damaged_peers.iter().any(is_reported))
+    }
+
+    /// Returns whether this replica is damaged and another one may answer in its place.
+    pub(crate) fn can_redirect_request(&self, context: &Context) -> bool {
+        self.is_damaged(context.now) && !self.list_intact_peers(context).is_empty()
+    }
+
+    pub(crate) fn handle_peer_damage(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
+        let damaged_peers = &mut self.repair.get_or_insert_default().damaged_peers;
+        damaged_peers.retain(|(peer, expires_at)| *peer != node && context.now < *expires_at);
+        damaged_peers.push((node, context.now + PEER_DAMAGE_TIMEOUT));
+        if self.checkpointed_index < index {
+            context.request_checkpoint();
+        }
+    }
+
+    fn list_intact_peers(&self, context: &Context) -> NodeList {
+        let mut peers = self.replica.get_log().get_membership().voters.clone();
+        peers.retain(|node| context.peers.is_up(*node) && !self.is_peer_damaged(*node, context.now));
+        peers
+    }
+
+    fn attempt_repair(&mut self, context: &mut Context) {
+        let (now, log) = (context.now, self.replica.get_log());
+        let repair = self.repair.get_or_insert_default();
+        if now >= repair.damaged_until {
+            (repair.attempt_count, repair.next_attempt_at) = (0, now);
+        }
+        repair.damaged_until = now + OWN_DAMAGE_TIMEOUT;
+        if now < repair.next_attempt_at {
+            return;
+        }
+        let attempt_index = repair.attempt_count;
+        repair.attempt_count += 1;
+        repair.next_attempt_at =
+            now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
+        let message = RaftMessage { term: 0, body: RaftBody::Damaged { index: log.get_base().index } };
+        for node in
+            get_members(log.get_membership()).into_iter().filter(|node| *node != context.config.node_id)
+        {
+            context.messages.push((node, Message::Raft { group: self.id, message: message.clone() }));
+        }
+        self.expedite_leader_duties(now);
+        // The first attempt only lets the peers write the checkpoint that later attempts fetch.
+        let sources = self.list_intact_peers(context);
+        if attempt_index > 0 && !sources.is_empty() && !self.replica.is_leader() && !self.is_fetching_snapshot
+        {
+            self.is_fetching_snapshot = true;
+            let source = sources[attempt_index as usize % sources.len()];
+            context.jobs.push(Job::FetchSnapshot { group: self.id, source, applied_index: 0 });
+        }
+    }
+
+    /// Returns whether a snapshot of `source`, which is not ahead of this replica, repairs it.
+    pub(crate) fn is_repaired_by(&self, source: &SavedReplica, now: Duration) -> bool {
+        let replayable_indexes = self.replica.get_log().get_base().index..=self.replica.get_commit_index();
+        self.is_damaged(now)
+            && !self.replica.is_leader()
+            && replayable_indexes.contains(&source.applied.index)
+    }
+
+    /// Returns whether this follower's disk is full and the other voters can commit without it.
+    ///
+    /// Otherwise the leader refuses appends, and the follower must take the entries that drain the group.
+    pub(crate) fn lacks_space_for_entries(&self, context: &Context) -> bool {
+        let has_room = |node| context.peers.is_up(node) && !context.peers.is_full(node);
+        context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_room)
+    }
+
+    /// Fetches a snapshot in place of dropped entries, which would have let the follower trim its fragments.
+    pub(crate) fn skip_ahead(
+        &mut self,
+        leader: NodeId,
+        leader_commit_index: LogIndex,
+        context: &mut Context,
+    ) {
+        let status = context.machines.get_tiering_status(self.id);
+        let has_fragments =
+            status.open_since.is_some() || status.first_uncommitted_segment < status.open_segment;
+        let repair = self.repair.get_or_insert_default();
+        if has_fragments && context.now >= repair.next_skip_at {
+            repair.next_skip_at = context.now + SKIP_INTERVAL;
+            self.fetch_snapshot(leader, leader_commit_index, context);
+        }
+    }
+}
+
+impl Shard {
+    /// Reports that the checkpoint of `group` is damaged. Call it every [`REPAIR_INTERVAL`] while it is.
+    pub fn repair_replica(&mut self, group: GroupId) {
+        if let Some(group) = self.groups.get_ready(group).filter(|group| group.replacement.is_none()) {
+            group.attempt_repair(&mut self.context);
+        }
+    }
+}
