@@ -1,0 +1,105 @@
+//! The state of the path from each node to each other node.
+
+use std::cell::RefCell;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use tailwater_types::{NodeId, RunId, WorkerIndex};
+
+use super::link::Link;
+use crate::cluster::Cluster;
+use crate::random::draw_range;
+use crate::signal::FaultGuard;
+
+/// A source and a destination.
+pub(crate) type Path = (NodeId, NodeId);
+
+#[derive(Debug, Clone, Copy, Default)]
+struct PathState {
+    /// The number of faults that block the path.
+    block_count: u32,
+    extra_delay: Duration,
+}
+
+pub(crate) struct Network {
+    max_delay: Duration,
+    paths: RefCell<FxHashMap<Path, PathState>>,
+    pub(super) links: RefCell<Vec<Weak<Link>>>,
+    /// For each receiving run, sending node and sending worker, the run whose connection is being read.
+    pub(super) readers: RefCell<FxHashMap<(RunId, NodeId, WorkerIndex), RunId>>,
+}
+
+impl Network {
+    pub fn new(max_delay: Duration) -> Self {
+        Self { max_delay, paths: RefCell::default(), links: RefCell::default(), readers: RefCell::default() }
+    }
+
+    fn get_path_state(&self, path: Path) -> PathState {
+        self.paths.borrow().get(&path).copied().unwrap_or_default()
+    }
+
+    pub fn is_open(&self, path: Path) -> bool {
+        self.get_path_state(path).block_count == 0
+    }
+
+    pub fn draw_delay(&self, path: Path) -> Duration {
+        let delay = Duration::from_millis(draw_range(0..=self.max_delay.as_millis() as u64));
+        delay + self.get_path_state(path).extra_delay
+    }
+
+    fn list_links(&self) -> Vec<Rc<Link>> {
+        let mut links = self.links.borrow_mut();
+        links.retain(|link| link.strong_count() > 0);
+        links.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Makes every link look at the paths and processes again.
+    pub fn wake_links(&self) {
+        self.list_links().iter().for_each(|link| link.wake());
+    }
+
+    /// Closes the connections whose path satisfies `predicate`, which loses their queued messages.
+    pub fn reset_links(&self, mut predicate: impl FnMut(Path) -> bool) {
+        self.list_links().iter().filter(|link| predicate(link.path)).for_each(|link| link.reset());
+    }
+
+    fn update_paths(&self, paths: &[Path], update: impl Fn(&mut PathState)) {
+        paths.iter().for_each(|path| update(self.paths.borrow_mut().entry(*path).or_default()));
+        self.wake_links();
+    }
+}
+
+impl Cluster {
+    /// Returns the paths between two different machines that satisfy `predicate`.
+    pub fn list_paths(&self, mut predicate: impl FnMut(NodeId, NodeId) -> bool) -> Vec<Path> {
+        let ids: Vec<_> = self.list_machines().iter().map(|machine| machine.id).collect();
+        let paths = ids.iter().flat_map(|&source| ids.iter().map(move |&destination| (source, destination)));
+        paths
+            .filter(|&(source, destination)| source != destination && predicate(source, destination))
+            .collect()
+    }
+
+    /// Holds back all traffic on `paths`. As with TCP, it arrives late unless the connection times out.
+    pub fn block_paths(self: &Rc<Self>, paths: Vec<Path>) -> FaultGuard {
+        tracing::info!(?paths, "blocking");
+        self.network.update_paths(&paths, |state| state.block_count += 1);
+        let cluster = self.clone();
+        FaultGuard::new(move || {
+            tracing::info!(?paths, "unblocking");
+            cluster.network.update_paths(&paths, |state| state.block_count -= 1);
+        })
+    }
+
+    /// Blocks all paths from and to `node`.
+    pub fn isolate_node(self: &Rc<Self>, node: NodeId) -> FaultGuard {
+        self.block_paths(self.list_paths(|source, destination| source == node || destination == node))
+    }
+
+    pub fn delay_paths(self: &Rc<Self>, paths: Vec<Path>, delay: Duration) -> FaultGuard {
+        tracing::info!(?paths, ?delay, "delaying");
+        self.network.update_paths(&paths, |state| state.extra_delay += delay);
+        let cluster = self.clone();
+        FaultGuard::new(move || cluster.network.update_paths(&paths, |state| state.extra_delay -= delay))
+    }
+}

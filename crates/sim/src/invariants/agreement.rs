@@ -1,0 +1,86 @@
+//! Replicas that have checkpointed the same log index hold the same rows, header and sealed segments.
+
+use rustc_hash::FxHashMap;
+use tailwater_replica_store::GroupView;
+use tailwater_replication::decode_applied_position;
+use tailwater_streams::RowSource;
+use tailwater_types::{GroupId, LogIndex, NodeId, RunId, SegmentId, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{ClusterState, Invariant, require};
+use crate::cluster::Cluster;
+use crate::process::{Process, Sample};
+use crate::run_state::{count_path, verify};
+
+const CHECK: &str = "replicas agree";
+
+#[derive(Default)]
+pub(super) struct Agreement {
+    /// The first digest of each checkpointed state, and the node that held it.
+    states: FxHashMap<(GroupId, LogIndex), (u64, NodeId)>,
+    segments: FxHashMap<(GroupId, SegmentId), (u64, NodeId)>,
+    /// The index and the open segment that were last compared for each replica.
+    progress: FxHashMap<(GroupId, RunId), (LogIndex, SegmentId)>,
+}
+
+fn get_checkpointed_index(view: &GroupView) -> LogIndex {
+    view.get_raft_state().map_or(0, |state| decode_applied_position(state).expect("Raft state decodes").index)
+}
+
+impl Agreement {
+    fn compare_view(&mut self, process: &Process, group: GroupId, view: &GroupView) {
+        let (node, index) = (process.node_id, get_checkpointed_index(view));
+        let header = view.get_header().cloned().unwrap_or_default();
+        let previous =
+            self.progress.insert((group, process.run_id), (index, header.open_segment)).unwrap_or_default();
+        if previous.0 != index
+            && let Ok(rows) = view.scan(&[][..]..&[u8::MAX][..], usize::MAX)
+        {
+            let digest = xxh3_64(&codec::encode(&(&header, rows)));
+            let (first_digest, first_node) = *self.states.entry((group, index)).or_insert((digest, node));
+            if first_node != node {
+                count_path("replica states compared");
+            }
+            verify!(
+                CHECK,
+                digest == first_digest,
+                "nodes {first_node} and {node} differ at index {index} of group {group}"
+            );
+        }
+        let segment = SegmentId(header.open_segment.0.saturating_sub(1));
+        if previous.1 != header.open_segment
+            && let Ok(Some(runs)) = view.read_segment(segment)
+        {
+            let digest = xxh3_64(&codec::encode(&runs));
+            let (first_digest, first_node) = *self.segments.entry((group, segment)).or_insert((digest, node));
+            verify!(
+                CHECK,
+                digest == first_digest,
+                "nodes {first_node} and {node} differ in segment {segment} of group {group}"
+            );
+        }
+    }
+}
+
+impl Invariant for Agreement {
+    fn check_sample(&mut self, _cluster: &Cluster, process: &Process, sample: &Sample) {
+        for group in sample.groups.iter().map(|status| status.group) {
+            self.compare_view(
+                process,
+                group,
+                &process.get_node().open_view(group).expect("the node has recovered"),
+            );
+        }
+    }
+
+    fn check_settled(&mut self, cluster: &Cluster, state: &ClusterState) -> Result<(), String> {
+        for (group, replicas) in &state.groups {
+            for replica in replicas {
+                let is_checkpointed = get_checkpointed_index(&replica.view) == replica.status.applied_index;
+                require!(is_checkpointed, "node {} has not checkpointed group {group}", replica.node);
+            }
+        }
+        state.nodes.iter().for_each(|(process, sample)| self.check_sample(cluster, process, sample));
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! Raft's safety properties, checked on the messages between replicas.
+
+use rustc_hash::FxHashMap;
+use tailwater_types::{GroupId, LogIndex, Message, NodeId, RaftBody, RunId, Term, VotePhase};
+
+use super::Invariant;
+use crate::model::REJOIN;
+use crate::process::Process;
+use crate::run_state::{count_path, verify};
+
+#[derive(Default)]
+pub(super) struct Consensus {
+    leaders: FxHashMap<(GroupId, Term), RunId>,
+    /// The candidate that each verified voter voted for.
+    votes: FxHashMap<(GroupId, Term, NodeId), NodeId>,
+    committed_terms: FxHashMap<(GroupId, LogIndex), Term>,
+    /// The [`Process::distrust_count`] of each run that has asked to rejoin.
+    rejoining_runs: FxHashMap<RunId, u32>,
+    /// The [`Process::distrust_count`] at which each replica was last verified.
+    verifications: FxHashMap<(GroupId, NodeId), u32>,
+}
+
+impl Consensus {
+    fn record_verification(&mut self, group: GroupId, node: NodeId, distrust_count: u32) {
+        let verified_count = self.verifications.entry((group, node)).or_default();
+        *verified_count = distrust_count.max(*verified_count);
+    }
+
+    fn check_leader(&mut self, sender: &Process, group: GroupId, term: Term) {
+        let leader_run = *self.leaders.entry((group, term)).or_insert(sender.run_id);
+        verify!(
+            "one leader per term",
+            leader_run == sender.run_id,
+            "group {group} has two leaders in term {term}"
+        );
+    }
+
+    fn check_committed(&mut self, group: GroupId, index: LogIndex, term: Term) {
+        let first_term = *self.committed_terms.entry((group, index)).or_insert(term);
+        verify!(
+            "committed entries stay",
+            first_term == term,
+            "group {group} committed terms {first_term} and {term} at index {index}"
+        );
+    }
+
+    /// `sender` claims that its replica counts toward a quorum.
+    fn check_verified(&self, sender: &Process, group: GroupId) {
+        let node = sender.node_id;
+        let verified_count = self.verifications.get(&(group, node)).copied().unwrap_or(0);
+        verify!(
+            REJOIN,
+            verified_count >= sender.distrust_count,
+            "node {node} counts in group {group} without having rejoined"
+        );
+    }
+}
+
+impl Invariant for Consensus {
+    fn check_message(&mut self, sender: &Process, destination: NodeId, message: &Message) {
+        let Message::Raft { group, message } = message else { return };
+        let (group, term, node) = (*group, message.term, sender.node_id);
+        match &message.body {
+            RaftBody::Append { previous, entries, commit_index, .. } => {
+                self.check_leader(sender, group, term);
+                let terms = std::iter::once(previous.term).chain(entries.iter().map(|entry| entry.term));
+                (previous.index..=*commit_index)
+                    .zip(terms)
+                    .for_each(|(index, term)| self.check_committed(group, index, term));
+                if sender.distrust_count > 0 {
+                    // Winning a unanimous election verifies the winner.
+                    self.record_verification(group, node, sender.distrust_count);
+                }
+            }
+            RaftBody::AppendResponse { rejoin: Some(_), .. }
+            | RaftBody::VoteResponse { rejoin: Some(_), .. } => {
+                self.rejoining_runs.insert(sender.run_id, sender.distrust_count);
+            }
+            RaftBody::VoteResponse { phase: VotePhase::Vote, is_granted: true, .. } => {
+                self.check_verified(sender, group);
+                let candidate = *self.votes.entry((group, term, node)).or_insert(destination);
+                verify!(
+                    "one vote per term",
+                    candidate == destination,
+                    "node {node} voted twice in term {term} of group {group}"
+                );
+            }
+            RaftBody::AppendResponse { .. } | RaftBody::VoteResponse { .. } => {
+                self.check_verified(sender, group)
+            }
+            RaftBody::Verify { run_id, .. } => {
+                count_path("replica rejoins");
+                if let Some(&distrust_count) = self.rejoining_runs.get(run_id) {
+                    self.record_verification(group, destination, distrust_count);
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Checks of the nodes' internal state. Each is a type that implements [`Invariant`].
+
+mod agreement;
+mod consensus;
+mod memory;
+mod objects;
+mod recovery;
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tailwater_replica_store::GroupView;
+use tailwater_replication::GroupStatus;
+use tailwater_types::{GroupId, Message, NodeId};
+
+use crate::cluster::Cluster;
+use crate::process::{Process, Sample};
+
+trait Invariant {
+    /// Sees every message to another node, when it is sent.
+    fn check_message(&mut self, _sender: &Process, _destination: NodeId, _message: &Message) {}
+
+    /// Sees each node's state a few times a second.
+    fn check_sample(&mut self, _cluster: &Cluster, _process: &Process, _sample: &Sample) {}
+
+    /// Returns what is not yet true of a recovered, drained cluster. It must become `Ok` without faults and clients.
+    fn check_settled(&mut self, _cluster: &Cluster, _state: &ClusterState) -> Result<(), String> {
+        Ok(())
+    }
+}
+
+pub(crate) struct Invariants(RefCell<Vec<Box<dyn Invariant>>>);
+
+impl Default for Invariants {
+    fn default() -> Self {
+        Self(RefCell::new(vec![
+            Box::new(recovery::Recovery),
+            Box::new(consensus::Consensus::default()),
+            Box::new(agreement::Agreement::default()),
+            Box::new(memory::Memory),
+            Box::new(objects::Objects),
+        ]))
+    }
+}
+
+impl Invariants {
+    pub fn check_message(&self, sender: &Process, destination: NodeId, message: &Message) {
+        self.0
+            .borrow_mut()
+            .iter_mut()
+            .for_each(|invariant| invariant.check_message(sender, destination, message));
+    }
+
+    pub fn check_sample(&self, cluster: &Cluster, process: &Process, sample: &Sample) {
+        self.0.borrow_mut().iter_mut().for_each(|invariant| invariant.check_sample(cluster, process, sample));
+    }
+
+    pub fn check_settled(&self, cluster: &Cluster) -> Result<(), String> {
+        let state = ClusterState::collect(cluster)?;
+        self.0.borrow_mut().iter_mut().try_for_each(|invariant| invariant.check_settled(cluster, &state))
+    }
+}
+
+struct ReplicaState {
+    node: NodeId,
+    status: GroupStatus,
+    view: GroupView,
+}
+
+/// The latest samples of all nodes.
+struct ClusterState {
+    nodes: Vec<(Rc<Process>, Rc<Sample>)>,
+    groups: BTreeMap<GroupId, Vec<ReplicaState>>,
+}
+
+impl ClusterState {
+    fn collect(cluster: &Cluster) -> Result<Self, String> {
+        let mut state = Self { nodes: Vec::new(), groups: BTreeMap::new() };
+        for machine in cluster.list_machines() {
+            let node = machine.id;
+            let process =
+                machine.get_serving_process().ok_or_else(|| format!("node {node} is not serving"))?;
+            let is_recent =
+                |sample: &Rc<Sample>| sample.time.elapsed() <= 2 * cluster.settings.sample_interval;
+            let sample = process
+                .get_sample()
+                .filter(is_recent)
+                .ok_or_else(|| format!("node {node} does not report"))?;
+            for status in sample.groups.iter().cloned() {
+                let view = process.get_node().open_view(status.group).expect("the node has recovered");
+                state.groups.entry(status.group).or_default().push(ReplicaState { node, status, view });
+            }
+            state.nodes.push((process, sample));
+        }
+        Ok(state)
+    }
+}
+
+/// `require!(condition, format...)` returns the message as an error unless `condition` holds.
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        let is_satisfied: bool = $condition;
+        if !is_satisfied {
+            return Err(format!($($message)+));
+        }
+    };
+}
+use require;

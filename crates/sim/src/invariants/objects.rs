@@ -1,0 +1,54 @@
+//! All bytes reach the bucket and leave the local disks, and no referenced object is deleted.
+
+use std::collections::BTreeSet;
+
+use object_store::path::Path;
+use tailwater_replica_store::GroupView;
+use tailwater_streams::find_object;
+use tailwater_tiering::format_object_path;
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, SegmentId};
+
+use super::{ClusterState, Invariant, require};
+use crate::cluster::Cluster;
+use crate::run_state::verify;
+
+const CHECK: &str = "referenced objects exist";
+
+pub(super) struct Objects;
+
+fn list_manifest(cluster_id: ClusterId, group: GroupId, view: &GroupView) -> Vec<(Path, ObjectDescriptor)> {
+    let end_segment = view.get_header().map_or(0, |header| header.first_uncommitted_segment.0);
+    let mut objects: Vec<_> = (0..end_segment)
+        .filter_map(|segment| find_object(view, SegmentId(segment)).expect("rows decode"))
+        .collect();
+    objects.dedup();
+    objects.into_iter().map(|object| (format_object_path(cluster_id, group, object.key), object)).collect()
+}
+
+impl Invariant for Objects {
+    fn check_settled(&mut self, cluster: &Cluster, state: &ClusterState) -> Result<(), String> {
+        for (process, sample) in &state.nodes {
+            let (node, store) = (process.node_id, sample.stats.store);
+            let is_trimmed = store.live_bytes == 0 || !cluster.settings.node.hot_retention.is_zero();
+            require!(store.untiered_bytes == 0 && is_trimmed, "node {node} has not drained: {store:?}");
+        }
+        let cluster_id =
+            state.nodes[0].0.get_node().get_descriptor().expect("the node has a cluster").cluster_id;
+        let bucket = cluster.bucket.lock_state();
+        let mut referenced_paths = BTreeSet::new();
+        for (&group, replicas) in &state.groups {
+            for (path, object) in list_manifest(cluster_id, group, &replicas[0].view) {
+                // A checkpoint can be older than the entry that unlinked the object, but not for long.
+                require!(!bucket.deleted_paths.contains(&path), "{path} is referenced, but was deleted");
+                let byte_count = bucket.objects.get(&path);
+                verify!(
+                    CHECK,
+                    byte_count == Some(&object.byte_count),
+                    "{path} has {byte_count:?} bytes, not as in {object:?}"
+                );
+                referenced_paths.insert(path);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! Scripts for whole runs.
+
+mod fan_out;
+mod leader_change;
+mod store_stall;
+mod swarm;
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+
+/// A way to turn a seed into a run.
+#[derive(Debug)]
+pub struct Scenario {
+    /// The name on the command line.
+    pub name: &'static str,
+    run: fn() -> LocalBoxFuture<'static, ()>,
+}
+
+/// All scenarios.
+pub const SCENARIOS: &[Scenario] = &[
+    Scenario { name: "swarm", run: || swarm::run_swarm().boxed_local() },
+    Scenario { name: "leader-change", run: || leader_change::run_leader_change().boxed_local() },
+    Scenario {
+        name: "store-stall",
+        run: || store_stall::run_store_stall(Duration::from_secs(600)).boxed_local(),
+    },
+    Scenario {
+        name: "short-store-stall",
+        run: || store_stall::run_store_stall(Duration::from_secs(60)).boxed_local(),
+    },
+    Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
+];
+
+/// Returns the scenario called `name`.
+pub fn find_scenario(name: &str) -> Option<&'static Scenario> {
+    SCENARIOS.iter().find(|scenario| scenario.name == name)
+}
+
+impl Scenario {
+    pub(crate) async fn run(&self) {
+        (self.run)().await
+    }
+}

@@ -1,0 +1,143 @@
+//! The parameters of one run.
+//!
+//! Each seed draws its own extremes (swarm testing). Small limits let kilobytes of data reach the
+//! paths that gigabytes reach in production.
+
+use std::time::Duration;
+
+use tailwater_node::{Budgets, NodeConfig, Tuning};
+use tailwater_types::NodeId;
+
+use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
+
+#[derive(Debug, Clone)]
+pub(crate) struct Settings {
+    pub node_count: u32,
+    pub replica_count: u8,
+    pub group_count: u32,
+    /// Each process run draws its worker count from one to this.
+    pub max_worker_count: usize,
+    /// The settings of every node, apart from its identity and worker count.
+    pub node: NodeConfig,
+    pub stream_count: usize,
+    pub max_record_bytes: usize,
+    /// Greatest pause between two requests of a client.
+    pub max_think_time: Duration,
+    /// Clients abandon a request after this long.
+    pub client_timeout: Option<Duration>,
+    pub max_network_delay: Duration,
+    pub max_disk_delay: Duration,
+    pub max_store_delay: Duration,
+    /// The chance that a node's task is descheduled before it runs.
+    pub preemption_probability: f64,
+    /// The chance that a process crashes during recovery, while faults are active.
+    pub startup_crash_probability: f64,
+    /// How long the swarm injects faults.
+    pub fault_duration: Duration,
+    pub max_fault_gap: Duration,
+    pub sample_interval: Duration,
+}
+
+impl Settings {
+    /// Returns three nodes with production limits, on healthy hardware.
+    pub fn create_production_like() -> Self {
+        let node = NodeConfig {
+            node_id: NodeId(0),
+            zone: String::new(),
+            address: String::new(),
+            seeds: Vec::new(),
+            worker_count: 1,
+            memory_budget_bytes: 256 << 20,
+            hot_budget_bytes: 1 << 30,
+            flush_interval: Duration::from_secs(3),
+            hot_retention: Duration::ZERO,
+            wal_file_bytes: 1 << 20,
+            tuning: Tuning::default(),
+        };
+        Self {
+            node_count: 3,
+            replica_count: 3,
+            group_count: 16,
+            max_worker_count: 2,
+            node,
+            stream_count: 32,
+            max_record_bytes: 600,
+            max_think_time: Duration::from_millis(100),
+            client_timeout: None,
+            max_network_delay: Duration::from_millis(1),
+            max_disk_delay: Duration::from_millis(2),
+            max_store_delay: Duration::from_millis(50),
+            preemption_probability: 0.0,
+            startup_crash_probability: 0.0,
+            fault_duration: Duration::from_secs(20),
+            max_fault_gap: Duration::from_secs(2),
+            sample_interval: Duration::from_millis(250),
+        }
+    }
+
+    pub fn draw_swarm() -> Self {
+        let replica_count = draw_option(&[1, 3, 3, 3, 3, 3, 3, 3, 5, 5]);
+        let max_record_bytes = draw_option(&[16, 100, 100, 600, 600, 4000, 4000, 70_000]);
+        Self {
+            node_count: u32::from(replica_count) + draw_option(&[0, 0, 0, 0, 1, 2]),
+            replica_count,
+            group_count: draw_option(&[1, 1, 2, 3, 4, 7]),
+            max_worker_count: draw_option(&[1, 1, 2, 3]),
+            node: draw_node_config(max_record_bytes),
+            stream_count: draw_magnitude(1, 12) as usize,
+            max_record_bytes,
+            max_think_time: draw_duration(if max_record_bytes > 4000 { 200 } else { 30 }, 500),
+            client_timeout: draw_chance(0.7).then(|| draw_duration(100, 4000)),
+            max_network_delay: draw_duration(1, 15),
+            max_disk_delay: draw_duration(1, 30),
+            max_store_delay: draw_duration(1, 500),
+            preemption_probability: draw_option(&[0.0, 0.0, 0.003, 0.03]),
+            startup_crash_probability: draw_option(&[0.0, 0.0, 0.3]),
+            fault_duration: Duration::from_millis(draw_range(3000..20_000)),
+            max_fault_gap: draw_duration(300, 4000),
+            ..Self::create_production_like()
+        }
+    }
+
+    /// Returns how many replicas of a group can fail without stopping it.
+    pub fn get_minority_size(&self) -> usize {
+        usize::from(self.replica_count) / 2
+    }
+}
+
+fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
+    let record_bytes = max_record_bytes as u64 + 200;
+    let mut node = NodeConfig {
+        hot_budget_bytes: if draw_chance(0.2) { record_bytes * draw_magnitude(4, 100) } else { 1 << 30 },
+        flush_interval: draw_duration(200, 3000),
+        hot_retention: Duration::from_millis(draw_option(&[0, 0, 0, 700, 600_000])),
+        wal_file_bytes: draw_option(&[16 << 10, 64 << 10, 128 << 10]),
+        ..Settings::create_production_like().node
+    };
+    // Half of the limits keep their production value, so that one bottleneck does not hide the others.
+    let draw_limit = |production_value: usize, min: u64, max: u64| {
+        if draw_chance(0.5) { production_value } else { draw_magnitude(min, max) as usize }
+    };
+    let budgets = node.get_budgets();
+    let Tuning { store, tiering, snapshots, .. } = &mut node.tuning;
+    store.hot_file_bytes = draw_limit(store.hot_file_bytes as usize, 1, 64 << 10) as u64;
+    store.straggler_delay = draw_duration(1, 10_000);
+    store.staging_buffer_bytes = draw_limit(store.staging_buffer_bytes, 1, 4096);
+    store.maintenance_row_count = draw_limit(store.maintenance_row_count, 8, 100);
+    tiering.seal_bytes = draw_limit(tiering.seal_bytes as usize, record_bytes, 30 * record_bytes) as u64;
+    tiering.max_concurrent_uploads = draw_limit(tiering.max_concurrent_uploads, 1, 4);
+    snapshots.page_bytes = draw_limit(snapshots.page_bytes, record_bytes, 8 * record_bytes);
+    snapshots.max_fetch_count = draw_limit(snapshots.max_fetch_count, 1, 3);
+    snapshots.max_session_count = draw_limit(snapshots.max_session_count, 2, 4);
+    node.tuning.budgets = Some(Budgets {
+        upload_bytes: draw_limit(budgets.upload_bytes, 8 * record_bytes, 200 * record_bytes),
+        footer_cache_bytes: draw_limit(budgets.footer_cache_bytes, 1, 4096),
+        stored_read_bytes: draw_limit(budgets.stored_read_bytes, 1, 256 << 10),
+        row_cache_bytes: draw_limit(budgets.row_cache_bytes, 1, 4096),
+        log_bytes: draw_limit(budgets.log_bytes, 4 * record_bytes, 60 * record_bytes),
+        unsaved_bytes: draw_limit(budgets.unsaved_bytes, 8 * record_bytes, 200 * record_bytes),
+        router_bytes: draw_limit(budgets.router_bytes, 4 * record_bytes + (64 << 10), 1 << 20),
+        ..budgets
+    });
+    node
+}

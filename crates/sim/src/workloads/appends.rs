@@ -1,0 +1,23 @@
+//! Appends without a producer, which only the router's session deduplicates.
+
+use tailwater_router::RouteError;
+use tailwater_types::{Outcome, Rejection};
+
+use crate::client::{Client, build_append, build_create};
+use crate::model::Stream;
+
+pub(crate) async fn run_appender(client: Client) {
+    while client.wait_for_turn().await {
+        append_record(&client, &client.cluster.draw_stream()).await.ok();
+    }
+}
+
+/// Appends a new record, or creates the stream with one.
+pub(crate) async fn append_record(client: &Client, stream: &Stream) -> Result<Outcome, RouteError> {
+    match client.write(stream, build_append(client.create_record(stream, None), None, None)).await? {
+        Outcome::Rejected(Rejection::NotFound) => {
+            client.write(stream, build_create(stream, client.create_record(stream, None))).await
+        }
+        outcome => Ok(outcome),
+    }
+}

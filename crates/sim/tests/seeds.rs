@@ -1,0 +1,84 @@
+//! A fixed set of seeds for every scenario.
+
+use std::ops::Range;
+
+use tailwater_sim::{Summary, find_scenario, run_seed, run_seeds};
+
+/// Paths that the fixed swarm seeds must reach, so that a passing run means something.
+const REQUIRED_PATHS: &[&str] = &[
+    "append overtook its predecessor",
+    "available during a lasting outage",
+    "cold_reads",
+    "commit_failures",
+    "corrupt_responses",
+    "crash between two disk operations",
+    "damaged node restored",
+    "disk rolled back",
+    "disk wiped",
+    "file damaged",
+    "hot_reads",
+    "leadership transfer",
+    "messages lost",
+    "node stopped by an error",
+    "old sequence number retried",
+    "power loss during recovery",
+    "producer fenced",
+    "read planned again",
+    "refused: hot budget exhausted",
+    "refused: no leader",
+    "refused: overloaded",
+    "refused: storage unavailable",
+    "replica rejoins",
+    "replica states compared",
+    "snapshot installed",
+    "store: ambiguous request",
+    "store: late request",
+    "stream deleted",
+    "stream expired",
+    "tail caught up",
+    "tail ended by a removal",
+    "unacknowledged record is stored",
+];
+
+fn assert_seeds_pass(scenario: &str, seeds: Range<u64>) -> Summary {
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let summary = run_seeds(find_scenario(scenario).unwrap(), seeds, thread_count, |_, _| true);
+    assert!(summary.failures.is_empty(), "failed seeds of {scenario}: {:#?}", summary.failures);
+    summary
+}
+
+#[test]
+fn keep_promises_and_reach_rare_paths_in_swarm() {
+    let coverage = assert_seeds_pass("swarm", 0..400).coverage;
+    let is_missing = |path: &&&str| coverage.get(**path).is_none_or(|&count| count == 0);
+    let missing_paths: Vec<_> = REQUIRED_PATHS.iter().filter(is_missing).collect();
+    assert!(missing_paths.is_empty(), "no seed reached {missing_paths:?}");
+}
+
+#[test]
+fn replay_seeds_exactly() {
+    let scenario = find_scenario("swarm").unwrap();
+    let run_all = || (1000..1020).map(|seed| run_seed(scenario, seed)).collect::<Vec<_>>();
+    // Another thread has other hash keys and thread-local generators.
+    let (reports, replayed_reports) = std::thread::scope(|scope| {
+        let replay = scope.spawn(run_all);
+        (run_all(), replay.join().unwrap())
+    });
+    assert_eq!(reports, replayed_reports);
+    assert!(reports.windows(2).all(|pair| pair[0].trace_hash != pair[1].trace_hash));
+}
+
+#[test]
+fn move_leadership_during_uploads() {
+    assert_seeds_pass("leader-change", 0..1);
+}
+
+#[test]
+fn drain_after_store_stall() {
+    assert_seeds_pass("short-store-stall", 0..1);
+}
+
+#[test]
+fn wake_fifty_thousand_readers() {
+    assert_seeds_pass("fan-out", 0..1);
+}
