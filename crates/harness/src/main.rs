@@ -4,6 +4,7 @@ mod check;
 mod history;
 mod payload;
 mod record;
+mod run;
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -34,6 +35,8 @@ enum Command {
         /// A file that `record` or `run` wrote
         history: PathBuf,
     },
+    /// Starts a local cluster, injects faults while it records, and checks the history
+    Run(run::RunOptions),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -47,6 +50,7 @@ fn main() -> anyhow::Result<()> {
                 .await
         }),
         Command::Check { history } => check::check_history(&history),
+        Command::Run(options) => run::run_scenario(&options, runtime.handle()),
     }
 }
 

@@ -129,8 +129,7 @@ impl StreamClient {
         let start_us = history.get_time_us();
         let result = self.exchange_messages(&endpoints[node], request).await;
         let end_us = history.get_time_us();
-        let response = result
-            .unwrap_or_else(|error| Response { code: error.root_cause().to_string(), ..Response::default() });
+        let response = result.unwrap_or_else(|error| http::describe_failure(&error));
         let offset = response.next_offset.or(response.events.last().map(|event| event.next_offset));
         let mut greatest_offset = self.greatest_offset.lock();
         *greatest_offset = offset.max(*greatest_offset);

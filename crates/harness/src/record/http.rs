@@ -128,3 +128,11 @@ pub async fn read_response(
     }
     Ok(response)
 }
+
+/// Describes an attempt that got no complete response. No fault explains a breach of HTTP itself.
+pub fn describe_failure(error: &anyhow::Error) -> Response {
+    let code = error.root_cause().to_string();
+    let is_parse_error = error.chain().any(|cause| cause.downcast_ref().is_some_and(hyper::Error::is_parse));
+    let syntax_error = (is_parse_error || code.contains("protocol error")).then(|| "invalid HTTP".into());
+    Response { code, syntax_error, ..Response::default() }
+}

@@ -1,0 +1,123 @@
+//! Runs a scenario on a local cluster of real processes, and checks the recorded history.
+
+mod bench;
+mod cluster;
+mod disk;
+mod faults;
+mod network;
+mod process;
+mod scenarios;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use self::cluster::{Cluster, ClusterConfig};
+use self::faults::Fault;
+use self::scenarios::Scenario;
+use crate::check::check_history;
+use crate::record::{Recorder, WorkloadOptions};
+
+#[derive(Debug, clap::Args)]
+pub struct RunOptions {
+    #[arg(value_enum, default_value = "random")]
+    scenario: Scenario,
+    /// The tailwater executable [default: the one beside this executable]
+    #[arg(long)]
+    program: Option<PathBuf>,
+    /// Duration of the faults
+    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Faults to inject, separated by commas [default: all that suit the scenario]
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Number of nodes
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(3..=15))]
+    nodes: u8,
+    /// Replicas of each group: 3 or 5
+    #[arg(long, default_value_t = 3)]
+    replicas: u8,
+    /// Number of groups [default: 48 for random, otherwise 3072]
+    #[arg(long)]
+    groups: Option<u32>,
+    /// Appends per second from `tailwater bench`, in every scenario but random
+    #[arg(long, default_value_t = 2_000)]
+    rate: u32,
+    /// Readers of the one stream in fan-out
+    #[arg(long, default_value_t = 50_000)]
+    readers: u32,
+    /// A setting for every node, which overrides the scenario's
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
+    /// Where to create the run's directory. It has the history and the logs, and is kept if the run fails
+    #[arg(long, default_value_os_t = std::env::temp_dir())]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    workload: WorkloadOptions,
+}
+
+/// Must be called on the main thread, which outlives and traces the child processes.
+pub fn run_scenario(options: &RunOptions, runtime: &Handle) -> anyhow::Result<()> {
+    let directory = tempfile::TempDir::with_prefix_in("tailwater-harness-", &options.output_directory)?;
+    let history_path = directory.path().join("history.jsonl.zst");
+    let run_result = run_cluster(options, directory.path(), &history_path, runtime);
+    let check_result = if history_path.exists() { check_history(&history_path) } else { Ok(()) };
+    run_result.and(check_result).with_context(|| {
+        format!(
+            "{:?} failed with seed {}; see {:?}",
+            options.scenario,
+            options.workload.seed,
+            directory.keep()
+        )
+    })
+}
+
+fn run_cluster(
+    options: &RunOptions,
+    directory: &Path,
+    history_path: &Path,
+    runtime: &Handle,
+) -> anyhow::Result<()> {
+    let scenario_settings = options.scenario.list_settings().into_iter().map(String::from);
+    let config = ClusterConfig {
+        program: options.program.clone().unwrap_or(std::env::current_exe()?.with_file_name("tailwater")),
+        directory: directory.canonicalize()?,
+        node_count: options.nodes.into(),
+        group_count: options.groups.unwrap_or(options.scenario.get_default_group_count()),
+        replica_count: options.replicas,
+        settings: scenario_settings.chain(options.settings.clone()).collect(),
+    };
+    let mut cluster = Cluster::start(config, runtime)?;
+    let recorder = Recorder::create(&cluster.list_urls(), options.workload.clone(), history_path)?;
+    let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+    let recording = runtime.spawn(recorder.clone().record_history(stop_receiver));
+
+    let scenario_result = options.scenario.run(&mut cluster, &recorder, options);
+    if let Err(error) = &scenario_result {
+        recorder.history.write_note(format!("the scenario failed: {error:#}"));
+        cluster.remove_ended_processes();
+    }
+    let heal_result = cluster.heal_faults();
+    drop(stop_sender);
+    runtime.block_on(recording)??;
+    scenario_result.and(heal_result)?;
+    check_final_state(&mut cluster)
+}
+
+/// Checks what no history shows: recovery without an operator, and memory.
+fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
+    cluster.wait_until_ready()?;
+    cluster.check_processes()?;
+    let budget_bytes = cluster.get_metric(0, "memory_budget_bytes").context("no memory budget metric")?;
+    let peak_bytes = cluster.get_peak_memory_bytes();
+    println!("Peak resident memory: {} MiB of {} MiB", peak_bytes >> 20, budget_bytes >> 20);
+    println!("Object store: {}", cluster.get_store_stats().unwrap_or_default());
+    ensure!(
+        peak_bytes <= budget_bytes,
+        "a node used {peak_bytes} bytes; node.memory_budget is {budget_bytes}"
+    );
+    Ok(())
+}

@@ -1,0 +1,196 @@
+//! TCP proxies in front of each node's peer port and of the object store, with faults on each directed link.
+
+use std::collections::HashMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Host {
+    Node(usize),
+    ObjectStore,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkFault {
+    /// Nothing arrives, and neither side is told. The bytes arrive when the link heals, as after retransmission.
+    Hold,
+    /// Connections are closed, and bytes in transit are lost.
+    Reset,
+    /// Each read of up to 64 KiB is delayed, which also limits the bandwidth.
+    Delay(Duration),
+}
+
+/// The host that opened a connection. `None` if its process has ended.
+type Source = Shared<BoxFuture<'static, Option<Host>>>;
+
+pub struct Network {
+    runtime: Handle,
+    /// Keyed by sender and receiver.
+    faults: watch::Sender<HashMap<(Host, Host), LinkFault>>,
+    node_pids: Mutex<HashMap<usize, u32>>,
+}
+
+impl Network {
+    pub fn new(runtime: &Handle) -> Arc<Self> {
+        let faults = watch::Sender::default();
+        Arc::new(Self { runtime: runtime.clone(), faults, node_pids: Mutex::default() })
+    }
+
+    pub fn register_node(&self, node: usize, pid: u32) {
+        self.node_pids.lock().insert(node, pid);
+    }
+
+    pub fn set_fault(&self, sender: Host, receiver: Host, fault: LinkFault) {
+        self.faults.send_modify(|faults| _ = faults.insert((sender, receiver), fault));
+    }
+
+    pub fn set_two_way_fault(&self, first: Host, second: Host, fault: LinkFault) {
+        self.set_fault(first, second, fault);
+        self.set_fault(second, first, fault);
+    }
+
+    pub fn heal_links(&self, is_healed: impl Fn(Host, Host) -> bool) {
+        self.faults
+            .send_modify(|faults| faults.retain(|&(sender, receiver), _| !is_healed(sender, receiver)));
+    }
+
+    /// Forwards `listen_port` to the `target_port` of `destination`. A node has one address for all its
+    /// peers, so without `source` each connection is attributed to the process that owns its socket.
+    pub fn start_proxy(
+        self: &Arc<Self>,
+        (source, listen_port): (Option<Host>, u16),
+        (destination, target_port): (Host, u16),
+    ) -> io::Result<()> {
+        let listener = self.runtime.block_on(TcpListener::bind((Ipv4Addr::LOCALHOST, listen_port)))?;
+        let network = self.clone();
+        self.runtime.spawn(async move {
+            loop {
+                let Ok((stream, address)) = listener.accept().await else { continue };
+                let network = network.clone();
+                tokio::spawn(async move {
+                    let target = TcpStream::connect((Ipv4Addr::LOCALHOST, target_port)).await?;
+                    let source = network.identify_source(source, address, listen_port);
+                    network.forward_connection((source, stream), (destination, target)).await
+                });
+            }
+        });
+        Ok(())
+    }
+
+    fn identify_source(
+        self: &Arc<Self>,
+        source: Option<Host>,
+        address: SocketAddr,
+        listen_port: u16,
+    ) -> Source {
+        let network = self.clone();
+        let find_source = move || source.or_else(|| network.find_socket_owner(address.port(), listen_port));
+        tokio::task::spawn_blocking(find_source).map(|result| result.ok().flatten()).boxed().shared()
+    }
+
+    /// The kernel's table can skip a socket while others come and go, hence the repeated lookups.
+    fn find_socket_owner(&self, local_port: u16, remote_port: u16) -> Option<Host> {
+        let inode = (0..3).find_map(|_| find_socket_inode(local_port, remote_port))?;
+        let (link_target, pids) = (format!("socket:[{inode}]"), self.node_pids.lock().clone());
+        let has_socket = |pid: u32| {
+            let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
+            descriptors
+                .any(|entry| fs::read_link(entry.path()).is_ok_and(|path| path.as_os_str() == &*link_target))
+        };
+        pids.into_iter().find(|&(_, pid)| has_socket(pid)).map(|(node, _)| Host::Node(node))
+    }
+
+    async fn forward_connection(
+        &self,
+        (source, mut client): (Source, TcpStream),
+        (destination, mut target): (Host, TcpStream),
+    ) -> io::Result<()> {
+        client.set_nodelay(true).and(target.set_nodelay(true))?;
+        let ((client_reader, client_writer), (target_reader, target_writer)) =
+            (client.split(), target.split());
+        tokio::try_join!(
+            self.copy_bytes(client_reader, target_writer, &source, |source| (source, destination)),
+            self.copy_bytes(target_reader, client_writer, &source, |source| (destination, source)),
+        )?;
+        Ok(())
+    }
+
+    async fn copy_bytes(
+        &self,
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+        source: &Source,
+        get_link: impl Fn(Host) -> (Host, Host),
+    ) -> io::Result<()> {
+        let (mut buffer, mut faults) = (vec![0; 64 << 10], self.faults.subscribe());
+        loop {
+            let result = reader.read(&mut buffer).await;
+            while !faults.borrow_and_update().is_empty() {
+                let link = get_link(source.clone().await.ok_or(io::ErrorKind::ConnectionReset)?);
+                let fault = faults.borrow_and_update().get(&link).copied();
+                match fault {
+                    None => break,
+                    Some(LinkFault::Hold) => faults.changed().await.expect("self has the sender"),
+                    Some(LinkFault::Reset) => return Err(io::ErrorKind::ConnectionReset.into()),
+                    Some(LinkFault::Delay(delay)) => {
+                        tokio::time::sleep(delay).await;
+                        break;
+                    }
+                }
+            }
+            match result? {
+                0 => return writer.shutdown().await,
+                length => writer.write_all(&buffer[..length]).await?,
+            }
+        }
+    }
+}
+
+fn find_socket_inode(local_port: u16, remote_port: u16) -> Option<u64> {
+    use std::io::BufRead;
+    let loopback = u32::from_ne_bytes(Ipv4Addr::LOCALHOST.octets());
+    let addresses = format!("{loopback:08X}:{local_port:04X} {loopback:08X}:{remote_port:04X}");
+    let mut lines = io::BufReader::new(fs::File::open("/proc/net/tcp").ok()?).lines().map_while(Result::ok);
+    lines.find(|line| line.contains(&addresses))?.split_whitespace().nth(9)?.parse().ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use tailwater_testkit::PortRange;
+
+    use super::*;
+
+    #[test]
+    fn hold_one_direction_of_the_identified_link() {
+        let (runtime, ports) = (tokio::runtime::Runtime::new().unwrap(), PortRange::reserve());
+        let (network, port) = (Network::new(runtime.handle()), ports.get_first_port());
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).unwrap();
+        network.register_node(0, std::process::id());
+        network.start_proxy((None, port), (Host::Node(1), port + 1)).unwrap();
+        network.set_fault(Host::Node(0), Host::Node(1), LinkFault::Hold);
+        let mut client = std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, port)).unwrap();
+        let (mut server, mut byte) = (listener.accept().unwrap().0, [0]);
+
+        client.write_all(b"a").and_then(|()| server.write_all(b"b")).unwrap();
+        client.read_exact(&mut byte).unwrap();
+        server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        assert_eq!(server.read(&mut byte).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+
+        network.heal_links(|_, _| true);
+        server.set_read_timeout(None).and_then(|()| server.read_exact(&mut byte)).unwrap();
+        assert_eq!(&byte, b"a");
+    }
+}

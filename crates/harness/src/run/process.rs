@@ -1,0 +1,115 @@
+//! A child process that can be signalled, or have one thread stopped.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::ptr::null_mut;
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+
+const LOG_TAIL_LINE_COUNT: usize = 8;
+
+/// Killed when it is dropped, and when the thread that started it ends.
+pub struct Process {
+    child: Child,
+    log_path: PathBuf,
+    stopped_threads: Vec<libc::pid_t>,
+}
+
+impl Process {
+    /// Appends the process's output to `log_path`.
+    pub fn start(command: &mut Command, log_path: &Path) -> anyhow::Result<Self> {
+        let log = File::options().create(true).append(true).open(log_path)?;
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        // SAFETY: the closure makes one system call, and neither allocates nor locks.
+        unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
+        let child = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
+        Ok(Self { child, log_path: log_path.into(), stopped_threads: Vec::new() })
+    }
+
+    pub fn get_pid(&self) -> u32 {
+        self.child.id()
+    }
+
+    pub fn get_exit_status(&mut self) -> Option<ExitStatus> {
+        self.child.try_wait().expect("the process is a child")
+    }
+
+    pub fn wait_for_exit(&mut self) -> ExitStatus {
+        self.child.wait().expect("the process is a child")
+    }
+
+    pub fn send_signal(&mut self, signal: Signal) {
+        if self.get_exit_status().is_none() {
+            kill_process(Pid::from_child(&self.child), signal).expect("an unreaped child accepts a signal");
+        }
+    }
+
+    /// Returns a field of `/proc/PID/status` in bytes, such as `VmRSS`, or zero if the process has ended.
+    pub fn get_memory_bytes(&self, field: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.get_pid())).unwrap_or_default();
+        let line = status.lines().find(|line| line.starts_with(field));
+        line.and_then(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).unwrap_or(0) << 10
+    }
+
+    pub fn read_log_tail(&self) -> String {
+        let log = fs::read_to_string(&self.log_path).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    /// Stops the threads whose name starts with `prefix`, as a hung system call would. Returns their count.
+    pub fn stop_threads(&mut self, prefix: &str) -> io::Result<usize> {
+        let earlier_count = self.stopped_threads.len();
+        for task in fs::read_dir(format!("/proc/{}/task", self.get_pid()))?.flatten() {
+            let is_match =
+                fs::read_to_string(task.path().join("comm")).is_ok_and(|name| name.starts_with(prefix));
+            let Some(thread) = task.file_name().to_str().and_then(|name| name.parse().ok()) else { continue };
+            if is_match && !self.stopped_threads.contains(&thread) {
+                trace_thread(libc::PTRACE_SEIZE, thread)?;
+                self.stopped_threads.push(thread);
+                trace_thread(libc::PTRACE_INTERRUPT, thread)?;
+                wait_for_thread(thread);
+            }
+        }
+        Ok(self.stopped_threads.len() - earlier_count)
+    }
+
+    /// Undoes [`Self::stop_threads`] and SIGSTOP.
+    pub fn resume_threads(&mut self) {
+        self.release_threads();
+        self.send_signal(Signal::CONT);
+    }
+
+    fn release_threads(&mut self) {
+        for thread in self.stopped_threads.drain(..) {
+            // Fails if the thread was killed. Its tracer must then reap it, or the process never ends.
+            if trace_thread(libc::PTRACE_DETACH, thread).is_err() {
+                wait_for_thread(thread);
+            }
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.send_signal(Signal::KILL);
+        self.release_threads();
+        self.wait_for_exit();
+    }
+}
+
+fn trace_thread(request: libc::c_uint, thread: libc::pid_t) -> io::Result<()> {
+    // SAFETY: SEIZE, INTERRUPT and DETACH with null arguments access no memory.
+    let result =
+        unsafe { libc::ptrace(request, thread, null_mut::<libc::c_void>(), null_mut::<libc::c_void>()) };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+fn wait_for_thread(thread: libc::pid_t) {
+    // SAFETY: the status pointer may be null.
+    unsafe { libc::waitpid(thread, null_mut(), libc::__WALL) };
+}
