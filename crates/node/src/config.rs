@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_replica_store::{SnapshotConfig, StoreConfig};
 use tailwater_storage::{Disk, FreshnessMarker, RowStore};
-use tailwater_tiering::{ObjectStore, TieringConfig};
+use tailwater_tiering::{LifecycleConfig, ObjectStore, TieringConfig};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis};
 
@@ -34,6 +34,8 @@ pub struct NodeConfig {
     pub flush_interval: Duration,
     /// How long uploaded bytes stay readable locally.
     pub hot_retention: Duration,
+    /// When stored data is merged and removed.
+    pub lifecycle: LifecycleConfig,
     /// The length of each WAL file.
     pub wal_file_bytes: usize,
     /// Internal limits.
@@ -84,6 +86,8 @@ pub struct Budgets {
     pub block_cache_bytes: usize,
     /// Per node: objects that are being encoded or uploaded.
     pub upload_bytes: usize,
+    /// Per node: objects that are being merged or erased, and erasure plans.
+    pub compaction_bytes: usize,
     /// Per node: cached object footers.
     pub footer_cache_bytes: usize,
     /// Per worker: pages of stored reads in progress.
@@ -116,6 +120,7 @@ impl NodeConfig {
         Budgets {
             block_cache_bytes: get_node_share(10),
             upload_bytes: get_node_share(6),
+            compaction_bytes: get_node_share(4),
             footer_cache_bytes: get_node_share(2),
             stored_read_bytes: get_message_share(4),
             row_cache_bytes: get_worker_share(14),

@@ -33,7 +33,8 @@ impl Node {
         let identity = self.identity.get().expect("recovery requires a cluster");
         let placement = Placement::compute(&identity.descriptor);
         let store_config = StoreConfig {
-            hot_retention: self.config.hot_retention,
+            hot_retention: self.config.lifecycle.limit_wait(self.config.hot_retention),
+            max_trimmed_age: self.config.lifecycle.limit_wait(self.config.tuning.store.max_trimmed_age),
             hot_budget_bytes: self.config.hot_budget_bytes,
             // Uploaded bytes are trimmed well before appends are refused for lack of space.
             min_available_bytes: 2 * self.config.get_budgets().reserved_disk_bytes,

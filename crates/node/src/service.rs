@@ -94,6 +94,8 @@ fn create_tiering_context(node: &Node, store: Arc<ReplicaStore>) -> Arc<TieringC
     let config = TieringConfig {
         flush_interval: node.config.flush_interval,
         upload_budget_bytes: budgets.upload_bytes,
+        lifecycle: node.config.lifecycle,
+        compaction_budget_bytes: budgets.compaction_bytes,
         footer_cache_bytes: budgets.footer_cache_bytes,
         seed: node.generate_random_number(),
         ..node.config.tuning.tiering.clone()

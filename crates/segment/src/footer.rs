@@ -60,7 +60,7 @@ pub(crate) struct BlockEntry {
 }
 
 impl BlockEntry {
-    fn get_end_file_offset(&self) -> u64 {
+    pub fn get_end_file_offset(&self) -> u64 {
         self.file_offset + u64::from(self.byte_count)
     }
 }

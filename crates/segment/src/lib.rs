@@ -7,6 +7,7 @@
 //! * Read a stream range with [`Footer::find_blocks`], then [`Footer::copy_range`].
 //! * Read a receipt with [`Footer::find_receipt_blocks`], then [`Footer::find_receipt`].
 //! * Read everything with [`Footer::decode_runs`], and combine segments with [`merge_runs`].
+//! * Rewrite objects in bounded memory with [`Merger`] and [`Eraser`].
 
 mod block;
 mod error;
@@ -14,9 +15,11 @@ mod footer;
 mod merge;
 mod reader;
 mod record;
+mod rewrite;
 mod writer;
 
 pub use error::SegmentError;
 pub use footer::{BlockSpan, FORMAT_VERSION, Footer, SegmentIdentity, TRAILER_BYTES};
 pub use merge::merge_runs;
+pub use rewrite::{Eraser, Erasure, ErasureScope, Merger, RewriteOutput, Rewriter, StoredSegment};
 pub use writer::{EncodedSegment, SegmentWriter, WriterOptions, encode_segment};

@@ -41,12 +41,17 @@ fn concatenate_runs(parts: &mut [StreamRun]) -> StreamRun {
         parts.iter_mut().for_each(|part| data.extend_from_slice(&std::mem::take(&mut part.data)));
         data.into()
     };
-    let mut all_receipts: Vec<_> = parts.iter_mut().flat_map(|part| part.receipts.drain(..)).collect();
-    all_receipts.sort_by(|left, right| left.producer_id.cmp(&right.producer_id));
-    let mut receipts = Vec::new();
-    all_receipts.into_iter().for_each(|next| push_receipts(&mut receipts, next));
+    let receipts = combine_receipts(parts.iter_mut().flat_map(|part| part.receipts.drain(..)).collect());
     let last_part = &parts[parts.len() - 1];
     StreamRun { start_offset: parts[0].start_offset, data, receipts, ..last_part.clone() }
+}
+
+/// Joins the consecutive receipts of each producer. `parts` is given oldest first.
+pub(crate) fn combine_receipts(mut parts: Vec<ReceiptRun>) -> Vec<ReceiptRun> {
+    parts.sort_by(|left, right| left.producer_id.cmp(&right.producer_id));
+    let mut receipts = Vec::new();
+    parts.into_iter().for_each(|next| push_receipts(&mut receipts, next));
+    receipts
 }
 
 /// Appends `next` to `receipts`, extending the last element if `next` continues it.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use tailwater_types::{ProducerTuple, ReceiptRun, StreamId, StreamName, StreamOffset, StreamRun};
 
 use crate::block::{decompress_block, verify_checksum};
+use crate::footer::BlockEntry;
 use crate::merge::push_receipts;
 use crate::record::{Record, add_checked, decode_end_offsets, visit_records};
 use crate::{BlockSpan, Footer, SegmentError};
@@ -88,6 +89,32 @@ impl Footer {
         }
     }
 
+    /// Verifies the length and the checksums of `span_bytes`, without decompressing it.
+    pub fn verify_span(&self, span: &BlockSpan, span_bytes: &[u8]) -> Result<(), SegmentError> {
+        let (expected, actual) = (span.byte_range.end - span.byte_range.start, span_bytes.len() as u64);
+        if actual != expected {
+            return Err(SegmentError::Length { expected, actual });
+        }
+        self.iter_frames(span, span_bytes)
+            .try_for_each(|(block, frame)| verify_checksum(frame, block.checksum))
+    }
+
+    /// Returns the byte range of each block of `span`.
+    pub fn iter_block_ranges(&self, span: &BlockSpan) -> impl Iterator<Item = Range<u64>> {
+        self.blocks[span.blocks.clone()].iter().map(|block| block.file_offset..block.get_end_file_offset())
+    }
+
+    fn iter_frames<'a>(
+        &'a self,
+        span: &'a BlockSpan,
+        span_bytes: &'a [u8],
+    ) -> impl Iterator<Item = (&'a BlockEntry, &'a [u8])> {
+        self.blocks[span.blocks.clone()].iter().map(|block| {
+            let start = (block.file_offset - span.byte_range.start) as usize;
+            (block, &span_bytes[start..start + block.byte_count as usize])
+        })
+    }
+
     /// Verifies and decompresses each block of `span`, and calls `visitor` with each record.
     fn visit_span(
         &self,
@@ -95,15 +122,9 @@ impl Footer {
         span_bytes: &[u8],
         mut visitor: impl FnMut(StreamId, Record<'_>) -> Result<(), SegmentError>,
     ) -> Result<(), SegmentError> {
-        let (expected, actual) = (span.byte_range.end - span.byte_range.start, span_bytes.len() as u64);
-        if actual != expected {
-            return Err(SegmentError::Length { expected, actual });
-        }
+        self.verify_span(span, span_bytes)?;
         let mut records = Vec::new();
-        for block in &self.blocks[span.blocks.clone()] {
-            let start = (block.file_offset - span.byte_range.start) as usize;
-            let frame = &span_bytes[start..start + block.byte_count as usize];
-            verify_checksum(frame, block.checksum)?;
+        for (block, frame) in self.iter_frames(span, span_bytes) {
             decompress_block(frame, block.decoded_byte_count as usize, &mut records)?;
             visit_records(&records, &mut visitor)?;
         }
@@ -111,7 +132,7 @@ impl Footer {
     }
 }
 
-fn decode_receipts(
+pub(crate) fn decode_receipts(
     producer_id: &str,
     epoch: u64,
     first_sequence: u64,

@@ -1,12 +1,14 @@
 //! Encodes runs into blocks and a footer.
 
-use bytes::Bytes;
-use tailwater_types::{StreamId, StreamOffset, StreamRun, codec};
+use std::ops::Range;
 
-use crate::SegmentIdentity;
+use bytes::Bytes;
+use tailwater_types::{ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
+
 use crate::block::{MAX_BLOCK_BYTES, compress_block, compute_checksum};
 use crate::footer::{BlockEntry, Position, encode_footer};
 use crate::record::{Record, encode_end_offsets};
+use crate::{RewriteOutput, SegmentIdentity};
 
 /// Bounds the size of a `Receipts` record, so that a long list spans blocks.
 const MAX_RECEIPTS_PER_RECORD: usize = 2048;
@@ -91,16 +93,47 @@ impl SegmentWriter {
     pub fn add_run(&mut self, run: &StreamRun) {
         let start = (run.stream_id, run.start_offset);
         assert!(self.position <= start, "run at {start:?} precedes position {:?}", self.position);
-        let end_offset = self.add_data(run);
-        self.add_receipts(run, end_offset);
-        self.begin_record((run.stream_id, end_offset));
-        let record = Record::End {
-            start_offset: run.start_offset,
-            byte_count: run.data.len() as u64,
-            name: run.name.as_str(),
-            descriptor: &run.descriptor,
-        };
-        codec::encode_into(&record, &mut self.records);
+        let end_offset = self.add_data(run.stream_id, run.start_offset, &run.data);
+        let range = run.start_offset..end_offset;
+        self.end_run(run.stream_id, range, &run.receipts, run.name.as_str(), &run.descriptor);
+    }
+
+    /// Completes the run whose bytes, at `range`, were just added.
+    pub(crate) fn end_run(
+        &mut self,
+        stream_id: StreamId,
+        range: Range<StreamOffset>,
+        receipts: &[ReceiptRun],
+        name: &str,
+        descriptor: &[u8],
+    ) {
+        self.add_receipts((stream_id, range.end), receipts);
+        self.begin_record((stream_id, range.end));
+        let (start_offset, byte_count) = (range.start, range.end - range.start);
+        codec::encode_into(&Record::End { start_offset, byte_count, name, descriptor }, &mut self.records);
+    }
+
+    /// Allocates the output once, which avoids the peak memory of growing it.
+    pub(crate) fn reserve_output(&mut self, input_byte_count: usize) {
+        self.output.reserve_exact(input_byte_count + 2 * self.options.block_bytes);
+    }
+
+    /// Compresses `records` as a block with the bounds of `entry`. No block may be open.
+    pub(crate) fn add_block(&mut self, entry: BlockEntry, records: &[u8]) {
+        (self.entry, self.position) = (entry, entry.end);
+        self.records.extend_from_slice(records);
+        self.finish_block();
+    }
+
+    /// Adds a block of another segment unchanged. No block may be open.
+    pub(crate) fn copy_block(&mut self, entry: BlockEntry, frame: &[u8]) {
+        self.output.extend_from_slice(frame);
+        self.blocks.push(entry);
+    }
+
+    pub(crate) fn finish_rewrite(self) -> RewriteOutput {
+        let is_empty = self.blocks.is_empty() && self.records.is_empty();
+        if is_empty { RewriteOutput::Empty } else { RewriteOutput::Segment(self.finish()) }
     }
 
     /// Returns the size of the finished blocks, including those already taken.
@@ -126,11 +159,16 @@ impl SegmentWriter {
         EncodedSegment { bytes: self.output.into(), byte_count, footer_byte_count, footer_checksum }
     }
 
-    fn add_data(&mut self, run: &StreamRun) -> StreamOffset {
-        let mut offset = run.start_offset;
-        let mut remainder = &run.data[..];
+    /// Returns the offset after `data`.
+    pub(crate) fn add_data(
+        &mut self,
+        stream_id: StreamId,
+        mut offset: StreamOffset,
+        data: &[u8],
+    ) -> StreamOffset {
+        let mut remainder = data;
         while !remainder.is_empty() {
-            self.begin_record((run.stream_id, offset));
+            self.begin_record((stream_id, offset));
             let free_bytes = self.options.block_bytes.saturating_sub(self.records.len()).max(1);
             let data;
             (data, remainder) = remainder.split_at(free_bytes.min(remainder.len()));
@@ -141,13 +179,13 @@ impl SegmentWriter {
         offset
     }
 
-    fn add_receipts(&mut self, run: &StreamRun, end_offset: StreamOffset) {
+    fn add_receipts(&mut self, position: Position, receipt_runs: &[ReceiptRun]) {
         let mut deltas = Vec::new();
-        for receipts in &run.receipts {
+        for receipts in receipt_runs {
             for (index, end_offsets) in receipts.end_offsets.chunks(MAX_RECEIPTS_PER_RECORD).enumerate() {
                 deltas.clear();
                 encode_end_offsets(end_offsets, &mut deltas);
-                self.begin_record((run.stream_id, end_offset));
+                self.begin_record(position);
                 self.entry.has_receipts = true;
                 let record = Record::Receipts {
                     producer_id: &receipts.producer_id,

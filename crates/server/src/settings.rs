@@ -8,16 +8,16 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tailwater_tiering::ObjectStoreConfig;
+use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
 
 const VARIABLE_PREFIX: &str = "TAILWATER_";
 /// Variables of the client commands, which may share an environment with a server.
 const CLIENT_VARIABLES: [&str; 2] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN"];
-/// Valid keys that nothing reads: objects are not compacted or deleted, and retention removes nothing.
-const INACTIVE_DURATION_KEYS: [&str; 4] =
-    ["tiering.compaction_interval", "tiering.gc_grace", "tiering.gc_interval", "streams.retention"];
+const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
+/// Longer lifecycle intervals would overflow timers.
+const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(64);
 
 /// Why the settings cannot be used.
@@ -71,6 +71,7 @@ pub struct Settings {
     pub(crate) hot_budget_bytes: u64,
     pub(crate) flush_interval: Duration,
     pub(crate) hot_retention: Duration,
+    pub(crate) lifecycle: LifecycleConfig,
     /// Its `url` is empty only on a single node, which then stores objects in its data directory.
     pub(crate) object_store: ObjectStoreConfig,
 }
@@ -105,9 +106,6 @@ impl Settings {
     fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
-        for key in INACTIVE_DURATION_KEYS {
-            values.take::<humantime::Duration>(key)?;
-        }
         Ok(Self {
             node_id: NodeId(values.take("node.id")?.unwrap_or(1)),
             data_directory: values.take("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
@@ -123,6 +121,7 @@ impl Settings {
             hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
             flush_interval: values.take_duration("tiering.flush_interval", 60)?,
             hot_retention: values.take_duration("tiering.hot_retention", 600)?,
+            lifecycle: parse_lifecycle(values)?,
             object_store: ObjectStoreConfig {
                 url: values.take("object_store.url")?.unwrap_or_default(),
                 endpoint: values.take("object_store.endpoint")?,
@@ -152,10 +151,17 @@ impl Settings {
             ("storage.hot_budget", self.hot_budget_bytes == 0),
             ("http.long_poll_timeout", self.long_poll_timeout.is_zero()),
             ("tiering.flush_interval", self.flush_interval.is_zero()),
+            ("tiering.compaction_interval", self.lifecycle.compaction_interval.is_zero()),
+            ("tiering.compaction_rate", self.lifecycle.compaction_bytes_per_second == 0),
+            ("tiering.gc_interval", self.lifecycle.gc_interval.is_zero()),
+            ("streams.retention", self.lifecycle.retention.is_zero()),
         ] {
             if is_zero {
                 return reject(key, "expected a value above zero".into());
             }
+        }
+        if !(MIN_ERASURE_DEADLINE..=MAX_ERASURE_DEADLINE).contains(&self.lifecycle.erasure_deadline) {
+            return reject("streams.erasure_deadline", "expected 30s to 3650d".into());
         }
         let seeds = self.seeds.iter().map(|seed| ("cluster.seeds", seed));
         for (key, address) in
@@ -173,6 +179,21 @@ impl Settings {
         }
         Ok(())
     }
+}
+
+fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsError> {
+    let defaults = LifecycleConfig::default();
+    let compaction_rate = values.take::<ByteSize>("tiering.compaction_rate")?;
+    let mut take_duration = |key, default: Duration| values.take_duration(key, default.as_secs());
+    Ok(LifecycleConfig {
+        retention: take_duration("streams.retention", defaults.retention)?,
+        erasure_deadline: take_duration("streams.erasure_deadline", defaults.erasure_deadline)?,
+        compaction_interval: take_duration("tiering.compaction_interval", defaults.compaction_interval)?,
+        compaction_bytes_per_second: compaction_rate
+            .map_or(defaults.compaction_bytes_per_second, |rate| rate.as_u64()),
+        gc_grace: take_duration("tiering.gc_grace", defaults.gc_grace)?,
+        gc_interval: take_duration("tiering.gc_interval", defaults.gc_interval)?,
+    })
 }
 
 fn split_list(text: &str) -> Vec<String> {

@@ -36,6 +36,7 @@ pub(crate) fn open_node(
         worker_count: settings.worker_count,
         memory_budget_bytes: settings.memory_budget_bytes,
         hot_budget_bytes: settings.hot_budget_bytes,
+        lifecycle: settings.lifecycle,
         flush_interval: settings.flush_interval,
         hot_retention: settings.hot_retention,
         wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,

@@ -42,6 +42,7 @@ impl Settings {
     /// Returns three nodes with production limits, on healthy hardware.
     pub fn create_production_like() -> Self {
         let node = NodeConfig {
+            lifecycle: Default::default(),
             node_id: NodeId(0),
             zone: String::new(),
             address: String::new(),

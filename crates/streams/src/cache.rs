@@ -129,6 +129,17 @@ impl RowCache {
     #[inline]
     pub fn find_or_load(&mut self, owner: Owner, tag: u8, suffix: &[u8]) -> Slot {
         let hash = compute_hash(owner.generation, tag, suffix);
+        match self.find_slot(owner, tag, suffix, hash) {
+            Some(slot) => {
+                self.entries[slot as usize].is_referenced = true;
+                slot
+            }
+            None => self.start_load(owner, RowKey::new(tag).add_bytes(suffix), hash),
+        }
+    }
+
+    #[inline]
+    fn find_slot(&self, owner: Owner, tag: u8, suffix: &[u8], hash: u32) -> Option<Slot> {
         let found = self.table.find(widen_hash(hash), |&(entry_hash, slot)| {
             let entry = &self.entries[slot as usize];
             prefetch_value(entry);
@@ -136,12 +147,16 @@ impl RowCache {
                 && entry.generation == owner.generation
                 && entry.key.split_first() == Some((&tag, suffix))
         });
-        match found {
-            Some(&(_, slot)) => {
-                self.entries[slot as usize].is_referenced = true;
-                slot
-            }
-            None => self.start_load(owner, RowKey::new(tag).add_bytes(suffix), hash),
+        found.map(|&(_, slot)| slot)
+    }
+
+    /// Marks the row with `key` as absent, if it is a cached producer row.
+    pub fn clear_producer_row(&mut self, owner: Owner, key: &[u8]) {
+        let hash = compute_hash(owner.generation, key[0], &key[1..]);
+        if let Some(slot) = self.find_slot(owner, key[0], &key[1..], hash)
+            && let Row::Producer(producer) = &mut self.entries[slot as usize].row
+        {
+            *producer = None;
         }
     }
 

@@ -1,10 +1,13 @@
 //! Log entries and the results of applying them.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
     Acknowledgement, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
     StreamCommand, StreamId, StreamName, StreamOffset, TailEvent,
 };
+
+use crate::manifest::Replacement;
 
 /// A replicated change to a group. Variants are encoded by position: add new ones at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,21 @@ pub enum Command {
     },
     /// Replaces [`crate::GroupHeader::cluster_map`].
     SetClusterMap(bytes::Bytes),
+    /// Replaces manifest entries and queues their objects for deletion. Accepted only at the expected
+    /// `manifest_version`, and if the new key meets the conditions of [`Self::CommitObject`].
+    ReplaceObjects(Box<Replacement>),
+    /// Removes deleted objects from the delete queue. Accepted only if they are its first entries.
+    CompleteDeletions {
+        /// The queue index of `keys[0]`.
+        first_index: u64,
+        /// The objects.
+        keys: Vec<ObjectKey>,
+    },
+    /// Deletes rows that [`crate::list_garbage_keys`] returned.
+    PurgeRows {
+        /// The row keys.
+        keys: Vec<Bytes>,
+    },
 }
 
 /// The payload of a log entry.

@@ -2,8 +2,10 @@
 
 use std::mem;
 
+use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, ProducerTuple, QuorumTime, ReadRequest, Rejection, SessionTag, StreamCommand, StreamName,
+    LogPosition, ProducerTuple, QuorumTime, ReadRequest, Rejection, SegmentId, SessionTag, StreamCommand,
+    StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -11,10 +13,14 @@ use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
 use crate::changes::{CapturedChanges, RowWrites};
 use crate::command::{Applied, ApplyResult, Command, LogRecord};
 use crate::header::GroupHeader;
+use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
 use crate::{keys, sessions};
+
+/// A segment ends without a `Seal` at this size, so it never exceeds this plus one append.
+const MAX_OPEN_SEGMENT_BYTES: u64 = 8 << 20;
 
 /// The cache entries that a [`StreamCommand`] reads.
 struct CommandSlots {
@@ -78,8 +84,7 @@ impl Group {
         match command {
             Command::Stream(command) => _ = self.find_command_slots(cache, command),
             Command::Renew { name } | Command::Expire { name, .. } => _ = self.find_stream_slot(cache, name),
-            Command::Seal { .. } | Command::CommitObject(_) | Command::RaiseFence { .. } => {}
-            Command::SetClusterMap(_) => {}
+            _ => {}
         }
     }
 
@@ -101,12 +106,15 @@ impl Group {
                     change.expire_stream(row, *retention_ms)
                 });
             }
-            Command::Seal { segment_id } => {
-                self.header.seal_segment(*segment_id).then(|| self.buffers.end_buffers()).is_some()
+            Command::Seal { segment_id } => self.seal_segment(*segment_id),
+            Command::CommitObject(object) => self.get_manifest().commit_object(object, position.term),
+            Command::ReplaceObjects(replacement) => {
+                self.get_manifest().replace_objects(replacement, position.term, record.time.get_latest())
             }
-            Command::CommitObject(object) => (self.header.commit_object(object, position.term))
-                .then(|| self.writes.put_row(&keys::build_manifest_key(object.last_segment), object))
-                .is_some(),
+            Command::CompleteDeletions { first_index, keys } => {
+                self.get_manifest().complete_deletions(*first_index, keys)
+            }
+            Command::PurgeRows { keys } => self.purge_rows(cache, keys),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
             Command::SetClusterMap(cluster_map) => {
                 self.header.cluster_map = cluster_map.clone();
@@ -150,6 +158,28 @@ impl Group {
             self.buffers.release_captured_buffers();
             cache.evict_rows();
         }
+    }
+
+    fn seal_segment(&mut self, segment_id: SegmentId) -> bool {
+        self.header.seal_segment(segment_id).then(|| self.buffers.end_buffers()).is_some()
+    }
+
+    fn get_manifest(&mut self) -> Manifest<'_> {
+        Manifest { header: &mut self.header, writes: &mut self.writes }
+    }
+
+    /// Returns false, and changes nothing, if a key has a tag that is never garbage.
+    fn purge_rows(&mut self, cache: &mut RowCache, row_keys: &[Bytes]) -> bool {
+        let tags = [keys::EXTENT_PAGE_TAG, keys::PRODUCER_TAG, keys::SEQUENCE_PAGE_TAG, keys::TOMBSTONE_TAG];
+        if !row_keys.iter().all(|key| key.first().is_some_and(|tag| tags.contains(tag))) {
+            return false;
+        }
+        for key in row_keys {
+            self.writes.delete_row(key);
+            // A producer row that is still dirty would be captured after this deletion.
+            cache.clear_producer_row(self.owner, key);
+        }
+        true
     }
 
     #[inline]
@@ -213,6 +243,9 @@ impl Group {
         if is_row_changed {
             self.mark_dirty(cache, slots.stream);
             slots.producer.inspect(|&slot| self.mark_dirty(cache, slot));
+            if self.header.open_byte_count >= MAX_OPEN_SEGMENT_BYTES {
+                self.seal_segment(self.header.open_segment);
+            }
         }
         Applied { result, event }
     }

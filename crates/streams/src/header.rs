@@ -1,8 +1,12 @@
 //! The replicated state of a group that is not in rows.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{ObjectDescriptor, ObjectKey, SegmentId, StreamId, Term, UnixMillis};
+use tailwater_types::{ObjectKey, SegmentId, StreamId, Term, UnixMillis};
+
+use crate::manifest::ErasureProgress;
 
 /// Each epoch starts its stream IDs at a multiple of this number.
 const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
@@ -28,6 +32,20 @@ pub struct GroupHeader {
     pub stream_count: u64,
     /// The encoded cluster map. Empty except in the metadata group.
     pub cluster_map: bytes::Bytes,
+    /// Number of manifest entries.
+    pub object_count: u64,
+    /// Total size of the objects in the manifest.
+    pub object_bytes: u64,
+    /// Counts the accepted [`crate::Replacement`]s.
+    pub manifest_version: u64,
+    /// The indexes of the objects that wait for a DELETE.
+    pub delete_queue: Range<u64>,
+    /// All bytes ever appended, plus a fixed amount for each deleted stream.
+    pub written_bytes: u64,
+    /// The part of `written_bytes` that was deleted, trimmed or has expired.
+    pub removed_bytes: u64,
+    /// The current erasure round.
+    pub erasure: ErasureProgress,
 }
 
 impl GroupHeader {
@@ -51,17 +69,9 @@ impl GroupHeader {
         is_accepted
     }
 
-    /// Commits `object`, proposed in `term`, if it holds the next sealed segments. Returns whether it did.
-    pub(crate) fn commit_object(&mut self, object: &ObjectDescriptor, term: Term) -> bool {
-        let is_accepted = (object.key.epoch, object.key.term) == (self.epoch, term)
-            && Some(object.key) > self.fence
-            && object.first_segment == self.first_uncommitted_segment
-            && (object.first_segment..self.open_segment).contains(&object.last_segment);
-        if is_accepted {
-            self.fence = Some(object.key);
-            self.first_uncommitted_segment = SegmentId(object.last_segment.0 + 1);
-        }
-        is_accepted
+    /// Returns whether an entry of `term` may add `key` to the manifest.
+    pub(crate) fn is_key_committable(&self, key: ObjectKey, term: Term) -> bool {
+        (key.epoch, key.term) == (self.epoch, term) && Some(key) > self.fence
     }
 
     /// Raises the fence to at least `key`, unless `key` is from after `term`. Returns whether it did.
@@ -81,6 +91,7 @@ impl GroupHeader {
             open_byte_count: self.open_byte_count,
             open_since: self.open_since,
             first_uncommitted_segment: self.first_uncommitted_segment,
+            manifest_version: self.manifest_version,
         }
     }
 }
@@ -98,4 +109,6 @@ pub struct TieringStatus {
     pub open_since: Option<UnixMillis>,
     /// The first segment that is in no object.
     pub first_uncommitted_segment: SegmentId,
+    /// Counts the accepted [`crate::Replacement`]s.
+    pub manifest_version: u64,
 }

@@ -1,19 +1,22 @@
 //! Row keys, local to a group. The first byte selects the kind of row.
 
+use std::io;
 use std::ops::Deref;
 
 use smallvec::SmallVec;
-use tailwater_types::{SegmentId, StreamId, StreamName, StreamOffset, UnixMillis};
+use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, StreamOffset, UnixMillis};
 
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
 pub(crate) const SESSION_TAG: u8 = b'g';
 pub(crate) const MANIFEST_TAG: u8 = b'm';
+pub(crate) const REFERENCE_TAG: u8 = b'o';
 pub(crate) const PRODUCER_TAG: u8 = b'p';
 pub(crate) const SEQUENCE_PAGE_TAG: u8 = b'q';
 pub(crate) const RETENTION_TAG: u8 = b'r';
 pub(crate) const STREAM_TAG: u8 = b's';
 pub(crate) const TOMBSTONE_TAG: u8 = b't';
+pub(crate) const DELETION_TAG: u8 = b'x';
 
 /// A row key or a prefix of one.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -86,8 +89,28 @@ pub(crate) fn build_expiry_key(tag: u8, time: UnixMillis, stream_id: StreamId) -
     RowKey::new(tag).add_number(time).add_number(stream_id.0)
 }
 
-pub(crate) fn build_tombstone_key(segment_id: SegmentId, stream_id: StreamId) -> RowKey {
-    RowKey::new(TOMBSTONE_TAG).add_number(segment_id.0).add_number(stream_id.0)
+pub(crate) fn build_reference_key(key: ObjectKey) -> RowKey {
+    RowKey::new(REFERENCE_TAG).add_number(key.epoch.into()).add_number(key.term).add_number(key.attempt)
+}
+
+pub(crate) fn build_deletion_key(queue_index: u64) -> RowKey {
+    RowKey::new(DELETION_TAG).add_number(queue_index)
+}
+
+/// Returns the first `COUNT` numbers after the tag of `key`.
+pub(crate) fn decode_numbers<const COUNT: usize>(key: &[u8]) -> io::Result<[u64; COUNT]> {
+    let mut numbers = [0; COUNT];
+    let mut remainder = key.get(1..).unwrap_or_default();
+    for number in &mut numbers {
+        let digits;
+        (digits, remainder) = (remainder.split_first())
+            .and_then(|(&length, rest)| rest.split_at_checked(length.into()))
+            .ok_or_else(|| {
+                io::Error::new(io::ErrorKind::InvalidData, format!("row key {key:?} is truncated"))
+            })?;
+        *number = digits.iter().fold(0, |number, &digit| number << 8 | u64::from(digit));
+    }
+    Ok(numbers)
 }
 
 #[cfg(test)]

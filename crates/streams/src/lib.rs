@@ -14,11 +14,13 @@ mod changes;
 mod command;
 mod cpu_cache;
 mod descriptor;
+mod garbage;
 mod group;
 mod header;
 mod keys;
 mod lookup;
 mod machines;
+mod manifest;
 mod read;
 mod rows;
 mod segment_index;
@@ -29,12 +31,14 @@ pub use cache::{RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
 pub use command::{Applied, ApplyResult, Command, LogRecord, ReceiptQuery};
 pub use descriptor::{Lifecycle, StreamDescriptor};
-pub use header::{GroupHeader, TieringStatus};
-pub use lookup::{
-    RowSource, find_object, list_expiry_candidates, list_tombstone_segments, list_tombstones, locate_range,
-    locate_receipt,
+pub use garbage::{
+    ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,
+    list_objects, list_queued_deletions, list_tombstones,
 };
+pub use header::{GroupHeader, TieringStatus};
+pub use lookup::{RowSource, find_object, list_tombstone_segments, locate_range, locate_receipt};
 pub use machines::{MachineConfig, StateMachines};
+pub use manifest::{ErasurePhase, ErasureProgress, QueuedDeletion, Replacement};
 pub use read::{ReadPlan, StoredRead};
 pub use rows::{Tombstone, TombstoneKind};
 pub use segment_index::SegmentIndex;

@@ -5,9 +5,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
-use tailwater_types::{ObjectDescriptor, QuorumTime, SegmentId, StreamId, StreamName, StreamOffset};
+use tailwater_types::{ObjectDescriptor, SegmentId, StreamId, StreamName, StreamOffset};
 
 use crate::command::ReceiptQuery;
+use crate::garbage::list_objects;
 use crate::keys::{self, RowKey};
 use crate::rows::{Producer, StreamRow, Tombstone, TombstoneKind, decode_value};
 use crate::segment_index::{IndexPage, SegmentIndex};
@@ -67,41 +68,8 @@ pub fn find_object(
     rows: &(impl RowSource + ?Sized),
     segment_id: SegmentId,
 ) -> io::Result<Option<ObjectDescriptor>> {
-    let end = RowKey::new(keys::MANIFEST_TAG).build_upper_bound();
-    let mut objects = scan_values::<ObjectDescriptor>(rows, &keys::build_manifest_key(segment_id), &end, 1)?;
+    let mut objects = list_objects(rows, segment_id, 1)?;
     Ok(objects.pop().filter(|object| object.first_segment <= segment_id))
-}
-
-/// Returns up to `limit` streams whose expiry index row is due at `time`, deadlines before retention.
-///
-/// The index is maintained lazily, so a candidate need not have expired. [`crate::Command::Expire`]
-/// either removes it or moves its index row.
-pub fn list_expiry_candidates(
-    rows: &(impl RowSource + ?Sized),
-    time: QuorumTime,
-    retention_ms: u64,
-    limit: usize,
-) -> io::Result<Vec<StreamName>> {
-    let mut names = Vec::new();
-    for (tag, delay_ms) in [(keys::DEADLINE_TAG, 0), (keys::RETENTION_TAG, retention_ms)] {
-        if let Some(last_due_time) = time.earliest.checked_sub(delay_ms)
-            && names.len() < limit
-        {
-            let end = RowKey::new(tag).add_number(last_due_time).build_upper_bound();
-            names.extend(scan_values::<StreamName>(rows, &[tag], &end, limit - names.len())?);
-        }
-    }
-    Ok(names)
-}
-
-/// Returns up to `limit` tombstones from the position `(segment ID, stream ID)` `start`, in that order.
-pub fn list_tombstones(
-    rows: &(impl RowSource + ?Sized),
-    start: (SegmentId, StreamId),
-    limit: usize,
-) -> io::Result<Vec<Tombstone>> {
-    let end = RowKey::new(keys::TOMBSTONE_TAG).build_upper_bound();
-    scan_values(rows, &keys::build_tombstone_key(start.0, start.1), &end, limit)
 }
 
 /// Returns the segments that hold what `tombstone` removed, in ascending order: every segment with a
@@ -111,8 +79,8 @@ pub fn list_tombstone_segments(
     tombstone: &Tombstone,
 ) -> io::Result<Vec<SegmentId>> {
     let prefix = keys::build_extent_prefix(tombstone.stream_id);
-    if let TombstoneKind::Trimmed { start_offset, .. } = tombstone.kind {
-        let parts = locate_positions(rows, prefix, &tombstone.extents, 0..start_offset)?;
+    if let TombstoneKind::Trimmed { range } = &tombstone.kind {
+        let parts = locate_positions(rows, prefix, &tombstone.extents, range.clone())?;
         return Ok(parts.into_iter().map(|(segment_id, _)| segment_id).collect());
     }
     let mut segments = Vec::new();
@@ -191,7 +159,7 @@ fn get_value<T: DeserializeOwned>(rows: &(impl RowSource + ?Sized), key: &[u8]) 
     rows.get(key)?.map(|value| decode_value(&value)).transpose()
 }
 
-fn scan_values<T: DeserializeOwned>(
+pub(crate) fn scan_values<T: DeserializeOwned>(
     rows: &(impl RowSource + ?Sized),
     start: &[u8],
     end: &[u8],

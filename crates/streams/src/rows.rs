@@ -1,14 +1,15 @@
 //! Row values and their versioned encoding.
 
 use std::io;
+use std::ops::Range;
 
 use bytestring::ByteString;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tailwater_types::{
-    Expiry, MediaType, OffsetToken, QuorumTime, Rejection, SegmentId, StreamId, StreamInfo, StreamName,
-    StreamOffset, UnixMillis, codec,
+    Expiry, MediaType, OffsetToken, QuorumTime, Rejection, SegmentId, StreamId, StreamInfo, StreamOffset,
+    UnixMillis, codec,
 };
 
 use crate::buffer::BufferId;
@@ -114,6 +115,7 @@ pub(crate) struct StreamRow {
     pub stream_sequence: Option<Vec<u8>>,
     /// The latest segments that hold a run of the stream. Earlier entries are in page rows.
     pub extents: SegmentIndex,
+    pub has_extent_pages: bool,
     pub producers: SmallVec<[Producer; 1]>,
     /// Where the newest run starts. Local to the replica.
     #[serde(skip)]
@@ -157,6 +159,12 @@ impl StreamRow {
     /// Returns whether the state of `producer_id`, if any, is in a row of its own.
     pub fn is_producer_spilled(&self, producer_id: &[u8]) -> bool {
         self.producers.len() == MAX_INLINE_PRODUCER_COUNT && self.find_inline_producer(producer_id).is_none()
+    }
+
+    /// Returns false only if the stream has no page or producer row. A producer has a page only if
+    /// the stream has more extents than one row holds.
+    pub fn has_spilled_rows(&self) -> bool {
+        self.producers.len() == MAX_INLINE_PRODUCER_COUNT || self.has_extent_pages
     }
 
     /// Returns the time under which an up-to-date expiry index lists the stream.
@@ -216,6 +224,8 @@ pub struct Tombstone {
     pub stream_id: StreamId,
     /// Lower bound of the time of the removal.
     pub time: UnixMillis,
+    /// What the removal added to [`crate::GroupHeader::removed_bytes`].
+    pub byte_count: u64,
     /// What was removed.
     pub kind: TombstoneKind,
     /// The extents that were in the stream's row. Earlier ones are in page rows.
@@ -225,15 +235,27 @@ pub struct Tombstone {
 /// What a [`Tombstone`] removed.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TombstoneKind {
-    /// The whole stream, by deletion or expiry. Its page and producer rows are garbage too.
-    Deleted,
+    /// The whole stream, by deletion or expiry.
+    Deleted {
+        /// Whether the stream may have page or producer rows, which are garbage too.
+        has_spilled_rows: bool,
+    },
     /// A prefix of the stream. Its receipts remain in use.
     Trimmed {
-        /// The stream's name.
-        name: StreamName,
-        /// The first retained offset.
-        start_offset: StreamOffset,
+        /// The removed bytes. Earlier trims have their own tombstones.
+        range: Range<StreamOffset>,
     },
+}
+
+impl Tombstone {
+    /// A stream's tombstones sort in the order of their creation.
+    pub(crate) fn build_key(&self) -> RowKey {
+        let key = RowKey::new(keys::TOMBSTONE_TAG).add_number(self.segment_id.0).add_number(self.stream_id.0);
+        match &self.kind {
+            TombstoneKind::Trimmed { range } => key.add_number(range.start),
+            TombstoneKind::Deleted { .. } => key.add_bytes(&[u8::MAX]),
+        }
+    }
 }
 
 #[cfg(test)]

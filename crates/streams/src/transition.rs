@@ -18,6 +18,9 @@ use crate::segment_index::SegmentIndex;
 /// What each change adds to `open_byte_count`, so that changes without bytes also fill a segment.
 const CHANGE_OVERHEAD_BYTES: u64 = 8;
 
+/// What a deletion adds to `removed_bytes`, for the name and descriptor in objects.
+const STREAM_OVERHEAD_BYTES: u64 = 64;
+
 /// The group state that an entry for the stream `name` changes, and the entry's effects so far.
 pub(crate) struct Transition<'a> {
     pub header: &'a mut GroupHeader,
@@ -88,6 +91,7 @@ impl Transition<'_> {
         stream.tail_offset =
             stream.tail_offset.checked_add(data.len() as u64).expect("appends are checked against the limit");
         self.header.open_byte_count += data.len() as u64 + CHANGE_OVERHEAD_BYTES;
+        self.header.written_bytes += data.len() as u64;
         self.is_row_changed = true;
         let descriptor = self.buffers.extend_run(stream.last_buffer, data);
         descriptor.lifecycle = stream.lifecycle;
@@ -98,6 +102,7 @@ impl Transition<'_> {
         let segment_id = self.header.open_segment;
         self.header.open_since.get_or_insert(self.time.earliest);
         if let Some(page) = stream.extents.add_segment(stream.tail_offset, segment_id) {
+            stream.has_extent_pages = true;
             let prefix = keys::build_extent_prefix(stream.stream_id);
             self.writes.put_row(&keys::build_page_key(prefix, page.end, segment_id), &page);
         }
@@ -119,6 +124,7 @@ impl Transition<'_> {
             indexed_time: 0,
             stream_sequence: None,
             extents: SegmentIndex::default(),
+            has_extent_pages: false,
             producers: SmallVec::new(),
             last_run_offset: None,
             last_buffer: 0,
@@ -133,9 +139,10 @@ impl Transition<'_> {
     fn trim_stream(&mut self, stream: &mut StreamRow, token: OffsetToken) -> Result<Outcome, Rejection> {
         let start_offset = stream.resolve_token(token)?;
         if start_offset > stream.lifecycle.start_offset {
+            let range = stream.lifecycle.start_offset..start_offset;
             stream.lifecycle.start_offset = start_offset;
             self.record_change(stream, &[]);
-            self.add_tombstone(stream, TombstoneKind::Trimmed { name: self.name.clone(), start_offset });
+            self.add_tombstone(stream, range.end - range.start, TombstoneKind::Trimmed { range });
         }
         Ok(Outcome::Trimmed(stream.get_info()))
     }
@@ -152,7 +159,10 @@ impl Transition<'_> {
     fn remove_stream(&mut self, row: &mut Option<StreamRow>) {
         let mut stream = row.take().expect("only an existing stream is removed");
         self.record_change(&mut stream, &[]).is_deleted = true;
-        self.add_tombstone(&stream, TombstoneKind::Deleted);
+        self.header.written_bytes += STREAM_OVERHEAD_BYTES;
+        let byte_count = stream.tail_offset - stream.lifecycle.start_offset + STREAM_OVERHEAD_BYTES;
+        let kind = TombstoneKind::Deleted { has_spilled_rows: stream.has_spilled_rows() };
+        self.add_tombstone(&stream, byte_count, kind);
         self.writes.delete_row(&stream.build_expiry_key());
         self.header.stream_count -= 1;
         self.event = Some((stream.stream_id, TailEvent::Deleted));
@@ -164,12 +174,13 @@ impl Transition<'_> {
         self.is_row_changed = true;
     }
 
-    /// Replaces any earlier tombstone of `stream` in the open segment, which covers no more than this one.
-    fn add_tombstone(&mut self, stream: &StreamRow, kind: TombstoneKind) {
+    fn add_tombstone(&mut self, stream: &StreamRow, byte_count: u64, kind: TombstoneKind) {
         let (segment_id, stream_id) = (self.header.open_segment, stream.stream_id);
         let extents = stream.extents.clone();
-        let tombstone = Tombstone { segment_id, stream_id, time: self.time.earliest, kind, extents };
-        self.writes.put_row(&keys::build_tombstone_key(segment_id, stream_id), &tombstone);
+        let tombstone =
+            Tombstone { segment_id, stream_id, time: self.time.earliest, byte_count, kind, extents };
+        self.writes.put_row(&tombstone.build_key(), &tombstone);
+        self.header.removed_bytes += byte_count;
     }
 }
 

@@ -1,18 +1,22 @@
 //! One cluster's objects: their paths, and single requests with deadlines.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{self, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
 
-const PUT_BASE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The transfer rate below which a PUT times out.
-const MIN_PUT_BYTES_PER_SECOND: u64 = 128 << 10;
+const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The transfer rate below which a request for a whole object times out.
+const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
+/// S3's limit for one LIST response, and for one batch DELETE.
+pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
 
 /// Returns an object's path. Within a group and an epoch, paths sort like their keys.
 pub fn format_object_path(cluster_id: ClusterId, group: GroupId, key: ObjectKey) -> Path {
@@ -20,7 +24,25 @@ pub fn format_object_path(cluster_id: ClusterId, group: GroupId, key: ObjectKey)
     Path::from(format!("{cluster_id}/{epoch}/{group}/{term:016x}-{attempt:016x}"))
 }
 
-/// A request failed. A PUT may have taken effect, or may take effect later.
+/// Reverses [`format_object_path`]. Returns `None` for any path that it does not produce.
+pub fn parse_object_path(path: &Path) -> Option<(ClusterId, GroupId, ObjectKey)> {
+    let parse_hexadecimal = |text| u64::from_str_radix(text, 16).ok();
+    let [cluster_id, epoch, group, name] = path.as_ref().split('/').collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    let (term, attempt) = name.split_once('-')?;
+    let (term, attempt) = (parse_hexadecimal(term)?, parse_hexadecimal(attempt)?);
+    let key = ObjectKey { epoch: epoch.parse().ok()?, term, attempt };
+    let (cluster_id, group) = (ClusterId(parse_hexadecimal(cluster_id)?), GroupId(group.parse().ok()?));
+    (format_object_path(cluster_id, group, key) == *path).then_some((cluster_id, group, key))
+}
+
+/// Returns the timeout of a request that transfers `byte_count` bytes.
+pub(crate) fn get_transfer_timeout(byte_count: u64) -> Duration {
+    BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
+}
+
+/// A request failed. A PUT or DELETE may have taken effect, or may take effect later.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum RequestError {
     #[error("no response within {0:?}")]
@@ -35,17 +57,43 @@ impl RequestError {
     }
 }
 
+#[derive(Default)]
+struct Attempts {
+    /// Shared by all groups. A term of a group has one leader and one process run, so keys never repeat.
+    last_attempt: u64,
+    live: BTreeSet<(GroupId, u64)>,
+}
+
+/// The key of an upload that may still be committed. The sweep keeps its fence below it until the drop.
+pub(crate) struct LiveKey<'a> {
+    pub key: ObjectKey,
+    group: GroupId,
+    bucket: &'a Bucket,
+}
+
+impl Drop for LiveKey<'_> {
+    fn drop(&mut self) {
+        self.bucket.attempts.lock().live.remove(&(self.group, self.key.attempt));
+    }
+}
+
+/// Consecutive objects of one group and epoch, in ascending order of key.
+pub(crate) struct ListPage {
+    pub objects: Vec<(ObjectKey, u64)>,
+    /// Where the next page starts. Absent at the end.
+    pub next_offset: Option<Path>,
+}
+
 /// The part of the object store that belongs to one cluster.
 pub(crate) struct Bucket {
-    store: Arc<dyn ObjectStore>,
-    cluster_id: ClusterId,
-    /// Shared by all groups. A term of a group has one leader and one process run, so keys never repeat.
-    next_attempt: AtomicU64,
+    pub store: Arc<dyn ObjectStore>,
+    pub cluster_id: ClusterId,
+    attempts: Mutex<Attempts>,
 }
 
 impl Bucket {
     pub fn new(store: Arc<dyn ObjectStore>, cluster_id: ClusterId) -> Self {
-        Self { store, cluster_id, next_attempt: AtomicU64::new(1) }
+        Self { store, cluster_id, attempts: Mutex::default() }
     }
 
     /// Uploads `bytes` under a key that has never been used, and returns that key.
@@ -55,12 +103,23 @@ impl Bucket {
         epoch: u32,
         term: Term,
         bytes: Bytes,
-    ) -> Result<ObjectKey, RequestError> {
-        let key = ObjectKey { epoch, term, attempt: self.next_attempt.fetch_add(1, Ordering::Relaxed) };
-        let path = format_object_path(self.cluster_id, group, key);
-        let timeout = PUT_BASE_TIMEOUT + Duration::from_secs(bytes.len() as u64 / MIN_PUT_BYTES_PER_SECOND);
-        send_request(timeout, self.store.put(&path, bytes.into())).await?;
-        Ok(key)
+    ) -> Result<LiveKey<'_>, RequestError> {
+        let live_key = {
+            let attempts = &mut *self.attempts.lock();
+            attempts.last_attempt += 1;
+            attempts.live.insert((group, attempts.last_attempt));
+            LiveKey { key: ObjectKey { epoch, term, attempt: attempts.last_attempt }, group, bucket: self }
+        };
+        let path = format_object_path(self.cluster_id, group, live_key.key);
+        send_request(get_transfer_timeout(bytes.len() as u64), self.store.put(&path, bytes.into())).await?;
+        Ok(live_key)
+    }
+
+    /// Returns the highest attempt number below all of the group's current and future uploads.
+    pub fn get_last_finished_attempt(&self, group: GroupId) -> u64 {
+        let attempts = self.attempts.lock();
+        let oldest_live = attempts.live.range((group, 0)..=(group, u64::MAX)).next();
+        oldest_live.map_or(attempts.last_attempt, |(_, attempt)| attempt - 1)
     }
 
     /// Returns unverified bytes of an object.
@@ -74,9 +133,57 @@ impl Bucket {
         let path = format_object_path(self.cluster_id, group, key);
         send_request(timeout, self.store.get_range(&path, byte_range)).await
     }
+
+    /// Succeeds only if none of `keys` exists afterwards.
+    pub async fn delete_objects(&self, group: GroupId, keys: &[ObjectKey]) -> Result<(), RequestError> {
+        let paths: Vec<_> =
+            keys.iter().map(|&key| Ok(format_object_path(self.cluster_id, group, key))).collect();
+        // Every result is consumed, so that one failing key does not keep the others.
+        let results = self.store.delete_stream(stream::iter(paths).boxed());
+        let request = results.fold(Ok(()), async |outcome, result| match result {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => outcome,
+            Err(error) => Err(error),
+        });
+        send_request(3 * BASE_TIMEOUT, request).await
+    }
+
+    /// Lists about one response's worth of objects after `offset`. Foreign files are omitted.
+    pub async fn list_objects(
+        &self,
+        group: GroupId,
+        epoch: u32,
+        offset: Option<&Path>,
+    ) -> Result<ListPage, RequestError> {
+        let prefix = Path::from(format!("{}/{epoch}/{group}", self.cluster_id));
+        let mut listing = match offset {
+            Some(offset) => self.store.list_with_offset(Some(&prefix), offset),
+            None => self.store.list(Some(&prefix)),
+        };
+        let request = async {
+            let mut entries: Vec<ObjectMeta> =
+                listing.by_ref().take(MAX_KEYS_PER_REQUEST).try_collect().await?;
+            let is_full = entries.len() == MAX_KEYS_PER_REQUEST;
+            // A local directory lists in any order, so its first entries are not a page.
+            if is_full && !entries.is_sorted_by_key(|entry| &entry.location) {
+                entries.extend(listing.try_collect::<Vec<_>>().await?);
+                return Ok((entries, None));
+            }
+            let next_offset = entries.last().filter(|_| is_full).map(|entry| entry.location.clone());
+            Ok((entries, next_offset))
+        };
+        let (entries, next_offset) = send_request(3 * BASE_TIMEOUT, request).await?;
+        let parse_entry = |entry: &ObjectMeta| {
+            let (cluster_id, entry_group, key) = parse_object_path(&entry.location)?;
+            ((cluster_id, entry_group, key.epoch) == (self.cluster_id, group, epoch))
+                .then_some((key, entry.size))
+        };
+        let mut objects: Vec<_> = entries.iter().filter_map(parse_entry).collect();
+        objects.sort_unstable();
+        Ok(ListPage { objects, next_offset })
+    }
 }
 
-async fn send_request<T>(
+pub(crate) async fn send_request<T>(
     timeout: Duration,
     request: impl Future<Output = object_store::Result<T>>,
 ) -> Result<T, RequestError> {

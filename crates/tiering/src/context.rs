@@ -4,11 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 use tailwater_replica_store::ReplicaStore;
 use tailwater_types::{BlockingExecutor, ClusterId};
+use tokio::time::Instant;
 
-use crate::TieringMetrics;
+use crate::backoff::Backoff;
 use crate::bucket::Bucket;
+use crate::{LifecycleConfig, TieringMetrics};
+
+const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// Limits and intervals. None of them affects safety.
 #[derive(Debug, Clone)]
@@ -22,6 +28,12 @@ pub struct TieringConfig {
     pub upload_budget_bytes: usize,
     /// Most uploads in flight.
     pub max_concurrent_uploads: usize,
+    /// When stored data is merged and removed.
+    pub lifecycle: LifecycleConfig,
+    /// Memory for merging and erasure. A merged object has at most three eighths of this size.
+    pub compaction_budget_bytes: usize,
+    /// Objects merge up to this size.
+    pub max_merged_bytes: u64,
     /// Memory for cached object footers.
     pub footer_cache_bytes: usize,
     /// Most GET requests in flight.
@@ -39,6 +51,9 @@ impl Default for TieringConfig {
             seal_bytes: 8 << 20,
             upload_budget_bytes: 128 << 20,
             max_concurrent_uploads: 128,
+            lifecycle: LifecycleConfig::default(),
+            compaction_budget_bytes: 64 << 20,
+            max_merged_bytes: 16 << 20,
             footer_cache_bytes: 16 << 20,
             max_concurrent_gets: 128,
             cold_read_timeout: Duration::from_secs(8),
@@ -56,6 +71,9 @@ pub struct TieringContext {
     pub(crate) replicas: Arc<ReplicaStore>,
     pub(crate) executor: Arc<dyn BlockingExecutor>,
     pub(crate) metrics: TieringMetrics,
+    /// Delays the retries of background requests.
+    pub(crate) backoff: Backoff,
+    pub(crate) next_warning: Mutex<Option<Instant>>,
 }
 
 impl TieringContext {
@@ -68,7 +86,9 @@ impl TieringContext {
         executor: Arc<dyn BlockingExecutor>,
     ) -> Arc<Self> {
         let bucket = Bucket::new(object_store, cluster_id);
-        Arc::new(Self { config, bucket, replicas, executor, metrics: TieringMetrics::default() })
+        let backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed);
+        let (metrics, next_warning) = Default::default();
+        Arc::new(Self { config, bucket, replicas, executor, metrics, backoff, next_warning })
     }
 
     /// Returns the counters.

@@ -1,4 +1,4 @@
-//! Moves sealed segments to object storage, and reads stored bytes from either tier.
+//! Moves sealed segments to object storage, reads stored bytes from either tier, and removes old ones.
 //!
 //! A node builds one [`TieringContext`], runs [`run_tiering`] for the groups that it leads, and serves
 //! reads that are not in shard memory through a [`StoredReader`].
@@ -10,17 +10,22 @@
 mod backend;
 mod backoff;
 mod bucket;
+mod budget;
 mod context;
 mod flush;
 mod host;
+mod maintenance;
 mod metrics;
+mod phase;
 mod read;
 mod scheduler;
+mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
-pub use bucket::format_object_path;
+pub use bucket::{format_object_path, parse_object_path};
 pub use context::{TieringConfig, TieringContext};
 pub use host::{LedGroup, ProposalResult, TieringHost};
+pub use maintenance::LifecycleConfig;
 pub use metrics::{Counter, TieringMetrics};
 pub use object_store::ObjectStore;
 pub use read::{StoredReadError, StoredReader};

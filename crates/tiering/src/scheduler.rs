@@ -15,18 +15,20 @@ use tokio::time::{Instant, sleep};
 
 use crate::flush::{SealPolicy, SealTimer, Uploader};
 use crate::host::propose_command;
+use crate::maintenance::Maintenance;
 use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A checkpoint costs several fsyncs, so requests are limited even with a short `flush_interval`.
 const MIN_CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 
-/// Seals, uploads and commits the segments of every group that `host` leads. Never returns.
+/// Tiers and maintains the stored data of every group that `host` leads. Never returns.
 ///
 /// Dropping the future cancels all its work. Signing an upload hashes the whole object on the polling
 /// thread, so a production node should not poll this future on a worker thread.
 pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
     let uploader = Uploader::new(context.clone());
+    let maintenance = Maintenance::new(context.clone());
     let mut scheduler = Scheduler::new(&context, Duration::from_millis(host.get_time().earliest));
     let mut running_jobs = FuturesUnordered::new();
     loop {
@@ -46,7 +48,7 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
             }
         };
         for job in scheduler.plan_jobs(&led_groups) {
-            let (future, abort_handle) = abortable(run_job(&host, &context, &uploader, job));
+            let (future, abort_handle) = abortable(run_job(&host, &context, &uploader, &maintenance, job));
             scheduler.start_job(job, abort_handle);
             running_jobs.push(future);
         }
@@ -60,6 +62,8 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
 enum JobKind {
     Seal,
     Upload,
+    /// Runs until the leadership ends.
+    Maintain,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -73,6 +77,7 @@ async fn run_job(
     host: &impl TieringHost,
     context: &TieringContext,
     uploader: &Uploader,
+    maintenance: &Maintenance,
     job: Job,
 ) -> (Job, SegmentId) {
     let next_segment = match job.kind {
@@ -83,7 +88,11 @@ async fn run_job(
             context.metrics.seals.add(sealed_count);
             SegmentId(segment_id.0 + sealed_count)
         }
-        JobKind::Upload => uploader.upload_backlog(host, job.led_group).await,
+        JobKind::Upload => Box::pin(uploader.upload_backlog(host, job.led_group)).await,
+        JobKind::Maintain => {
+            maintenance.maintain_group(host, job.led_group).await;
+            SegmentId::default()
+        }
     };
     (job, next_segment)
 }
@@ -113,6 +122,7 @@ struct GroupState {
     seal_timer: SealTimer,
     seal: JobSlot,
     upload: JobSlot,
+    maintenance: JobSlot,
     last_poll_index: u64,
 }
 
@@ -163,6 +173,9 @@ impl<'a> Scheduler<'a> {
             {
                 jobs.push(Job { kind: JobKind::Seal, led_group });
             }
+            if state.maintenance.running.is_none() {
+                jobs.push(Job { kind: JobKind::Maintain, led_group });
+            }
             let first_segment = status.first_uncommitted_segment;
             if first_segment < status.open_segment && state.upload.can_start(first_segment) {
                 if crate::flush::is_checkpointed(self.context, group, first_segment) {
@@ -182,6 +195,7 @@ impl<'a> Scheduler<'a> {
         match job.kind {
             JobKind::Seal => &mut state.seal,
             JobKind::Upload => &mut state.upload,
+            JobKind::Maintain => &mut state.maintenance,
         }
     }
 

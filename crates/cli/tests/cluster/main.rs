@@ -6,6 +6,7 @@ mod catch_up;
 mod commands;
 mod dev;
 mod http2;
+mod lifecycle;
 mod main_job;
 mod recovery;
 mod stream_commands;

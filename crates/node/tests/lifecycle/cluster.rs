@@ -127,6 +127,7 @@ impl Launcher {
             worker_count: self.worker_count,
             memory_budget_bytes: 256 << 20,
             hot_budget_bytes: 1 << 30,
+            lifecycle: Default::default(),
             flush_interval: Duration::from_secs(2),
             hot_retention: Duration::ZERO,
             wal_file_bytes: 64 << 10,

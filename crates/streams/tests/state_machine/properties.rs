@@ -151,7 +151,8 @@ fn apply_log(replica: &mut Replica, log: &[LogRecord], checkpoint_rate: f64, ran
 
 /// Checks that the runs alone describe every stream, and that tombstones lead to all runs of deleted ones.
 fn check_saved_state(saved: &SavedState, model: &Model) {
-    let tombstones = list_tombstones(&saved.rows, Default::default(), usize::MAX).unwrap();
+    let tombstones =
+        list_tombstones(&saved.rows, SegmentId(0)..SegmentId(u64::MAX), None, usize::MAX).unwrap();
     for stream_id in (1..=model.last_stream_id).map(StreamId) {
         let runs = saved.runs.range((stream_id, SegmentId(0))..(stream_id, SegmentId(u64::MAX)));
         let descriptor = StreamDescriptor::decode(&runs.clone().next_back().unwrap().1.descriptor).unwrap();
@@ -164,13 +165,15 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
             assert_eq!(descriptor.lifecycle.close_reason, info.close_reason);
         } else {
             let tombstone = tombstones.iter().rfind(|tombstone| tombstone.stream_id == stream_id).unwrap();
-            assert_eq!(tombstone.kind, TombstoneKind::Deleted);
+            assert!(matches!(tombstone.kind, TombstoneKind::Deleted { .. }));
             let expected_segments: Vec<_> = runs.map(|(&(_, segment_id), _)| segment_id).collect();
             assert_eq!(list_tombstone_segments(&saved.rows, tombstone).unwrap(), expected_segments);
         }
     }
-    let end_of_time = QuorumTime { earliest: u64::MAX, spread_ms: 0 };
-    let mut indexed_names = list_expiry_candidates(&saved.rows, end_of_time, 0, usize::MAX).unwrap();
+    let list_index =
+        |index| list_expiry_candidates(&saved.rows, index, Default::default(), u64::MAX, usize::MAX).unwrap();
+    let candidates = [ExpiryIndex::Deadline, ExpiryIndex::Retention].into_iter().flat_map(list_index);
+    let mut indexed_names: Vec<_> = candidates.map(|(_, name)| name).collect();
     indexed_names.sort();
     assert!(indexed_names.iter().eq(model.streams.keys()));
     assert_eq!(saved.header.as_ref().unwrap().stream_count, model.streams.len() as u64);

@@ -77,7 +77,6 @@ fn commit_only_the_next_sealed_segments_above_the_fence() {
         (Command::CommitObject(build_object(TERM, 0, 0, 3)), REJECTED),
         (Command::CommitObject(first), ACCEPTED),
         (Command::CommitObject(first), REJECTED),
-        (Command::CommitObject(build_object(TERM, 0, 2, 2)), REJECTED),
         (Command::CommitObject(build_object(TERM, 1, 2, 1)), REJECTED),
         (raise_fence(TERM + 1, 0), REJECTED),
         (raise_fence(TERM, 5), ACCEPTED),
@@ -132,7 +131,7 @@ fn locate_trimmed_segments_and_refuse_trimmed_ranges() {
     replica.execute_command(build_command("a", None, Operation::Trim(token)));
     replica.write_checkpoint();
     let rows = &replica.saved.rows;
-    let tombstone = &list_tombstones(rows, Default::default(), 1).unwrap()[0];
+    let tombstone = &list_tombstones(rows, SegmentId(0)..SegmentId(u64::MAX), None, 1).unwrap()[0];
     assert_eq!(list_tombstone_segments(rows, tombstone).unwrap(), Vec::from_iter((0..=20).map(SegmentId)));
     let locate = |stream_id, range| locate_range(rows, &parse_name("a"), StreamId(stream_id), range).unwrap();
     assert_eq!(locate(1, 41..43), Some(vec![(SegmentId(20), 41..42), (SegmentId(21), 42..43)]));
@@ -217,7 +216,10 @@ fn move_the_expiry_index_row_on_expire_but_not_on_append() {
     let count_candidates = |replica: &mut Replica, elapsed_ms| {
         replica.write_checkpoint();
         replica.time.earliest += elapsed_ms;
-        list_expiry_candidates(&replica.saved.rows, replica.time, 1000, 10).unwrap().len()
+        let last_time = replica.time.earliest - 1000;
+        list_expiry_candidates(&replica.saved.rows, ExpiryIndex::Retention, Default::default(), last_time, 10)
+            .unwrap()
+            .len()
     };
     assert_eq!(count_candidates(&mut replica, 999), 0);
     append_bytes(&mut replica, "a", b"x", None);

@@ -10,9 +10,7 @@ use tailwater_streams::TieringStatus;
 use tailwater_types::{GroupId, SegmentId};
 
 use crate::TieringConfig;
-
-/// 2^32 divided by the golden ratio. Its multiples spread any arithmetic sequence of group IDs.
-const PHASE_MULTIPLIER: u32 = 0x9e37_79b9;
+use crate::phase::get_phase_delay;
 
 /// The age deadline of one group's open segment.
 #[derive(Debug, Default)]
@@ -20,13 +18,13 @@ pub(crate) struct SealTimer(Option<(SegmentId, Duration)>);
 
 /// The size and age limits of open segments.
 pub(crate) struct SealPolicy {
-    interval_ms: u128,
+    interval: Duration,
     seal_bytes: u64,
 }
 
 impl SealPolicy {
     pub fn new(config: &TieringConfig) -> Self {
-        Self { interval_ms: config.flush_interval.as_millis().max(1), seal_bytes: config.seal_bytes }
+        Self { interval: config.lifecycle.limit_wait(config.flush_interval), seal_bytes: config.seal_bytes }
     }
 
     /// Returns whether the open segment should be sealed, and starts `timer` for a new segment.
@@ -48,9 +46,7 @@ impl SealPolicy {
 
     /// Returns the group's first phase point after `now`.
     fn get_deadline(&self, group: GroupId, now: Duration) -> Duration {
-        let phase_ms = (u128::from(group.0.wrapping_mul(PHASE_MULTIPLIER)) * self.interval_ms) >> 32;
-        let remaining_ms = self.interval_ms - (now.as_millis() + phase_ms) % self.interval_ms;
-        now.saturating_add(Duration::from_millis(remaining_ms.try_into().unwrap_or(u64::MAX)))
+        now.saturating_add(get_phase_delay(group, self.interval, now))
     }
 }
 

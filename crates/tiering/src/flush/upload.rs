@@ -3,104 +3,90 @@
 //! An upload keeps its permits while it retries. During an outage the other groups therefore wait in
 //! the semaphores' queues, where they use no CPU, and pick up all their sealed segments afterwards.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use parking_lot::Mutex;
+use futures::stream::{self, StreamExt};
 use tailwater_streams::Command;
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep};
+use tokio::sync::SemaphorePermit;
+use tokio::time::sleep;
 
 use super::encode::{EncodedObject, encode_object, is_checkpointed};
-use crate::backoff::Backoff;
+use crate::budget::{ConcurrencyLimit, MemoryBudget, Reservation};
 use crate::host::propose_command;
+use crate::transfer::MAX_PUT_ATTEMPTS;
 use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
 
-const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// After this many failures an upload releases its permits, so that it cannot starve other groups.
-const MAX_PUT_ATTEMPTS: u32 = 16;
 const MAX_COMMIT_ATTEMPTS: u32 = 3;
-const WARNING_INTERVAL: Duration = Duration::from_secs(10);
-/// The memory that one permit of [`Uploader::memory`] stands for.
-const PERMIT_BYTES: usize = 1024;
-const MIN_BUDGET_BYTES: usize = 8 * PERMIT_BYTES;
+/// A group's uploads overlap, so that a hot group is not limited to one object for each round trip.
+const MAX_UPLOADS_PER_GROUP: usize = 8;
+const MIN_BUDGET_BYTES: usize = 8 << 10;
+
+/// An encoded object, with its share of the node's limits.
+struct PendingUpload<'a> {
+    object: EncodedObject,
+    _permits: (SemaphorePermit<'a>, Reservation),
+}
 
 /// Runs the uploads of all groups.
 pub(crate) struct Uploader {
     context: Arc<TieringContext>,
-    requests: Semaphore,
-    memory: Arc<Semaphore>,
+    requests: ConcurrencyLimit,
+    memory: MemoryBudget,
     object_target_bytes: usize,
-    backoff: Backoff,
-    next_warning: Mutex<Instant>,
 }
 
 impl Uploader {
     pub fn new(context: Arc<TieringContext>) -> Self {
-        let config = &context.config;
-        let budget_bytes = config.upload_budget_bytes.clamp(MIN_BUDGET_BYTES, u32::MAX as usize);
+        let budget_bytes = context.config.upload_budget_bytes.max(MIN_BUDGET_BYTES);
         Self {
-            requests: Semaphore::new(config.max_concurrent_uploads.max(1)),
-            memory: Arc::new(Semaphore::new(budget_bytes / PERMIT_BYTES)),
+            requests: ConcurrencyLimit::new(context.config.max_concurrent_uploads),
+            memory: MemoryBudget::new(budget_bytes),
             object_target_bytes: budget_bytes / 8,
-            backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
-            next_warning: Mutex::new(Instant::now()),
             context,
         }
     }
 
-    /// Uploads until no checkpointed segment is left or a step fails.
+    /// Uploads until no checkpointed segment is left or a step fails. Commits are in segment order.
     /// Returns the first segment that is not known to be committed.
     pub async fn upload_backlog(&self, host: &impl TieringHost, led_group: LedGroup) -> SegmentId {
+        let context = &*self.context;
         let mut next_segment = led_group.status.first_uncommitted_segment;
-        while is_checkpointed(&self.context, led_group.group, next_segment) {
-            let Some(descriptor) = self.upload_object(led_group, next_segment).await else {
-                sleep(self.backoff.draw_delay(MAX_PUT_ATTEMPTS)).await;
-                break;
-            };
-            if !self.commit_object(host, led_group, descriptor).await {
-                self.context.metrics.commit_failures.add(1);
-                sleep(self.backoff.draw_delay(MAX_COMMIT_ATTEMPTS + 1)).await;
-                break;
+        let mut failure_count = 0;
+        {
+            // `None` ends the stream after a failure.
+            let encodings = stream::unfold(Some(next_segment), async |first_segment| {
+                let first_segment =
+                    first_segment.filter(|&id| is_checkpointed(context, led_group.group, id))?;
+                let upload = self.encode_within_budget(led_group.group, first_segment).await;
+                let next_segment =
+                    upload.as_ref().map(|upload| SegmentId(upload.object.identity.last_segment.0 + 1));
+                Some((upload, next_segment))
+            });
+            let uploads = encodings.map(async |upload| {
+                let upload = upload?;
+                context.upload_object(led_group, upload.object.identity, &upload.object.segment).await.ok()
+            });
+            let mut uploads = pin!(uploads.buffered(MAX_UPLOADS_PER_GROUP));
+            while let Some(result) = uploads.next().await {
+                let Some(uploaded) = result else {
+                    failure_count = MAX_PUT_ATTEMPTS;
+                    break;
+                };
+                if !self.commit_object(host, led_group, uploaded.descriptor).await {
+                    context.metrics.commit_failures.add(1);
+                    failure_count = MAX_COMMIT_ATTEMPTS + 1;
+                    break;
+                }
+                context.metrics.commits.add(1);
+                next_segment = SegmentId(uploaded.descriptor.last_segment.0 + 1);
             }
-            self.context.metrics.commits.add(1);
-            next_segment = SegmentId(descriptor.last_segment.0 + 1);
+        }
+        if failure_count > 0 {
+            sleep(context.backoff.draw_delay(failure_count)).await;
         }
         next_segment
-    }
-
-    async fn upload_object(&self, led_group: LedGroup, first_segment: SegmentId) -> Option<ObjectDescriptor> {
-        let LedGroup { group, term, status } = led_group;
-        let TieringContext { bucket, metrics, .. } = &*self.context;
-        let _request_permit = self.requests.acquire().await.expect("the semaphore is never closed");
-        let (EncodedObject { identity, segment }, _memory_permit) =
-            self.encode_within_budget(group, first_segment).await?;
-        for attempt in 1..=MAX_PUT_ATTEMPTS {
-            match bucket.put_object(group, status.epoch, term, segment.bytes.clone()).await {
-                Ok(key) => {
-                    metrics.uploads.add(1);
-                    metrics.uploaded_bytes.add(segment.byte_count);
-                    return Some(ObjectDescriptor {
-                        key,
-                        first_segment,
-                        last_segment: identity.last_segment,
-                        byte_count: segment.byte_count,
-                        footer_byte_count: segment.footer_byte_count,
-                        footer_checksum: segment.footer_checksum,
-                    });
-                }
-                Err(error) => {
-                    metrics.upload_failures.add(1);
-                    if self.take_warning_permit() {
-                        tracing::warn!(%group, attempt, %error, "upload failed; retrying");
-                    }
-                    sleep(self.backoff.draw_delay(attempt)).await;
-                }
-            }
-        }
-        None
     }
 
     /// Reserves memory for the input and the output of the encoder, then keeps only the object's share.
@@ -108,17 +94,16 @@ impl Uploader {
         &self,
         group: GroupId,
         first_segment: SegmentId,
-    ) -> Option<(EncodedObject, OwnedSemaphorePermit)> {
+    ) -> Option<PendingUpload<'_>> {
         let (context, target_bytes) = (self.context.clone(), self.object_target_bytes);
-        let reservation = self.memory.clone().acquire_many_owned((2 * target_bytes / PERMIT_BYTES) as u32);
-        let permit = reservation.await.expect("the semaphore is never closed");
-        // The task owns the permit, because it continues if this future is cancelled.
-        let task = move || (encode_object(&context, group, first_segment, target_bytes), permit);
+        let request_permit = self.requests.acquire_slot().await;
+        let reservation = self.memory.reserve_bytes(2 * target_bytes).await;
+        // The task owns the reservation, because it continues if this future is cancelled.
+        let task = move || (encode_object(&context, group, first_segment, target_bytes), reservation);
         match self.context.executor.run(Priority::Background, task).await {
-            (Ok(object), mut permit) => {
-                let used_count = object.segment.bytes.len().div_ceil(PERMIT_BYTES);
-                drop(permit.split(permit.num_permits().saturating_sub(used_count)));
-                Some((object, permit))
+            (Ok(object), mut reservation) => {
+                reservation.shrink_to(object.segment.bytes.len());
+                Some(PendingUpload { object, _permits: (request_permit, reservation) })
             }
             (Err(error), _) => {
                 self.context.metrics.local_read_failures.add(1);
@@ -140,18 +125,9 @@ impl Uploader {
                 ProposalResult::Accepted => return true,
                 ProposalResult::Rejected => return false,
                 // The state machine rejects a duplicate, so proposing again is safe and saves an upload.
-                ProposalResult::Unknown => sleep(self.backoff.draw_delay(attempt)).await,
+                ProposalResult::Unknown => sleep(self.context.backoff.draw_delay(attempt)).await,
             }
         }
         false
-    }
-
-    fn take_warning_permit(&self) -> bool {
-        let mut next_warning = self.next_warning.lock();
-        let is_due = Instant::now() >= *next_warning;
-        if is_due {
-            *next_warning = Instant::now() + WARNING_INTERVAL;
-        }
-        is_due
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
-use tailwater_segment::{Footer, SegmentError, SegmentIdentity};
+use tailwater_segment::{Footer, SegmentError};
 use tailwater_streams::ReceiptQuery;
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, StreamId, StreamOffset};
 use tokio::sync::Semaphore;
@@ -16,6 +16,7 @@ use tokio::time::{sleep, timeout};
 use super::footer_cache::FooterCache;
 use super::local::LocalReader;
 use crate::backoff::Backoff;
+use crate::transfer::decode_footer;
 use crate::{StoredReadError, TieringContext};
 
 /// An object of at most this size is fetched together with its footer, which saves a round trip.
@@ -213,18 +214,4 @@ impl ColdReader {
             Err(error) => error,
         }
     }
-}
-
-/// Accepts only the footer that the manifest entry names. That footer authenticates every block.
-fn decode_footer(
-    group: GroupId,
-    descriptor: &ObjectDescriptor,
-    suffix: &[u8],
-) -> Result<Footer, SegmentError> {
-    let ObjectDescriptor { first_segment, last_segment, footer_checksum, .. } = *descriptor;
-    let footer = Footer::decode_expected(suffix, SegmentIdentity { group, first_segment, last_segment })?;
-    if footer.get_checksum() != footer_checksum {
-        return Err(SegmentError::Checksum { expected: footer_checksum, actual: footer.get_checksum() });
-    }
-    Ok(footer)
 }

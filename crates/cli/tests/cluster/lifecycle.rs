@@ -1,0 +1,97 @@
+//! Merging, expiry, erasure and the orphan sweep on real processes.
+
+use std::fs;
+use std::path::Path;
+
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+
+use crate::support::{
+    BINARY_TYPE, RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
+    create_stream_per_group, generate_bytes, send_with_retries, start_cluster, sum_metric, wait_until_tiered,
+};
+
+const ALL_NODES: &[usize] = &[0, 1, 2];
+/// The bucket's objects that belong to no group.
+const METADATA_OBJECT_COUNT: u64 = 0;
+
+pub fn build_lifecycle_options() -> ClusterOptions {
+    build_tiering_options()
+        .with_setting("tiering.compaction_interval", "500ms")
+        .with_setting("tiering.gc_interval", "500ms")
+        .with_setting("tiering.gc_grace", "0s")
+}
+
+/// Returns whether any file below `directory` has `bytes`. Incompressible bytes are stored verbatim.
+fn contains_bytes(directory: &Path, bytes: &[u8]) -> bool {
+    fs::read_dir(directory).into_iter().flatten().flatten().any(|entry| match fs::read(entry.path()) {
+        Ok(content) => memchr::memmem::find(&content, bytes).is_some(),
+        Err(_) => contains_bytes(&entry.path(), bytes),
+    })
+}
+
+fn wait_until_object_count(cluster: &TestCluster, count: usize) {
+    wait_until(&format!("the groups have {count} objects"), || {
+        cluster.get_store_stats().object_count == count as u64 + METADATA_OBJECT_COUNT
+    });
+}
+
+#[test]
+fn merge_objects_then_empty_the_bucket_under_store_faults() {
+    let mut cluster = start_cluster(build_lifecycle_options());
+    cluster.set_store_faults(r#"{"error_rate":0.1,"ambiguous_error_rate":0.2,"corrupt_read_rate":0.05}"#);
+    let mut streams = create_stream_per_group(&cluster);
+    for node_index in 0..3 {
+        append_to_streams(&mut streams, node_index, 5000);
+        wait_until_tiered(&cluster, ALL_NODES);
+    }
+    cluster.kill_node(0);
+    wait_until_object_count(&cluster, streams.len());
+    cluster.restart_node(0);
+    cluster.wait_until_ready();
+    assert!(sum_metric(&cluster, ALL_NODES, "tailwater_tiering_merges_total") > 0.0);
+    assert_streams_read_back(&streams, &[1]);
+    streams.iter().for_each(|stream| stream.assert_retries_deduplicated(2));
+
+    for stream in &streams {
+        assert_eq!(send_with_retries("DELETE", stream.get_url(1), &[], &[]).status, 204);
+    }
+    wait_until_object_count(&cluster, 0);
+}
+
+#[test]
+fn erase_deleted_bytes_from_an_object_with_live_streams() {
+    let options = build_lifecycle_options().with_setting("streams.erasure_deadline", "30s");
+    let cluster = start_cluster(ClusterOptions { group_count: 1, ..options });
+    let mut streams = ["kept", "deleted"].map(|name| RecordedStream::create(&cluster, 0, name));
+    let secret = generate_bytes(7, 100_000);
+    streams[0].append_generated_bytes(0, 2 << 20);
+    streams[1].append_bytes(0, &secret);
+    wait_until_tiered(&cluster, ALL_NODES);
+    let store_directory = cluster.get_directory().join("object-store");
+    assert!(contains_bytes(&store_directory, &secret[50_000..50_064]));
+
+    assert_eq!(send_with_retries("DELETE", streams[1].get_url(0), &[], &[]).status, 204);
+    wait_until("no object has the bytes", || !contains_bytes(&store_directory, &secret[50_000..50_064]));
+    streams[0].assert_reads_back(1);
+}
+
+#[test]
+fn expire_streams_that_nobody_reads() {
+    let cluster = start_cluster(build_lifecycle_options().with_setting("streams.retention", "2s"));
+    let create_stream = |name, headers: &[_]| {
+        let url = cluster.get_stream_url(0, name);
+        assert_eq!(send_with_retries("PUT", &url, &[&[BINARY_TYPE], headers].concat(), b"text").status, 201);
+        url
+    };
+    let expired_urls = [create_stream("retention", &[]), create_stream("ttl", &[("stream-ttl", "1")])];
+    let kept_url = create_stream("kept", &[("stream-ttl", "3600")]);
+    wait_until("both streams have expired", || {
+        sum_metric(&cluster, ALL_NODES, "tailwater_tiering_expired_streams_total") == 2.0
+    });
+    for url in expired_urls {
+        assert_eq!(send_with_retries("GET", &url, &[], &[]).status, 404);
+    }
+    wait_until_tiered(&cluster, ALL_NODES);
+    wait_until_object_count(&cluster, 1);
+    assert_eq!(send_with_retries("GET", &kept_url, &[], &[]).body, b"text");
+}

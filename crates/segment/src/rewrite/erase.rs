@@ -1,0 +1,150 @@
+//! Removes streams, or their prefixes, from one object.
+//!
+//! Blocks that lose nothing are copied without recompression, so removing one conversation from a
+//! large object costs little CPU time.
+
+use std::sync::Arc;
+
+use tailwater_types::{SegmentId, StreamId, StreamOffset, codec};
+
+use super::{RewriteOutput, Rewriter, StoredSegment};
+use crate::footer::BlockEntry;
+use crate::record::{Record, add_checked, visit_records};
+use crate::{SegmentError, SegmentWriter};
+
+/// What to remove of one stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ErasureScope {
+    /// The bytes before this offset. Receipts remain.
+    Prefix(StreamOffset),
+    /// Everything, except that the object with this segment keeps the stream's name and descriptor.
+    AllButMarker(SegmentId),
+    /// Everything.
+    All,
+}
+
+/// One stream's garbage. Of two erasures of a stream, the greater one includes the other.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Erasure {
+    /// The stream.
+    pub stream_id: StreamId,
+    /// What to remove.
+    pub scope: ErasureScope,
+}
+
+/// Applies [`Erasure`]s to one object.
+#[derive(Debug)]
+pub struct Eraser {
+    input: StoredSegment,
+    erasures: Arc<Vec<Erasure>>,
+    writer: SegmentWriter,
+    next_block: usize,
+    is_changed: bool,
+}
+
+impl Eraser {
+    /// `erasures` must be in ascending order.
+    pub fn new(input: StoredSegment, erasures: Arc<Vec<Erasure>>) -> Self {
+        let mut writer = SegmentWriter::new(input.footer.get_identity());
+        writer.reserve_output(input.bytes.len());
+        Self { input, erasures, writer, next_block: 0, is_changed: false }
+    }
+
+    /// Returns the erasures of the streams `first..=last`.
+    fn find_erasures(&self, first: StreamId, last: StreamId) -> &[Erasure] {
+        let end = self.erasures.partition_point(|erasure| erasure.stream_id <= last);
+        let erasures = &self.erasures[..end];
+        &erasures[erasures.partition_point(|erasure| erasure.stream_id < first)..]
+    }
+
+    fn rewrite_block(&mut self, block: BlockEntry) -> Result<(), SegmentError> {
+        if !self.find_erasures(block.start.0, block.end.0).is_empty() {
+            let mut records = Vec::new();
+            self.input.decode_block(&block, &mut records)?;
+            let (retained_records, has_receipts) = self.filter_records(&records)?;
+            if retained_records != records {
+                self.is_changed = true;
+                if !retained_records.is_empty() {
+                    self.writer.add_block(BlockEntry { has_receipts, ..block }, &retained_records);
+                }
+                return Ok(());
+            }
+        }
+        self.writer.copy_block(block, self.input.get_frame(&block));
+        Ok(())
+    }
+
+    /// Returns the retained records, and whether they include receipts.
+    fn filter_records(&self, records: &[u8]) -> Result<(Vec<u8>, bool), SegmentError> {
+        let mut output = Vec::with_capacity(records.len());
+        let (mut previous_stream, mut has_receipts) = (StreamId(0), false);
+        visit_records(records, &mut |stream_id, record| {
+            let retained_record = match self.find_erasures(stream_id, stream_id).last() {
+                Some(erasure) => self.filter_record(record, erasure.scope)?,
+                None => Some(record),
+            };
+            if let Some(record) = retained_record {
+                if stream_id != previous_stream {
+                    let id_delta = stream_id.0 - previous_stream.0;
+                    codec::encode_into(&Record::Stream { id_delta }, &mut output);
+                    previous_stream = stream_id;
+                }
+                has_receipts |= matches!(record, Record::Receipts { .. });
+                codec::encode_into(&record, &mut output);
+            }
+            Ok(())
+        })?;
+        Ok((output, has_receipts))
+    }
+
+    fn filter_record<'a>(
+        &self,
+        record: Record<'a>,
+        scope: ErasureScope,
+    ) -> Result<Option<Record<'a>>, SegmentError> {
+        let identity = self.input.footer.get_identity();
+        let (first_offset, keeps_receipts) = match scope {
+            ErasureScope::Prefix(offset) => (offset, true),
+            ErasureScope::AllButMarker(segment)
+                if (identity.first_segment..=identity.last_segment).contains(&segment) =>
+            {
+                (StreamOffset::MAX, false)
+            }
+            ErasureScope::AllButMarker(_) | ErasureScope::All => return Ok(None),
+        };
+        let count_erased_bytes =
+            |offset, byte_count: u64| byte_count.min(first_offset.saturating_sub(offset));
+        Ok(match record {
+            Record::Data { offset, data } => {
+                let erased_count = count_erased_bytes(offset, data.len() as u64);
+                let (offset, data) = (add_checked(offset, erased_count)?, &data[erased_count as usize..]);
+                (!data.is_empty()).then_some(Record::Data { offset, data })
+            }
+            Record::End { start_offset, byte_count, name, descriptor } => {
+                let erased_count = count_erased_bytes(start_offset, byte_count);
+                let start_offset = add_checked(start_offset, erased_count)?;
+                Some(Record::End { start_offset, byte_count: byte_count - erased_count, name, descriptor })
+            }
+            record => keeps_receipts.then_some(record),
+        })
+    }
+}
+
+impl Rewriter for Eraser {
+    fn advance(&mut self, decoded_byte_count: usize) -> Result<bool, SegmentError> {
+        let mut processed_count = 0;
+        while let Some(&block) = self.input.footer.blocks.get(self.next_block) {
+            if processed_count >= decoded_byte_count {
+                return Ok(false);
+            }
+            self.rewrite_block(block)?;
+            self.next_block += 1;
+            processed_count += block.decoded_byte_count as usize;
+        }
+        Ok(true)
+    }
+
+    fn finish(self) -> RewriteOutput {
+        if self.is_changed { self.writer.finish_rewrite() } else { RewriteOutput::Unchanged }
+    }
+}

@@ -1,0 +1,193 @@
+//! Merges consecutive objects record by record.
+
+use std::mem;
+
+use tailwater_types::{ReceiptRun, StreamId, StreamOffset, codec};
+
+use super::{RewriteOutput, Rewriter, StoredSegment};
+use crate::merge::combine_receipts;
+use crate::reader::decode_receipts;
+use crate::record::{Record, add_checked};
+use crate::{SegmentError, SegmentIdentity, SegmentWriter, WriterOptions};
+
+/// Receipts follow their run's bytes, so they are buffered. A run that has this many is not extended.
+const MAX_BUFFERED_RECEIPT_COUNT: usize = 65_536;
+
+/// Reads one input's records in order.
+#[derive(Debug)]
+struct RecordCursor {
+    input: StoredSegment,
+    next_block: usize,
+    records: Vec<u8>,
+    /// The start of the next record, which is never a `Stream` record.
+    position: usize,
+    /// The stream of the next record. Absent at the end.
+    stream_id: Option<StreamId>,
+}
+
+impl RecordCursor {
+    /// Moves past block ends and `Stream` records.
+    fn seek_record(&mut self) -> Result<(), SegmentError> {
+        loop {
+            if self.position == self.records.len() {
+                let Some(block) = self.input.footer.blocks.get(self.next_block) else {
+                    self.stream_id = None;
+                    return Ok(());
+                };
+                self.input.decode_block(block, &mut self.records)?;
+                (self.next_block, self.position) = (self.next_block + 1, 0);
+                self.stream_id = Some(StreamId(0));
+            } else if let (Record::Stream { id_delta }, byte_count) = self.peek_record()? {
+                self.stream_id = Some(StreamId(add_checked(self.stream_id.unwrap_or_default().0, id_delta)?));
+                self.position += byte_count;
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the next record and its size.
+    fn peek_record(&self) -> Result<(Record<'_>, usize), SegmentError> {
+        let mut remainder = &self.records[self.position..];
+        let record = codec::decode_next(&mut remainder)?;
+        Ok((record, self.records.len() - self.position - remainder.len()))
+    }
+}
+
+/// An output run whose bytes are written, and whose receipts and `End` record are not.
+#[derive(Debug, Default)]
+struct OpenRun {
+    stream_id: StreamId,
+    start_offset: StreamOffset,
+    end_offset: StreamOffset,
+    receipts: Vec<ReceiptRun>,
+    receipt_count: usize,
+    name: String,
+    descriptor: Vec<u8>,
+}
+
+/// Joins the contiguous input runs of each stream.
+#[derive(Debug)]
+struct RunJoiner {
+    writer: SegmentWriter,
+    run: Option<OpenRun>,
+    /// Whether the current input run has had a `Data` record.
+    has_data: bool,
+    /// The receipts of the current input run.
+    input_receipts: Vec<ReceiptRun>,
+}
+
+impl RunJoiner {
+    fn add_record(&mut self, stream_id: StreamId, record: Record<'_>) -> Result<(), SegmentError> {
+        match record {
+            Record::Stream { .. } => unreachable!("a cursor skips stream records"),
+            Record::Data { offset, data } => {
+                if !mem::replace(&mut self.has_data, true) {
+                    self.start_input_run(stream_id, offset)?;
+                }
+                let end_offset = add_checked(offset, data.len() as u64)?;
+                self.get_run(stream_id, offset)?.end_offset = end_offset;
+                self.writer.add_data(stream_id, offset, data);
+            }
+            Record::Receipts { producer_id, epoch, first_sequence, deltas } => {
+                self.input_receipts.push(decode_receipts(producer_id, epoch, first_sequence, deltas)?);
+            }
+            Record::End { start_offset, byte_count, name, descriptor } => {
+                if !mem::take(&mut self.has_data) {
+                    self.start_input_run(stream_id, start_offset)?;
+                }
+                let receipts = mem::take(&mut self.input_receipts);
+                let run = self.get_run(stream_id, add_checked(start_offset, byte_count)?)?;
+                run.receipt_count += receipts.iter().map(|part| part.end_offsets.len()).sum::<usize>();
+                run.receipts.extend(receipts);
+                name.clone_into(&mut run.name);
+                descriptor.clone_into(&mut run.descriptor);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the open run, which must end at `offset` of `stream_id`.
+    fn get_run(&mut self, stream_id: StreamId, offset: StreamOffset) -> Result<&mut OpenRun, SegmentError> {
+        let run = self.run.as_mut().filter(|run| (run.stream_id, run.end_offset) == (stream_id, offset));
+        run.ok_or(SegmentError::Malformed("records of a run are not contiguous"))
+    }
+
+    /// Continues the open run if it ends at `start_offset`, and otherwise starts a new one.
+    fn start_input_run(
+        &mut self,
+        stream_id: StreamId,
+        start_offset: StreamOffset,
+    ) -> Result<(), SegmentError> {
+        if let Some(run) = &self.run {
+            let (start, end) = ((stream_id, start_offset), (run.stream_id, run.end_offset));
+            if start < end {
+                return Err(SegmentError::OverlappingRuns { stream_id, start_offset, end_offset: end.1 });
+            }
+            if start == end && run.receipt_count < MAX_BUFFERED_RECEIPT_COUNT {
+                return Ok(());
+            }
+        }
+        self.finish_run();
+        self.run = Some(OpenRun { stream_id, start_offset, end_offset: start_offset, ..OpenRun::default() });
+        Ok(())
+    }
+
+    fn finish_run(&mut self) {
+        if let Some(run) = self.run.take() {
+            let (range, receipts) = (run.start_offset..run.end_offset, combine_receipts(run.receipts));
+            self.writer.end_run(run.stream_id, range, &receipts, &run.name, &run.descriptor);
+        }
+    }
+}
+
+/// Merges objects into one, with the same runs as [`crate::merge_runs`] unless a stream has a very
+/// long list of receipts.
+#[derive(Debug)]
+pub struct Merger {
+    cursors: Vec<RecordCursor>,
+    joiner: RunJoiner,
+}
+
+impl Merger {
+    /// `inputs` must belong to one group and be in ascending order of segment.
+    pub fn new(inputs: Vec<StoredSegment>, options: WriterOptions) -> Self {
+        let get_identity =
+            |input: Option<&StoredSegment>| input.expect("a merge has inputs").footer.get_identity();
+        let last_segment = get_identity(inputs.last()).last_segment;
+        let identity = SegmentIdentity { last_segment, ..get_identity(inputs.first()) };
+        let mut writer = SegmentWriter::with_options(identity, options);
+        writer.reserve_output(inputs.iter().map(|input| input.bytes.len()).sum());
+        let create_cursor =
+            |input| RecordCursor { input, next_block: 0, records: Vec::new(), position: 0, stream_id: None };
+        Self {
+            cursors: inputs.into_iter().map(create_cursor).collect(),
+            joiner: RunJoiner { writer, run: None, has_data: false, input_receipts: Vec::new() },
+        }
+    }
+}
+
+impl Rewriter for Merger {
+    fn advance(&mut self, decoded_byte_count: usize) -> Result<bool, SegmentError> {
+        self.cursors.iter_mut().try_for_each(RecordCursor::seek_record)?;
+        let mut processed_count = 0;
+        while processed_count < decoded_byte_count {
+            // `min_by_key` returns the first of equal elements, which is the oldest input.
+            let cursors = self.cursors.iter_mut().filter_map(|cursor| Some((cursor.stream_id?, cursor)));
+            let Some((stream_id, cursor)) = cursors.min_by_key(|(stream_id, _)| *stream_id) else {
+                return Ok(true);
+            };
+            let (record, byte_count) = cursor.peek_record()?;
+            self.joiner.add_record(stream_id, record)?;
+            processed_count += byte_count;
+            cursor.position += byte_count;
+            cursor.seek_record()?;
+        }
+        Ok(false)
+    }
+
+    fn finish(mut self) -> RewriteOutput {
+        self.joiner.finish_run();
+        self.joiner.writer.finish_rewrite()
+    }
+}

@@ -1,0 +1,118 @@
+//! Lookups for expiry, compaction, erasure and deletion. They may block, so they run off the shard.
+//!
+//! Each starts at a position that the caller supplies, so none passes over rows that were processed
+//! earlier, or over the row store's records of their deletion.
+
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tailwater_types::{ObjectDescriptor, ObjectKey, SegmentId, StreamId, StreamName, UnixMillis};
+
+use crate::keys::{self, RowKey};
+use crate::lookup::{RowSource, scan_values};
+use crate::manifest::QueuedDeletion;
+use crate::rows::{Tombstone, TombstoneKind, decode_value};
+
+/// One of the two indexes of streams by time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ExpiryIndex {
+    /// By the deadline that `Stream-TTL` or `Stream-Expires-At` sets.
+    Deadline,
+    /// By the time of the last append.
+    Retention,
+}
+
+/// A position in an [`ExpiryIndex`].
+pub type ExpiryPosition = (UnixMillis, StreamId);
+
+/// Returns up to `limit` streams from `start` that `index` lists at or before `last_time`.
+///
+/// The index is maintained lazily, so a candidate need not have expired. [`crate::Command::Expire`]
+/// either removes it or moves its index row.
+pub fn list_expiry_candidates(
+    rows: &(impl RowSource + ?Sized),
+    index: ExpiryIndex,
+    start: ExpiryPosition,
+    last_time: UnixMillis,
+    limit: usize,
+) -> io::Result<Vec<(ExpiryPosition, StreamName)>> {
+    let tag = match index {
+        ExpiryIndex::Deadline => keys::DEADLINE_TAG,
+        ExpiryIndex::Retention => keys::RETENTION_TAG,
+    };
+    if start.0 > last_time {
+        return Ok(Vec::new());
+    }
+    let start = keys::build_expiry_key(tag, start.0, start.1);
+    let end = RowKey::new(tag).add_number(last_time).build_upper_bound();
+    let decode_row = |(key, value): &(Bytes, Bytes)| {
+        let [time, stream_id] = keys::decode_numbers(key)?;
+        Ok(((time, StreamId(stream_id)), decode_value(value)?))
+    };
+    rows.scan(&start..&end, limit)?.iter().map(decode_row).collect()
+}
+
+/// Returns up to `limit` manifest entries, from the first that ends at or after `segment_id`.
+pub fn list_objects(
+    rows: &(impl RowSource + ?Sized),
+    segment_id: SegmentId,
+    limit: usize,
+) -> io::Result<Vec<ObjectDescriptor>> {
+    let end = RowKey::new(keys::MANIFEST_TAG).build_upper_bound();
+    scan_values(rows, &keys::build_manifest_key(segment_id), &end, limit)
+}
+
+/// Returns whether `key` is in the manifest or in the delete queue.
+pub fn is_object_referenced(rows: &(impl RowSource + ?Sized), key: ObjectKey) -> io::Result<bool> {
+    Ok(rows.get(&keys::build_reference_key(key))?.is_some())
+}
+
+/// Returns up to `limit` entries of the delete queue, from the one at `first_index`.
+pub fn list_queued_deletions(
+    rows: &(impl RowSource + ?Sized),
+    first_index: u64,
+    limit: usize,
+) -> io::Result<Vec<QueuedDeletion>> {
+    let end = RowKey::new(keys::DELETION_TAG).build_upper_bound();
+    scan_values(rows, &keys::build_deletion_key(first_index), &end, limit)
+}
+
+/// Returns up to `limit` tombstones of `segments` in key order, starting after `previous`.
+pub fn list_tombstones(
+    rows: &(impl RowSource + ?Sized),
+    segments: Range<SegmentId>,
+    previous: Option<&Tombstone>,
+    limit: usize,
+) -> io::Result<Vec<Tombstone>> {
+    let build_bound = |segment: SegmentId| RowKey::new(keys::TOMBSTONE_TAG).add_number(segment.0);
+    let start = previous.map_or(build_bound(segments.start), |previous| previous.build_key().add_bytes(&[0]));
+    scan_values(rows, &start, &build_bound(segments.end), limit)
+}
+
+/// Returns up to `limit` keys, above `previous_key`, of the rows that become garbage once `tombstone`
+/// is erased. The tombstone's own key is the highest, so an interrupted purge can be repeated.
+pub fn list_garbage_keys(
+    rows: &(impl RowSource + ?Sized),
+    tombstone: &Tombstone,
+    previous_key: &[u8],
+    limit: usize,
+) -> io::Result<Vec<Bytes>> {
+    let mut garbage_keys = Vec::new();
+    if tombstone.kind == (TombstoneKind::Deleted { has_spilled_rows: true }) {
+        let stream_id = tombstone.stream_id.0;
+        for tag in [keys::EXTENT_PAGE_TAG, keys::PRODUCER_TAG, keys::SEQUENCE_PAGE_TAG] {
+            let start = RowKey::new(tag).add_number(stream_id).to_vec().max([previous_key, &[0]].concat());
+            let end = RowKey::new(tag).add_number(stream_id + 1);
+            if start[..] < end[..] && garbage_keys.len() < limit {
+                let page = rows.scan(&start..&end, limit - garbage_keys.len())?;
+                garbage_keys.extend(page.into_iter().map(|(key, _)| key));
+            }
+        }
+    }
+    let tombstone_key = tombstone.build_key();
+    if garbage_keys.len() < limit && previous_key < &tombstone_key[..] {
+        garbage_keys.push(Bytes::copy_from_slice(&tombstone_key));
+    }
+    Ok(garbage_keys)
+}

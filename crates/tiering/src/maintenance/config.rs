@@ -1,0 +1,59 @@
+//! The operator's settings for expiry, compaction, erasure and deletion.
+
+use std::time::Duration;
+
+/// An erasure passes through six or seven waits, which together get a quarter of its deadline.
+const DEADLINE_SHARES_PER_WAIT: u32 = 32;
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+
+/// When stored data is removed. No value affects what a read of a live stream returns.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LifecycleConfig {
+    /// A stream without its own expiry is removed this long after its last append.
+    pub retention: Duration,
+    /// Removed bytes leave the bucket and the disks within this time.
+    pub erasure_deadline: Duration,
+    /// How often a group considers merging and erasure.
+    pub compaction_interval: Duration,
+    /// Most bytes per second that a node downloads for merging and erasure.
+    pub compaction_bytes_per_second: u64,
+    /// The delay between an object's replacement and its DELETE.
+    pub gc_grace: Duration,
+    /// How often a group processes its delete queue and sweeps orphans.
+    pub gc_interval: Duration,
+}
+
+impl Default for LifecycleConfig {
+    /// See journal/compaction-policy.md for the measurements behind these values.
+    fn default() -> Self {
+        Self {
+            retention: Duration::from_hours(90 * 24),
+            erasure_deadline: Duration::from_hours(7 * 24),
+            compaction_interval: Duration::from_mins(30),
+            compaction_bytes_per_second: 64 << 20,
+            gc_grace: Duration::from_mins(5),
+            gc_interval: Duration::from_mins(10),
+        }
+    }
+}
+
+impl LifecycleConfig {
+    /// Shortens `wait`, which delays the erasure of bytes, so that it fits `erasure_deadline`.
+    pub fn limit_wait(&self, wait: Duration) -> Duration {
+        wait.min(self.erasure_deadline / DEADLINE_SHARES_PER_WAIT)
+    }
+
+    pub(super) fn limit_interval(&self, interval: Duration) -> Duration {
+        self.limit_wait(interval).max(MIN_INTERVAL)
+    }
+
+    /// Returns the longest time between a removal and the start of its erasure round.
+    pub(super) fn get_erasure_period(&self) -> Duration {
+        self.erasure_deadline / 3 * 2
+    }
+
+    pub(super) fn get_expiry_interval(&self) -> Duration {
+        self.limit_interval(MAX_EXPIRY_INTERVAL.min(self.gc_interval).min(self.retention / 4))
+    }
+}

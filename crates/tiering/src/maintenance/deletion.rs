@@ -1,0 +1,53 @@
+//! Deletes the objects in the replicated delete queue.
+//!
+//! A committed entry has made each of them unreferenceable forever, and no key is reused. A DELETE may
+//! therefore be repeated, or arrive at any later time. The grace period only saves readers a new plan.
+
+use std::time::Duration;
+
+use tailwater_streams::{Command, list_queued_deletions};
+use tailwater_types::ObjectKey;
+
+use super::{GroupTask, Result};
+use crate::TieringHost;
+use crate::bucket::MAX_KEYS_PER_REQUEST;
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// `next_index` follows the completed entries, which the last checkpoint may still have.
+    pub(super) async fn delete_queued_objects(&self, next_index: &mut u64) -> Result<()> {
+        let grace = self.get_config().limit_wait(self.get_config().gc_grace);
+        loop {
+            let queue = self.get_header().delete_queue;
+            let minimum_index = queue.start.max(*next_index);
+            if minimum_index >= queue.end {
+                return Ok(());
+            }
+            let (first_index, entries) = self
+                .read_view(move |view, header| {
+                    let first_index = header.delete_queue.start.max(minimum_index);
+                    Ok((first_index, list_queued_deletions(view, first_index, MAX_KEYS_PER_REQUEST)?))
+                })
+                .await?;
+            // The distance, not the difference: a time from a clock that was far ahead must not block the queue.
+            let now = self.host.get_time().earliest;
+            let due_entries =
+                entries.iter().take_while(|entry| Duration::from_millis(now.abs_diff(entry.time)) >= grace);
+            let keys: Vec<_> = due_entries.map(|entry| entry.key).collect();
+            if keys.is_empty() {
+                return Ok(());
+            }
+            self.delete_objects(&keys).await?;
+            let deleted_count = keys.len() as u64;
+            self.commit_command(Command::CompleteDeletions { first_index, keys }).await?;
+            self.context.metrics.deleted_objects.add(deleted_count);
+            *next_index = first_index + deleted_count;
+        }
+    }
+
+    pub(super) async fn delete_objects(&self, keys: &[ObjectKey]) -> Result<()> {
+        self.retry_request(async || {
+            Ok(self.context.bucket.delete_objects(self.led_group.group, keys).await?)
+        })
+        .await
+    }
+}

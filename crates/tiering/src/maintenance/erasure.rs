@@ -1,0 +1,159 @@
+//! Physically removes deleted, expired and trimmed bytes from the bucket, in rounds.
+//!
+//! A round takes all tombstones of the uploaded segments, so an object is rewritten once however many
+//! of its streams have gone. [`ErasurePhase`] lists the steps. Their order keeps a stream's deletion
+//! marker in the bucket until no object has the stream's bytes.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_replica_store::GroupView;
+use tailwater_segment::{Eraser, StoredSegment};
+use tailwater_streams::{
+    Command, ErasurePhase, ErasureProgress, GroupHeader, Tombstone, list_garbage_keys, list_tombstones,
+};
+use tailwater_types::{Bytes, SegmentId};
+
+use super::Result;
+use super::erasure_plan::ErasurePlan;
+use super::rewrite::ManifestEditor;
+use crate::TieringHost;
+use crate::phase::get_phase_delay;
+
+/// A round starts early if it rewrites at most this many live bytes for each removed byte.
+const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 4;
+/// A round also starts early if all of the group's objects total at most this size.
+const SMALL_GROUP_BYTES: u64 = 1 << 20;
+const KEYS_PER_PURGE: usize = 512;
+
+impl<Host: TieringHost> ManifestEditor<'_, Host> {
+    /// Starts a round if one is due, and advances it as far as is possible without waiting for DELETEs.
+    pub async fn erase_garbage(&mut self) -> Result<()> {
+        let header = self.load_header().await;
+        let is_running = !header.erasure.segments.is_empty();
+        if !is_running && header.removed_bytes == header.erasure.erased_bytes {
+            return Ok(());
+        }
+        let is_due = self.check_round_due(&header).await?;
+        match header.erasure.phase {
+            ErasurePhase::Content if is_running => self.erase_content(None).await,
+            ErasurePhase::Content if is_due => {
+                self.erase_content(Some(header.first_uncommitted_segment)).await
+            }
+            ErasurePhase::Deletion { queue_end } if header.delete_queue.start >= queue_end => {
+                self.task.sweep_all_pages().await?;
+                self.erasure.phase = ErasurePhase::Markers;
+                self.erase_markers().await
+            }
+            ErasurePhase::Markers => self.erase_markers().await,
+            ErasurePhase::Content | ErasurePhase::Deletion { .. } => Ok(()),
+        }
+    }
+
+    /// Returns whether the oldest uploaded tombstone calls for a round. Reports a missed deadline.
+    async fn check_round_due(&self, header: &GroupHeader) -> Result<bool> {
+        let segments = header.erasure.segments.start..header.first_uncommitted_segment;
+        let tombstones = self.task.read_view(|view, _| Ok(list_tombstones(view, segments, None, 1)?)).await?;
+        let Some(oldest) = tombstones.first() else { return Ok(false) };
+        let (config, group) = (self.task.get_config(), self.task.led_group.group);
+        let age = Duration::from_millis(self.task.host.get_time().earliest.abs_diff(oldest.time));
+        if age > config.erasure_deadline {
+            self.task.context.metrics.overdue_erasures.add(1);
+            if self.task.context.take_warning_permit() {
+                tracing::warn!(%group, ?age, "removed bytes are still stored after streams.erasure_deadline");
+            }
+        }
+        let garbage_bytes = header.removed_bytes - header.erasure.erased_bytes;
+        let live_bytes = header.written_bytes.saturating_sub(header.removed_bytes);
+        Ok(age >= get_phase_delay(group, config.get_erasure_period(), Duration::from_millis(oldest.time))
+            || garbage_bytes >= live_bytes / MAX_LIVE_BYTES_PER_GARBAGE_BYTE
+            || header.object_bytes <= SMALL_GROUP_BYTES)
+    }
+
+    /// Continues the round, or starts one for tombstones before `new_round_end`.
+    async fn erase_content(&mut self, new_round_end: Option<SegmentId>) -> Result<()> {
+        let progress = self.erase_objects(new_round_end).await?;
+        let phase = ErasurePhase::Deletion { queue_end: self.queue_end };
+        self.save_progress(ErasureProgress { phase, next_segment: SegmentId(0), ..progress }).await
+    }
+
+    async fn erase_markers(&mut self) -> Result<()> {
+        let ErasureProgress { segments, erased_bytes, .. } = self.erase_objects(None).await?;
+        self.purge_rows().await?;
+        let segments = segments.end..segments.end;
+        self.save_progress(ErasureProgress { segments, erased_bytes, ..ErasureProgress::default() }).await?;
+        self.task.context.metrics.erasure_rounds.add(1);
+        Ok(())
+    }
+
+    /// Rewrites the objects that the current phase has not reached. Returns the round's state.
+    async fn erase_objects(&mut self, new_round_end: Option<SegmentId>) -> Result<ErasureProgress> {
+        let limits = self.task.limits;
+        let mut reservation = limits.plan_memory.reserve_bytes(limits.max_plan_bytes).await;
+        let mut plan = ErasurePlan::new(self.erasure.clone(), new_round_end, limits.max_plan_bytes);
+        while !plan.is_complete {
+            plan = self.read_manifest(|view| Ok(plan.add_tombstones(view)?)).await?;
+        }
+        reservation.shrink_to(plan.get_memory_bytes());
+        let erasures = Arc::new(plan.erasures);
+        for object in plan.objects.into_values() {
+            let next_segment = SegmentId(object.last_segment.0 + 1);
+            let progress = ErasureProgress { next_segment, ..plan.progress.clone() };
+            let create_eraser =
+                |mut inputs: Vec<StoredSegment>| Eraser::new(inputs.remove(0), erasures.clone());
+            let is_changed = self.rewrite_objects(&[object], progress, create_eraser).await?;
+            self.task.context.metrics.erased_objects.add(is_changed.into());
+        }
+        Ok(plan.progress)
+    }
+
+    /// Deletes the round's tombstones, and the page and producer rows of its deleted streams.
+    async fn purge_rows(&self) -> Result<()> {
+        let mut cursor = PurgeCursor::default();
+        loop {
+            let _permit = self.task.limits.batches.acquire_slot().await;
+            let segments = self.erasure.segments.clone();
+            let keys;
+            (keys, cursor) = self.task.read_view(|view, _| cursor.list_keys(view, segments)).await?;
+            let is_last_batch = keys.len() < KEYS_PER_PURGE;
+            if !keys.is_empty() {
+                self.task.commit_command(Command::PurgeRows { keys }).await?;
+            }
+            if is_last_batch {
+                return Ok(());
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct PurgeCursor {
+    /// The last tombstone whose keys are all listed.
+    previous_tombstone: Option<Tombstone>,
+    /// The last listed key of the tombstone after it.
+    previous_key: Bytes,
+}
+
+impl PurgeCursor {
+    /// Returns the next [`KEYS_PER_PURGE`] keys, or fewer at the end.
+    fn list_keys(
+        mut self,
+        view: &GroupView,
+        segments: std::ops::Range<SegmentId>,
+    ) -> Result<(Vec<Bytes>, Self)> {
+        let mut keys = Vec::new();
+        for tombstone in
+            list_tombstones(view, segments, self.previous_tombstone.as_ref(), KEYS_PER_PURGE + 1)?
+        {
+            let previous_key = mem::take(&mut self.previous_key);
+            keys.extend(list_garbage_keys(view, &tombstone, &previous_key, KEYS_PER_PURGE - keys.len())?);
+            if let Some(last_key) = keys.get(KEYS_PER_PURGE - 1) {
+                self.previous_key = last_key.clone();
+                break;
+            }
+            self.previous_tombstone = Some(tombstone);
+        }
+        Ok((keys, self))
+    }
+}

@@ -1,0 +1,91 @@
+//! Removes streams whose retention period, `Stream-TTL` or `Stream-Expires-At` has passed.
+//!
+//! The job only nominates streams. `Expire` compares the deadline with the entry's quorum time at apply.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tailwater_streams::{Command, ExpiryIndex, list_expiry_candidates};
+use tailwater_types::{StreamId, UnixMillis};
+use tokio::time::sleep;
+
+use super::{GroupTask, MaintenanceError, Result};
+use crate::host::propose_command;
+use crate::{ProposalResult, TieringHost};
+
+const STREAMS_PER_BATCH: usize = 64;
+/// The pause after a full batch. It limits a node to about 20,000 expiries per second.
+const BATCH_PAUSE: Duration = Duration::from_millis(10);
+/// A row can become visible after it was due, because a checkpoint follows its entry.
+const VISIBILITY_DELAY_MS: u64 = 60_000;
+/// One pass in this many starts at time zero, and so finds rows that were created behind the cursor.
+const PASSES_PER_FULL_PASS: u64 = 64;
+
+/// The time before which each index had no row in the previous pass.
+#[derive(Default)]
+pub(super) struct ExpiryCursors {
+    deadline: UnixMillis,
+    retention: UnixMillis,
+    pass_count: u64,
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    pub(super) async fn expire_streams(&self, cursors: &mut ExpiryCursors) -> Result<()> {
+        if self.get_header().stream_count == 0 {
+            return Ok(());
+        }
+        cursors.pass_count += 1;
+        if cursors.pass_count == PASSES_PER_FULL_PASS {
+            *cursors = ExpiryCursors::default();
+        }
+        let now = self.host.get_time().earliest;
+        for (index, delay_ms, cursor) in [
+            (ExpiryIndex::Deadline, 0, &mut cursors.deadline),
+            (ExpiryIndex::Retention, self.get_retention_ms(), &mut cursors.retention),
+        ] {
+            if let Some(last_time) = now.checked_sub(delay_ms) {
+                *cursor = self.expire_range(index, *cursor, last_time).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Nominates the streams that `index` lists in `first_time..=last_time`. Returns the next cursor.
+    async fn expire_range(
+        &self,
+        index: ExpiryIndex,
+        first_time: UnixMillis,
+        last_time: UnixMillis,
+    ) -> Result<UnixMillis> {
+        let mut next_cursor = last_time.saturating_sub(VISIBILITY_DELAY_MS);
+        let mut start = (first_time, StreamId(0));
+        loop {
+            let list_candidates = move |view: &_, _: &_| {
+                Ok(list_expiry_candidates(view, index, start, last_time, STREAMS_PER_BATCH)?)
+            };
+            let candidates = self.read_view(list_candidates).await?;
+            let Some(&((time, stream_id), _)) = candidates.last() else { return Ok(next_cursor) };
+            // A rejected proposal may have had no effect, so the next pass sees these rows again.
+            next_cursor = next_cursor.min(candidates[0].0.0);
+            start = (time, StreamId(stream_id.0 + 1));
+
+            let _permit = self.limits.batches.acquire_slot().await;
+            let retention_ms = Some(self.get_retention_ms());
+            let commands = candidates.into_iter().map(|(_, name)| Command::Expire { name, retention_ms });
+            let results =
+                join_all(commands.map(|command| propose_command(self.host, self.led_group, command))).await;
+            let expired_count = results.iter().filter(|&&result| result == ProposalResult::Accepted).count();
+            self.context.metrics.expired_streams.add(expired_count as u64);
+            if results.contains(&ProposalResult::Unknown) {
+                return Err(MaintenanceError::Outdated);
+            } else if results.len() < STREAMS_PER_BATCH {
+                return Ok(next_cursor);
+            }
+            sleep(BATCH_PAUSE).await;
+        }
+    }
+
+    fn get_retention_ms(&self) -> u64 {
+        self.get_config().retention.as_millis().try_into().unwrap_or(u64::MAX)
+    }
+}

@@ -1,0 +1,136 @@
+//! Merges small consecutive objects, so that an old stream is in few of them.
+//!
+//! A merge must grow the largest input by half. A byte is therefore rewritten a logarithmic number of
+//! times, and once if one interval's objects already reach the size limit.
+
+use std::ops::Range;
+
+use tailwater_segment::{Merger, WriterOptions};
+use tailwater_streams::list_objects;
+use tailwater_types::{ObjectDescriptor, SegmentId};
+
+use super::rewrite::ManifestEditor;
+use super::{MaintenanceError, Result};
+use crate::TieringHost;
+
+const MAX_INPUT_COUNT: usize = 64;
+/// Objects that total at most this size always merge: the requests cost more than the bytes.
+const SMALL_MERGE_BYTES: u64 = 64 << 10;
+const OBJECTS_PER_SCAN: usize = 1024;
+/// Merged objects are stored for months and rarely read, so they use larger blocks and a higher level
+/// than fresh ones. See journal/compaction-policy.md.
+const WRITER_OPTIONS: WriterOptions = WriterOptions { block_bytes: 128 << 10, compression_level: 3 };
+
+/// What a leader remembers between passes, so that it does not read the whole manifest in each.
+#[derive(Default)]
+pub(super) struct MergeCursor {
+    /// Earlier objects cannot merge with new ones.
+    first_segment: SegmentId,
+    /// The manifest version and the first uncommitted segment at the start of the last complete pass.
+    planned_state: (u64, SegmentId),
+}
+
+impl<Host: TieringHost> ManifestEditor<'_, Host> {
+    pub async fn merge_objects(&mut self, cursor: &mut MergeCursor) -> Result<()> {
+        let header = self.load_header().await;
+        let state = (header.manifest_version, header.first_uncommitted_segment);
+        if header.object_count < 2 || state == cursor.planned_state {
+            return Ok(());
+        }
+        let max_bytes = self.task.limits.max_object_bytes;
+        let mut start = cursor.first_segment;
+        let mut is_settled = true;
+        loop {
+            let objects =
+                self.read_manifest(move |view| Ok(list_objects(view, start, OBJECTS_PER_SCAN)?)).await?;
+            let sizes: Vec<_> = objects.iter().map(|object| object.byte_count).collect();
+            let merges = plan_merges(&sizes, max_bytes);
+            if is_settled && let Some(object) = objects.get(count_settled_objects(&sizes, &merges, max_bytes))
+            {
+                cursor.first_segment = object.first_segment;
+            }
+            is_settled &= merges.is_empty();
+            for indexes in merges {
+                self.merge_range(&objects[indexes]).await?;
+            }
+            match objects.get(OBJECTS_PER_SCAN - 1) {
+                Some(last_object) => start = last_object.first_segment,
+                None => break,
+            }
+        }
+        cursor.planned_state = state;
+        Ok(())
+    }
+
+    /// A damaged or missing object is reported, and does not stop the group's other merges.
+    async fn merge_range(&mut self, inputs: &[ObjectDescriptor]) -> Result<()> {
+        let create_merger = |segments| Merger::new(segments, WRITER_OPTIONS);
+        match self.rewrite_objects(inputs, self.erasure.clone(), create_merger).await {
+            Ok(_) => self.task.context.metrics.merges.add(1),
+            Err(MaintenanceError::Request(error)) if !error.is_not_found() => return Err(error.into()),
+            Err(MaintenanceError::Outdated) => return Err(MaintenanceError::Outdated),
+            Err(error) => self.task.report_result("merge", Err(error)),
+        }
+        Ok(())
+    }
+}
+
+/// Returns disjoint index ranges of `sizes` to merge, each the longest that qualifies at its start.
+fn plan_merges(sizes: &[u64], max_bytes: u64) -> Vec<Range<usize>> {
+    let mut merges = Vec::new();
+    let mut start = 0;
+    while start < sizes.len() {
+        let (mut total_bytes, mut largest_bytes, mut end) = (0, 0, start + 1);
+        for (index, &size) in sizes.iter().enumerate().skip(start).take(MAX_INPUT_COUNT) {
+            (total_bytes, largest_bytes) = (total_bytes + size, size.max(largest_bytes));
+            if total_bytes > max_bytes {
+                break;
+            } else if total_bytes <= SMALL_MERGE_BYTES || 3 * largest_bytes <= 2 * total_bytes {
+                end = index + 1;
+            }
+        }
+        merges.extend((end - start > 1).then_some(start..end));
+        start = end;
+    }
+    merges
+}
+
+/// Returns how many leading objects are too far from the first merge, or from the end, to merge later.
+fn count_settled_objects(sizes: &[u64], merges: &[Range<usize>], max_bytes: u64) -> usize {
+    let end = merges.first().map_or(sizes.len().saturating_sub(1), |merge| merge.start);
+    let mut total_bytes = 0;
+    let is_too_far = |&size: &u64| {
+        total_bytes += size;
+        total_bytes > max_bytes
+    };
+    sizes[..end].iter().rev().position(is_too_far).map_or(0, |distance| end - distance)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn merge_small_objects_between_large_ones() {
+        let sizes = [15, 1, 1, 15, 6, 6, 6, 1].map(|size| size * MIB);
+        assert_eq!(plan_merges(&sizes, 16 * MIB), [1..3, 4..6]);
+    }
+
+    #[test]
+    fn bound_write_amplification_and_object_count_of_a_slow_group() {
+        let (mut sizes, mut written_bytes) = (Vec::new(), 0);
+        for _ in 0..10_000 {
+            sizes.push(20_000);
+            for merge in plan_merges(&sizes, 16 * MIB).into_iter().rev() {
+                let size = sizes[merge.clone()].iter().sum();
+                written_bytes += size;
+                sizes.splice(merge, [size]);
+            }
+        }
+        let stored_bytes: u64 = sizes.iter().sum();
+        assert!(written_bytes <= 10 * stored_bytes, "{written_bytes} bytes were written");
+        assert!(sizes.len() as u64 <= stored_bytes / (8 * MIB) + 10, "{sizes:?}");
+    }
+}

@@ -1,0 +1,218 @@
+//! A leader's periodic work on stored data: expiry, merging, erasure, deletion and the orphan sweep.
+//!
+//! Every step plans from the group's last checkpoint, and takes effect through a log entry that checks
+//! its precondition at apply. An outdated plan, a lost reply or a deposed leader therefore only wastes
+//! work. A pass that fails is not resumed: the next one starts from the replicated state.
+
+mod config;
+mod deletion;
+mod erasure;
+mod erasure_plan;
+mod expiry;
+mod merge;
+mod rewrite;
+mod sweep;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_replica_store::GroupView;
+use tailwater_segment::SegmentError;
+use tailwater_streams::{Command, GroupHeader};
+use tailwater_types::{ObjectKey, Priority};
+use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
+
+pub use self::config::LifecycleConfig;
+use self::expiry::ExpiryCursors;
+use self::merge::MergeCursor;
+use self::rewrite::ManifestEditor;
+use self::sweep::SweepCursor;
+use crate::bucket::RequestError;
+use crate::budget::{ConcurrencyLimit, MemoryBudget, RateLimit};
+use crate::host::propose_command;
+use crate::phase::get_phase_delay;
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
+
+const MAX_CONCURRENT_REQUESTS: usize = 64;
+const MAX_CONCURRENT_REWRITES: usize = 16;
+const MAX_CONCURRENT_BATCHES: usize = 4;
+const MAX_REQUEST_ATTEMPTS: u32 = 6;
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Why a pass ended early.
+#[derive(Debug, thiserror::Error)]
+enum MaintenanceError {
+    #[error("a proposal was rejected or has an unknown result, or the plan is outdated")]
+    Outdated,
+    #[error("object store request failed: {0}")]
+    Request(#[from] RequestError),
+    #[error("cannot read rows: {0}")]
+    Rows(#[from] io::Error),
+    #[error("object {key:?} is corrupt: {cause}")]
+    Corrupt { key: ObjectKey, cause: SegmentError },
+}
+
+type Result<T, E = MaintenanceError> = std::result::Result<T, E>;
+
+/// The limits that the maintenance of all groups shares.
+pub(crate) struct Maintenance {
+    context: Arc<TieringContext>,
+    requests: ConcurrencyLimit,
+    rewrites: ConcurrencyLimit,
+    /// Batches of proposals. They use the workers' CPU time, which requests need.
+    batches: ConcurrencyLimit,
+    rewrite_memory: MemoryBudget,
+    plan_memory: MemoryBudget,
+    bandwidth: RateLimit,
+    max_object_bytes: u64,
+    max_plan_bytes: usize,
+}
+
+impl Maintenance {
+    pub fn new(context: Arc<TieringContext>) -> Self {
+        let config = &context.config;
+        let plan_bytes = config.compaction_budget_bytes / 4;
+        let rewrite_bytes = config.compaction_budget_bytes - plan_bytes;
+        Self {
+            requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
+            rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),
+            batches: ConcurrencyLimit::new(MAX_CONCURRENT_BATCHES),
+            rewrite_memory: MemoryBudget::new(rewrite_bytes),
+            plan_memory: MemoryBudget::new(plan_bytes),
+            bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
+            max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
+            max_plan_bytes: plan_bytes / 2,
+            context,
+        }
+    }
+
+    /// Maintains one group for one period of leadership. Never returns.
+    pub async fn maintain_group(&self, host: &impl TieringHost, led_group: LedGroup) {
+        let task = GroupTask { host, limits: self, context: &self.context, led_group };
+        futures::join!(task.run_expiry(), task.run_compaction(), task.run_collection());
+    }
+}
+
+/// One group's access to the node. Passes are boxed, so that an idle group holds little memory.
+struct GroupTask<'a, Host> {
+    host: &'a Host,
+    limits: &'a Maintenance,
+    context: &'a Arc<TieringContext>,
+    led_group: LedGroup,
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    async fn run_expiry(&self) {
+        let mut timer = self.start_timer(self.get_config().get_expiry_interval());
+        let mut cursors = ExpiryCursors::default();
+        loop {
+            timer.tick().await;
+            self.report_result("expiry", Box::pin(self.expire_streams(&mut cursors)).await);
+        }
+    }
+
+    /// Merging and erasure share a loop, because each invalidates the other's plan.
+    async fn run_compaction(&self) {
+        let config = self.get_config();
+        let mut timer = self.start_timer(config.limit_interval(config.compaction_interval));
+        let mut editor = ManifestEditor::new(self);
+        let mut cursor = MergeCursor::default();
+        loop {
+            timer.tick().await;
+            let previous_version = editor.get_manifest_version();
+            self.report_result("erasure", Box::pin(editor.erase_garbage()).await);
+            if editor.get_manifest_version() != previous_version {
+                // Any object may have become small.
+                cursor = MergeCursor::default();
+            }
+            self.report_result("merge", Box::pin(editor.merge_objects(&mut cursor)).await);
+        }
+    }
+
+    async fn run_collection(&self) {
+        let config = self.get_config();
+        let mut timer = self.start_timer(config.limit_interval(config.gc_interval));
+        let (mut next_queue_index, mut cursor) = (0, SweepCursor::default());
+        loop {
+            timer.tick().await;
+            self.report_result("deletion", Box::pin(self.delete_queued_objects(&mut next_queue_index)).await);
+            self.report_result("sweep", Box::pin(self.continue_sweep(&mut cursor)).await);
+        }
+    }
+
+    fn start_timer(&self, period: Duration) -> Interval {
+        let now = Duration::from_millis(self.host.get_time().earliest);
+        let mut timer =
+            interval_at(Instant::now() + get_phase_delay(self.led_group.group, period, now), period);
+        timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        timer
+    }
+
+    fn report_result(&self, pass: &str, result: Result<()>) {
+        let (group, Err(error)) = (self.led_group.group, result) else { return };
+        self.context.metrics.maintenance_failures.add(1);
+        match error {
+            MaintenanceError::Outdated => {
+                tracing::debug!(%group, pass, %error, "maintenance was interrupted")
+            }
+            MaintenanceError::Request(_) if !self.context.take_warning_permit() => {}
+            MaintenanceError::Request(_) => tracing::warn!(%group, pass, %error, "maintenance failed"),
+            _ => tracing::error!(%group, pass, %error, "maintenance failed"),
+        }
+    }
+
+    fn get_config(&self) -> &LifecycleConfig {
+        &self.context.config.lifecycle
+    }
+
+    /// Returns the header of the last checkpoint. Performs no I/O.
+    fn get_header(&self) -> GroupHeader {
+        self.context.replicas.open_view(self.led_group.group).get_header().cloned().unwrap_or_default()
+    }
+
+    /// Waits for a checkpoint whose header satisfies `is_ready`, which the applied header already does.
+    async fn wait_for_header(&self, is_ready: impl Fn(&GroupHeader) -> bool) -> GroupHeader {
+        loop {
+            let header = self.get_header();
+            if is_ready(&header) {
+                return header;
+            }
+            sleep(CHECKPOINT_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Runs `read` on a background thread, with one view of the last checkpoint and its header.
+    async fn read_view<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&GroupView, &GroupHeader) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (replicas, group) = (self.context.replicas.clone(), self.led_group.group);
+        let task = move || {
+            let view = replicas.open_view(group);
+            read(&view, view.get_header().ok_or(MaintenanceError::Outdated)?)
+        };
+        self.context.executor.run(Priority::Background, task).await
+    }
+
+    /// Succeeds only if `command` is known to be accepted.
+    async fn commit_command(&self, command: Command) -> Result<()> {
+        match propose_command(self.host, self.led_group, command).await {
+            ProposalResult::Accepted => Ok(()),
+            ProposalResult::Rejected | ProposalResult::Unknown => Err(MaintenanceError::Outdated),
+        }
+    }
+
+    /// Repeats an idempotent request within the node's request limit.
+    async fn retry_request<T>(&self, request: impl AsyncFn() -> Result<T>) -> Result<T> {
+        let _permit = self.limits.requests.acquire_slot().await;
+        for attempt in 1..MAX_REQUEST_ATTEMPTS {
+            match request().await {
+                Ok(value) => return Ok(value),
+                Err(MaintenanceError::Request(error)) if error.is_not_found() => return Err(error.into()),
+                Err(_) => sleep(self.context.backoff.draw_delay(attempt)).await,
+            }
+        }
+        request().await
+    }
+}

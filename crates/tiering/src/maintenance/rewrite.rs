@@ -1,0 +1,152 @@
+//! Replaces objects: download, rewrite, upload, and one conditional log entry.
+
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tailwater_replica_store::GroupView;
+use tailwater_segment::{RewriteOutput, Rewriter, SegmentIdentity, StoredSegment};
+use tailwater_streams::{Command, ErasureProgress, GroupHeader, Replacement};
+use tailwater_types::{ObjectDescriptor, Priority};
+
+use super::{GroupTask, MaintenanceError, Result};
+use crate::TieringHost;
+use crate::bucket::get_transfer_timeout;
+use crate::transfer::decode_footer;
+
+const MAX_CONCURRENT_DOWNLOADS: usize = 16;
+/// One background task processes this many decoded bytes, in a few milliseconds. Uploads of new
+/// segments share the threads, and so never wait for a whole rewrite.
+const STEP_BYTES: usize = 512 << 10;
+/// Memory for one input's decoded block, as a multiple of a small input's size and as a maximum.
+const DECODED_BYTES_FACTOR: u64 = 4;
+const MAX_DECODED_BYTES: u64 = 128 << 10;
+
+/// The only writer of a group's manifest entries during one period of leadership.
+pub(super) struct ManifestEditor<'a, Host> {
+    pub task: &'a GroupTask<'a, Host>,
+    /// The last version that is known to be applied.
+    manifest_version: u64,
+    /// The erasure progress and the end of the delete queue at `manifest_version`.
+    pub erasure: ErasureProgress,
+    pub queue_end: u64,
+}
+
+impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
+    pub fn new(task: &'a GroupTask<'a, Host>) -> Self {
+        let manifest_version = task.led_group.status.manifest_version;
+        Self { task, manifest_version, erasure: ErasureProgress::default(), queue_end: 0 }
+    }
+
+    pub fn get_manifest_version(&self) -> u64 {
+        self.manifest_version
+    }
+
+    /// Waits until the checkpoint has every known replacement, and adopts any that had no known result.
+    pub async fn load_header(&mut self) -> GroupHeader {
+        let header =
+            self.task.wait_for_header(|header| header.manifest_version >= self.manifest_version).await;
+        self.manifest_version = header.manifest_version;
+        (self.erasure, self.queue_end) = (header.erasure.clone(), header.delete_queue.end);
+        header
+    }
+
+    /// Runs `read` on a view whose manifest entries are the inputs that the next replacement expects.
+    pub async fn read_manifest<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&GroupView) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let version = self.manifest_version;
+        self.task.wait_for_header(|header| header.manifest_version >= version).await;
+        self.task
+            .read_view(move |view, header| {
+                if header.manifest_version == version { read(view) } else { Err(MaintenanceError::Outdated) }
+            })
+            .await
+    }
+
+    pub async fn save_progress(&mut self, erasure: ErasureProgress) -> Result<()> {
+        self.commit_replacement(&[], None, erasure).await
+    }
+
+    /// Replaces `inputs` with the output of a rewriter, and saves `erasure` in the same entry.
+    /// Returns false, and saves nothing, if the rewriter changed nothing.
+    pub async fn rewrite_objects<R: Rewriter + Send + 'static>(
+        &mut self,
+        inputs: &[ObjectDescriptor],
+        erasure: ErasureProgress,
+        create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
+    ) -> Result<bool> {
+        let GroupTask { limits, context, led_group, .. } = *self.task;
+        let input_bytes: u64 = inputs.iter().map(|input| input.byte_count).sum();
+        let decoded_bytes: u64 =
+            inputs.iter().map(|input| MAX_DECODED_BYTES.min(DECODED_BYTES_FACTOR * input.byte_count)).sum();
+        let _permit = limits.rewrites.acquire_slot().await;
+        let mut reservation =
+            limits.rewrite_memory.reserve_bytes((2 * input_bytes + decoded_bytes) as usize).await;
+        limits.bandwidth.wait_for_bytes(input_bytes).await;
+        let downloads = stream::iter(inputs).map(|&input| self.download_object(input));
+        let rewriter = create_rewriter(downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?);
+        let uploaded = match self.run_rewriter(rewriter, inputs[0]).await? {
+            RewriteOutput::Unchanged => return Ok(false),
+            RewriteOutput::Empty => None,
+            RewriteOutput::Segment(segment) => {
+                reservation.shrink_to(segment.bytes.len());
+                let (first_segment, last_segment) =
+                    (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
+                let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
+                let uploaded = context.upload_object(led_group, identity, &segment).await?;
+                context.metrics.rewritten_bytes.add(segment.byte_count);
+                Some(uploaded)
+            }
+        };
+        let output = uploaded.as_ref().map(|uploaded| uploaded.descriptor);
+        let result = self.commit_replacement(inputs, output, erasure).await;
+        result.inspect_err(|_| context.metrics.commit_failures.add(output.is_some().into())).map(|()| true)
+    }
+
+    async fn download_object(&self, object: ObjectDescriptor) -> Result<StoredSegment> {
+        let GroupTask { context, led_group, .. } = *self.task;
+        let (group, key, timeout) = (led_group.group, object.key, get_transfer_timeout(object.byte_count));
+        let download = async || {
+            context.metrics.rewrite_gets.add(1);
+            let bytes = context.bucket.get_range(group, key, 0..object.byte_count, timeout).await?;
+            let verify = move || StoredSegment::new(decode_footer(group, &object, &bytes)?, bytes);
+            let result = context.executor.run(Priority::Background, verify).await;
+            result.map_err(|cause| MaintenanceError::Corrupt { key, cause })
+        };
+        self.task.retry_request(download).await
+    }
+
+    async fn run_rewriter(
+        &self,
+        mut rewriter: impl Rewriter + Send + 'static,
+        first_input: ObjectDescriptor,
+    ) -> Result<RewriteOutput> {
+        let executor = &self.task.context.executor;
+        loop {
+            let result;
+            (result, rewriter) =
+                executor.run(Priority::Background, || (rewriter.advance(STEP_BYTES), rewriter)).await;
+            if result.map_err(|cause| MaintenanceError::Corrupt { key: first_input.key, cause })? {
+                return Ok(executor.run(Priority::Background, || rewriter.finish()).await);
+            }
+        }
+    }
+
+    async fn commit_replacement(
+        &mut self,
+        inputs: &[ObjectDescriptor],
+        output: Option<ObjectDescriptor>,
+        erasure: ErasureProgress,
+    ) -> Result<()> {
+        let replacement = Replacement {
+            manifest_version: self.manifest_version,
+            inputs: inputs.to_vec(),
+            output,
+            erasure: erasure.clone(),
+        };
+        self.task.commit_command(Command::ReplaceObjects(Box::new(replacement))).await?;
+        self.manifest_version += 1;
+        self.queue_end += inputs.len() as u64;
+        self.erasure = erasure;
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Deletes orphans: objects whose upload was never committed, or whose PUT landed late.
+//!
+//! A key is an orphan if, in one checkpoint, it is at or below the fence and in neither the manifest nor
+//! the delete queue. No later entry can refer to it, so any node may delete it at any time. Only this
+//! cluster's prefix for the current epoch is listed.
+
+use object_store::path::Path;
+use tailwater_streams::{Command, is_object_referenced};
+use tailwater_types::{ObjectKey, SegmentId};
+
+use super::{GroupTask, Result};
+use crate::{LedGroup, TieringHost};
+
+/// While no upload fails and no orphan appears, the pause between cycles grows to this many intervals.
+const MAX_SKIPPED_INTERVAL_COUNT: u32 = 7;
+
+/// A group's position in its sweep cycle, which lists one page in each interval.
+#[derive(Default)]
+pub(super) struct SweepCursor {
+    offset: Option<Path>,
+    clean_cycle_count: u32,
+    skipped_count: u32,
+    /// The node's count of failed uploads and commits at the last step.
+    failure_count: u64,
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    pub(super) async fn continue_sweep(&self, cursor: &mut SweepCursor) -> Result<()> {
+        // Nothing is uploaded before the first seal.
+        if self.get_header().open_segment == SegmentId(0) {
+            return Ok(());
+        }
+        let metrics = &self.context.metrics;
+        let failure_count = metrics.upload_failures.get_value() + metrics.commit_failures.get_value();
+        if std::mem::replace(&mut cursor.failure_count, failure_count) != failure_count {
+            cursor.clean_cycle_count = 0;
+        }
+        let pause = cursor.clean_cycle_count.min(MAX_SKIPPED_INTERVAL_COUNT);
+        if cursor.offset.is_none() && cursor.skipped_count < pause {
+            cursor.skipped_count += 1;
+            return Ok(());
+        }
+        let orphan_count;
+        (cursor.offset, orphan_count) = self.sweep_page(cursor.offset.as_ref()).await?;
+        cursor.skipped_count = 0;
+        cursor.clean_cycle_count =
+            if orphan_count > 0 { 0 } else { pause + u32::from(cursor.offset.is_none()) };
+        Ok(())
+    }
+
+    pub(super) async fn sweep_all_pages(&self) -> Result<()> {
+        let mut offset = None;
+        loop {
+            (offset, _) = self.sweep_page(offset.as_ref()).await?;
+            if offset.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Returns the offset of the next page, and the number of deleted orphans.
+    async fn sweep_page(&self, offset: Option<&Path>) -> Result<(Option<Path>, usize)> {
+        let LedGroup { group, term, status } = self.led_group;
+        let list_page = async || {
+            self.context.metrics.lists.add(1);
+            Ok(self.context.bucket.list_objects(group, status.epoch, offset).await?)
+        };
+        let page = self.retry_request(list_page).await?;
+        let attempt = self.context.bucket.get_last_finished_attempt(group);
+        let fence_limit = ObjectKey { epoch: status.epoch, term, attempt };
+        let keys = page.objects.into_iter().map(|(key, _)| key).filter(|&key| key <= fence_limit).collect();
+
+        let (mut keys, mut fence) = self.find_unreferenced_keys(keys).await?;
+        if let Some(&key) = keys.last().filter(|&&key| Some(key) > fence) {
+            self.commit_command(Command::RaiseFence { key }).await?;
+            self.wait_for_header(|header| header.fence >= Some(key)).await;
+            (keys, fence) = self.find_unreferenced_keys(keys).await?;
+        }
+        keys.retain(|&key| Some(key) <= fence);
+        if !keys.is_empty() {
+            self.delete_objects(&keys).await?;
+            self.context.metrics.deleted_orphans.add(keys.len() as u64);
+        }
+        Ok((page.next_offset, keys.len()))
+    }
+
+    /// Returns the unreferenced ones of `keys`, and the fence of the same checkpoint.
+    async fn find_unreferenced_keys(
+        &self,
+        keys: Vec<ObjectKey>,
+    ) -> Result<(Vec<ObjectKey>, Option<ObjectKey>)> {
+        self.read_view(|view, header| {
+            let mut unreferenced_keys = Vec::new();
+            for key in keys {
+                if !is_object_referenced(view, key)? {
+                    unreferenced_keys.push(key);
+                }
+            }
+            Ok((unreferenced_keys, header.fence))
+        })
+        .await
+    }
+}

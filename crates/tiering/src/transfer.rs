@@ -1,0 +1,84 @@
+//! Uploads and downloads of whole objects, with retries.
+
+use std::time::Duration;
+
+use tailwater_segment::{EncodedSegment, Footer, SegmentError, SegmentIdentity};
+use tailwater_types::{GroupId, ObjectDescriptor};
+use tokio::time::{Instant, sleep};
+
+use crate::bucket::{LiveKey, RequestError};
+use crate::{LedGroup, TieringContext};
+
+/// After this many failures an upload releases its permits, so that it cannot starve other groups.
+pub(crate) const MAX_PUT_ATTEMPTS: u32 = 16;
+const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// An object that is in the bucket and not yet known to be committed.
+pub(crate) struct UploadedObject<'a> {
+    pub descriptor: ObjectDescriptor,
+    _live_key: LiveKey<'a>,
+}
+
+impl TieringContext {
+    /// Uploads `segment`, under a new key for each attempt.
+    pub(crate) async fn upload_object(
+        &self,
+        led_group: LedGroup,
+        identity: SegmentIdentity,
+        segment: &EncodedSegment,
+    ) -> Result<UploadedObject<'_>, RequestError> {
+        let LedGroup { group, term, status } = led_group;
+        let mut attempt = 1;
+        let live_key = loop {
+            match self.bucket.put_object(group, status.epoch, term, segment.bytes.clone()).await {
+                Ok(live_key) => break live_key,
+                Err(error) => {
+                    self.metrics.upload_failures.add(1);
+                    if self.take_warning_permit() {
+                        tracing::warn!(%group, attempt, %error, "upload failed; retrying");
+                    }
+                    if attempt == MAX_PUT_ATTEMPTS {
+                        return Err(error);
+                    }
+                }
+            }
+            sleep(self.backoff.draw_delay(attempt)).await;
+            attempt += 1;
+        };
+        self.metrics.uploads.add(1);
+        self.metrics.uploaded_bytes.add(segment.byte_count);
+        let descriptor = ObjectDescriptor {
+            key: live_key.key,
+            first_segment: identity.first_segment,
+            last_segment: identity.last_segment,
+            byte_count: segment.byte_count,
+            footer_byte_count: segment.footer_byte_count,
+            footer_checksum: segment.footer_checksum,
+        };
+        Ok(UploadedObject { descriptor, _live_key: live_key })
+    }
+
+    /// Returns whether to log a failure. During an outage, thousands of groups fail together.
+    pub(crate) fn take_warning_permit(&self) -> bool {
+        let mut next_warning = self.next_warning.lock();
+        let is_due = next_warning.is_none_or(|time| Instant::now() >= time);
+        if is_due {
+            *next_warning = Some(Instant::now() + WARNING_INTERVAL);
+        }
+        is_due
+    }
+}
+
+/// Accepts only the footer that the manifest entry names. That footer authenticates every block.
+pub(crate) fn decode_footer(
+    group: GroupId,
+    descriptor: &ObjectDescriptor,
+    suffix: &[u8],
+) -> Result<Footer, SegmentError> {
+    let ObjectDescriptor { first_segment, last_segment, footer_checksum, .. } = *descriptor;
+    let footer = Footer::decode_expected(suffix, SegmentIdentity { group, first_segment, last_segment })?;
+    if footer.get_checksum() != footer_checksum {
+        return Err(SegmentError::Checksum { expected: footer_checksum, actual: footer.get_checksum() });
+    }
+    Ok(footer)
+}
