@@ -53,6 +53,24 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
         ),
         ("restart/replace-leader", RestartModel::create_replacement(0, replacement)),
         ("restart/replace-follower", RestartModel::create_replacement(2, replacement)),
+        (
+            "restart/replace-two-elections",
+            RestartModel::create_replacement(
+                0,
+                Budget { campaign_count: 2, state_loss_count: 0, ..replacement },
+            ),
+        ),
+        (
+            "restart/replace-unsynced",
+            RestartModel::create_replacement(
+                0,
+                Budget { crash_count: 1, state_loss_count: 0, ..replacement },
+            ),
+        ),
+        (
+            "restart/replace-delayed",
+            RestartModel::create_replacement(2, Budget { campaign_count: 0, delay_count: 1, ..replacement }),
+        ),
     ]
 }
 
