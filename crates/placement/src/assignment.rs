@@ -1,4 +1,4 @@
-//! Static placement: a pure function of the [`ClusterDescriptor`].
+//! The founding placement: a pure function of the [`ClusterDescriptor`].
 //!
 //! The nodes form a ring in which zones alternate. A group's replicas are its preferred leader and
 //! the next nodes of the ring, so the number of a node's replication peers does not grow with the
@@ -11,7 +11,7 @@ use tailwater_types::{GroupId, NodeList};
 use crate::{ClusterDescriptor, NodeDescriptor};
 
 /// 2^64 divided by the golden ratio.
-const GOLDEN_RATIO_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+pub(crate) const GOLDEN_RATIO_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The replicas of every group.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -30,10 +30,7 @@ impl Placement {
         let copysets: Vec<NodeList> =
             (0..ring.len()).map(|start| select_copyset(&ring, start, replica_count, zone_limit)).collect();
 
-        // Multiples of the golden ratio are evenly distributed along every arithmetic progression,
-        // so a range of this order covers the workers (`group % worker_count`) evenly for any count.
-        let mut groups: Vec<usize> = (0..descriptor.group_count as usize).collect();
-        groups.sort_by_key(|&group| (group as u64).wrapping_mul(GOLDEN_RATIO_MULTIPLIER));
+        let groups = order_groups(descriptor.group_count as usize);
         let mut replicas = vec![NodeList::new(); groups.len()];
         for (rank, &group) in groups.iter().enumerate() {
             let mut nodes = copysets[rank * ring.len() / groups.len()].clone();
@@ -50,6 +47,15 @@ impl Placement {
     }
 }
 
+/// Returns the group IDs below `group_count`. Multiples of the golden ratio are evenly distributed
+/// along every arithmetic progression, so any range of this order covers the workers
+/// (`group % worker_count`) evenly for any count.
+pub(crate) fn order_groups(group_count: usize) -> Vec<usize> {
+    let mut groups: Vec<usize> = (0..group_count).collect();
+    groups.sort_unstable_by_key(|&group| (group as u64).wrapping_mul(GOLDEN_RATIO_MULTIPLIER));
+    groups
+}
+
 fn group_by_zone(nodes: &[NodeDescriptor]) -> Vec<Vec<&NodeDescriptor>> {
     let mut zones = BTreeMap::<&str, Vec<_>>::new();
     for node in nodes {
@@ -59,7 +65,7 @@ fn group_by_zone(nodes: &[NodeDescriptor]) -> Vec<Vec<&NodeDescriptor>> {
 }
 
 /// Returns the lowest limit on one group's replicas per zone that still allows `replica_count`.
-fn get_zone_limit(zones: &[Vec<&NodeDescriptor>], replica_count: usize) -> usize {
+pub(crate) fn get_zone_limit<T>(zones: &[Vec<T>], replica_count: usize) -> usize {
     (1..replica_count)
         .find(|&limit| zones.iter().map(|zone| zone.len().min(limit)).sum::<usize>() >= replica_count)
         .unwrap_or(replica_count)

@@ -1,7 +1,23 @@
-//! The description of a cluster, and the assignment of groups to its nodes.
+//! The cluster map, and the planner that places, repairs and balances replicas.
+//!
+//! Everything here is deterministic and free of I/O. The leader of the metadata group feeds
+//! [`NodeReport`]s to a [`Planner`], and commits each [`ClusterMap`] that it returns.
 
 mod assignment;
 mod descriptor;
+mod goal;
+mod leaders;
+mod map;
+mod membership;
+mod moves;
+mod observations;
+mod planner;
+mod report;
 
 pub use assignment::Placement;
 pub use descriptor::{ClusterDescriptor, DescriptorError, MAX_GROUP_COUNT, NodeDescriptor};
+pub use goal::compute_goal;
+pub use map::{ClusterMap, GroupPlacement, MapChanges, MapVersion, Member, MemberState};
+pub use membership::{MemberChange, MemberChangeError};
+pub use planner::{Planner, PlannerConfig};
+pub use report::{GroupReport, NodeReport, NodeUsage, get_report_interval};

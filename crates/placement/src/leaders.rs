@@ -1,0 +1,114 @@
+//! Chooses preferred leaders by measured load.
+//!
+//! Leadership moves only if the source stays the busier of the two nodes by a margin. Every move
+//! lowers the sum of squared loads, so constant load cannot cause a cycle. The margin, the moving
+//! average and a cooldown absorb noise.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_types::{GroupId, NodeId, NodeList};
+
+use crate::assignment::order_groups;
+use crate::observations::Observations;
+use crate::{ClusterMap, MapChanges, MemberState};
+
+/// The cost of leading an idle group, in requests a second. It balances counts in a quiet cluster.
+const IDLE_GROUP_LOAD: f64 = 4.0;
+/// The margin, as a share of the mean load of a node.
+const MARGIN_RATIO: f64 = 0.1;
+const GROUP_COOLDOWN: Duration = Duration::from_secs(60);
+const MAX_TRANSFERS_PER_ROUND: usize = 64;
+
+/// The load that each node has when every group is on its preferred leader. Failover does not
+/// change it, so a restart causes no rebalancing.
+pub(crate) struct LeaderLoads<'a> {
+    observations: &'a Observations,
+    loads: BTreeMap<NodeId, f64>,
+}
+
+impl<'a> LeaderLoads<'a> {
+    pub fn measure(map: &ClusterMap, observations: &'a Observations) -> Self {
+        let mut loads = Self { observations, loads: BTreeMap::new() };
+        for (group, placement) in map.iter_groups() {
+            *loads.loads.entry(placement.voters[0]).or_default() += loads.get_group_load(group);
+        }
+        loads
+    }
+
+    fn get_group_load(&self, group: GroupId) -> f64 {
+        IDLE_GROUP_LOAD + self.observations.get_average_load(group)
+    }
+
+    fn get_node_load(&self, node: NodeId) -> f64 {
+        self.loads.get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn find_least_loaded(&self, nodes: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        nodes.min_by(|&first, &second| self.get_node_load(first).total_cmp(&self.get_node_load(second)))
+    }
+
+    /// Returns `voters` with `leader` first, and accounts for the change from `previous_leader`.
+    pub fn assign_leader(
+        &mut self,
+        group: GroupId,
+        voters: &NodeList,
+        previous_leader: NodeId,
+        leader: NodeId,
+    ) -> NodeList {
+        let load = self.get_group_load(group);
+        *self.loads.entry(previous_leader).or_default() -= load;
+        *self.loads.entry(leader).or_default() += load;
+        std::iter::once(leader).chain(voters.iter().copied().filter(|&node| node != leader)).collect()
+    }
+}
+
+/// Remembers when each group's preferred leader last changed.
+#[derive(Debug, Default)]
+pub(crate) struct LeaderBalancer {
+    transfer_times: BTreeMap<GroupId, Duration>,
+}
+
+impl LeaderBalancer {
+    pub fn plan_transfers(
+        &mut self,
+        map: &ClusterMap,
+        observations: &Observations,
+        now: Duration,
+        changes: &mut MapChanges,
+    ) {
+        self.transfer_times.retain(|_, time| now < *time + GROUP_COOLDOWN);
+        let mut loads = LeaderLoads::measure(map, observations);
+        let margin = MARGIN_RATIO * loads.loads.values().sum::<f64>() / loads.loads.len() as f64;
+        let mut groups: Vec<_> =
+            order_groups(map.groups.len() - 1).into_iter().map(|group| GroupId(group as u32)).collect();
+        groups
+            .sort_by(|&first, &second| loads.get_group_load(second).total_cmp(&loads.get_group_load(first)));
+        let mut transfer_count = 0;
+        for group in groups {
+            let placement = map.get_group(group);
+            let is_busy = placement.is_moving() || self.transfer_times.contains_key(&group);
+            let Some(observation) = observations.find_group(group).filter(|_| !is_busy) else { continue };
+            let can_lead = |node: &NodeId| {
+                map.get_member_state(*node) == MemberState::Active
+                    && !observation.report.unhealthy_voters.contains(node)
+            };
+            let source = placement.voters[0];
+            let Some(destination) =
+                loads.find_least_loaded(placement.voters.iter().copied().filter(can_lead))
+            else {
+                continue;
+            };
+            let difference = loads.get_node_load(source) - loads.get_node_load(destination);
+            if difference > loads.get_group_load(group) + margin && !changes.groups.contains_key(&group) {
+                let voters = loads.assign_leader(group, &placement.voters, source, destination);
+                changes.set_group(group, voters, NodeList::new());
+                self.transfer_times.insert(group, now);
+                transfer_count += 1;
+                if transfer_count == MAX_TRANSFERS_PER_ROUND {
+                    return;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Starts, completes and cancels replica moves.
+//!
+//! A move is one entry of the map: the new voters and the previous nodes. The group's leader takes
+//! the Raft steps by itself, and the planner learns the result from its report. No step is
+//! remembered anywhere else, so any party may crash at any time.
+
+use std::collections::BTreeMap;
+
+use tailwater_types::{GroupId, NodeId, NodeList};
+
+use crate::assignment::order_groups;
+use crate::leaders::LeaderLoads;
+use crate::observations::Observations;
+use crate::{ClusterMap, MapChanges};
+
+/// A group that lacks a healthy voter may exceed the limit on concurrent moves by this factor.
+const REPAIR_CONCURRENCY_FACTOR: usize = 2;
+
+fn has_same_nodes(first: &[NodeId], second: &[NodeId]) -> bool {
+    first.len() == second.len() && first.iter().all(|node| second.contains(node))
+}
+
+/// Completes the moves that leaders have finished. Where a move's destination is down, or a group's
+/// voters differ from the map without a move, the map adopts the actual voters. Returns whether it did.
+pub(crate) fn reconcile_groups(
+    map: &ClusterMap,
+    observations: &Observations,
+    changes: &mut MapChanges,
+) -> bool {
+    let mut has_adopted_voters = false;
+    for (group, placement) in map.iter_groups() {
+        let observation =
+            observations.find_group(group).filter(|known| known.map_version >= placement.version);
+        let Some(report) = observation.map(|known| &known.report) else { continue };
+        let is_on_target = has_same_nodes(&report.voters, &placement.voters);
+        let is_unreachable = |node: &NodeId| !report.voters.contains(node) && observations.is_down(*node);
+        if is_on_target && report.is_settled {
+            if placement.is_moving() {
+                changes.set_group(group, placement.voters.clone(), NodeList::new());
+            }
+        } else if !placement.is_moving() || placement.voters.iter().any(is_unreachable) {
+            let mut previous_nodes = placement.list_nodes();
+            previous_nodes.retain(|node| !report.voters.contains(node));
+            previous_nodes.extend_from_slice(&report.voters);
+            changes.set_group(group, report.voters.clone(), previous_nodes);
+            has_adopted_voters = true;
+        }
+    }
+    has_adopted_voters
+}
+
+/// The number of moves in which each node sends or receives a replica.
+#[derive(Default)]
+struct MoveCounts(BTreeMap<NodeId, usize>);
+
+impl MoveCounts {
+    /// Counts a move, unless one of its nodes is at `limit`. Returns whether it did.
+    fn reserve_move(&mut self, leader: NodeId, added_nodes: &[NodeId], limit: usize) -> bool {
+        let nodes = || added_nodes.iter().chain([&leader]);
+        let has_room = nodes().all(|node| self.0.get(node).is_none_or(|&count| count < limit));
+        if has_room {
+            nodes().for_each(|&node| *self.0.entry(node).or_default() += 1);
+        }
+        has_room
+    }
+}
+
+/// Which moves may start.
+pub(crate) struct MoveLimits {
+    /// Most moves that one node takes part in.
+    pub concurrency: usize,
+    /// Whether groups whose voters are all healthy may move.
+    pub allows_rebalancing: bool,
+}
+
+/// Returns the groups whose voters differ from `goal`, in an order that covers all workers evenly.
+pub(crate) fn list_pending_groups(map: &ClusterMap, goal: &[NodeList]) -> Vec<GroupId> {
+    let groups = order_groups(goal.len()).into_iter();
+    let groups = groups.filter(|&group| !has_same_nodes(&map.groups[group].voters, &goal[group]));
+    groups.map(|group| GroupId(group as u32)).collect()
+}
+
+/// Starts moves of `pending_groups` toward `goal`, repairs first.
+pub(crate) fn start_moves(
+    map: &ClusterMap,
+    observations: &Observations,
+    (goal, pending_groups): (&[NodeList], &[GroupId]),
+    limits: &MoveLimits,
+    changes: &mut MapChanges,
+) {
+    let mut counts = MoveCounts::default();
+    for (group, placement) in map.iter_groups().filter(|(group, _)| !changes.groups.contains_key(group)) {
+        if let Some(observation) = observations.find_group(group).filter(|_| placement.is_moving()) {
+            counts.reserve_move(
+                observation.leader,
+                &placement.iter_added_nodes().collect::<NodeList>(),
+                usize::MAX,
+            );
+        }
+    }
+    let mut loads = LeaderLoads::measure(map, observations);
+    for is_repair_pass in [true, false] {
+        for &group in pending_groups {
+            let (placement, voters) = (map.get_group(group), &goal[group.0 as usize]);
+            let is_busy = placement.is_moving() || changes.groups.contains_key(&group);
+            let Some(observation) = observations.find_group(group).filter(|_| !is_busy) else { continue };
+            let is_lost = |node: &NodeId| !voters.contains(node) && observations.is_down(*node);
+            let is_repair = placement.voters.len() < voters.len() || placement.voters.iter().any(is_lost);
+            let is_allowed =
+                is_repair || (limits.allows_rebalancing && observation.report.unhealthy_voters.is_empty());
+            let limit = limits.concurrency * if is_repair { REPAIR_CONCURRENCY_FACTOR } else { 1 };
+            let added_nodes: NodeList =
+                voters.iter().copied().filter(|node| !placement.voters.contains(node)).collect();
+            if is_repair != is_repair_pass
+                || !is_allowed
+                || !counts.reserve_move(observation.leader, &added_nodes, limit)
+            {
+                continue;
+            }
+            let previous_leader = placement.voters[0];
+            let leader = if voters.contains(&previous_leader) {
+                previous_leader
+            } else {
+                loads.find_least_loaded(voters.iter().copied()).expect("a group has a voter")
+            };
+            let voters = loads.assign_leader(group, voters, previous_leader, leader);
+            changes.set_group(group, voters, placement.voters.clone());
+        }
+    }
+}

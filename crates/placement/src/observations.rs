@@ -1,0 +1,134 @@
+//! The planner's knowledge from reports. None of it is stored: a new leader collects it again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_types::{GroupId, NodeId};
+
+use crate::{ClusterMap, GroupReport, MapVersion, NodeReport, get_report_interval};
+
+/// A node is down, and a report is outdated, after this many report intervals.
+const MISSED_REPORT_COUNT: u32 = 3;
+/// The time constant of the moving average of each group's load.
+const LOAD_TIME_CONSTANT: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct NodeObservation {
+    /// The last sign of life, or else when the planner first saw the node in the map.
+    last_heard_at: Duration,
+    /// The first sign of life since the node was last down.
+    up_since: Option<Duration>,
+    /// The node's last report without its groups, and the time of arrival.
+    report: Option<(NodeReport, Duration)>,
+}
+
+/// The latest report about a group.
+#[derive(Debug, Clone)]
+pub(crate) struct GroupObservation {
+    pub leader: NodeId,
+    pub report: GroupReport,
+    pub map_version: MapVersion,
+    received_at: Duration,
+    /// The moving average of `report.load`.
+    pub average_load: f64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Observations {
+    now: Duration,
+    silence_timeout: Duration,
+    nodes: BTreeMap<NodeId, NodeObservation>,
+    /// Indexed by group ID.
+    groups: Vec<Option<GroupObservation>>,
+}
+
+impl Observations {
+    /// Advances the time, and makes the tables match `map`.
+    pub fn synchronize(&mut self, map: &ClusterMap, now: Duration) {
+        self.now = now;
+        self.silence_timeout = MISSED_REPORT_COUNT * get_report_interval(map.iter_members().count());
+        self.groups.resize(map.groups.len(), None);
+        self.nodes.retain(|node, _| map.members.contains_key(node));
+        for &node in map.members.keys() {
+            let unheard = NodeObservation { last_heard_at: now, up_since: None, report: None };
+            let observation = self.nodes.entry(node).or_insert(unheard);
+            if now > observation.last_heard_at + self.silence_timeout {
+                observation.up_since = None;
+            }
+        }
+    }
+
+    /// A healthy follower counts as heard, so a node that only this one cannot reach is not replaced.
+    pub fn add_report(&mut self, leader: NodeId, mut report: NodeReport, now: Duration) {
+        self.now = now;
+        self.note_contact(leader);
+        for group in std::mem::take(&mut report.groups) {
+            for &node in group.voters.iter().filter(|node| !group.unhealthy_voters.contains(node)) {
+                self.note_contact(node);
+            }
+            self.add_group_report(leader, group, report.map_version);
+        }
+        if let Some(observation) = self.nodes.get_mut(&leader) {
+            observation.report = Some((report, now));
+        }
+    }
+
+    fn note_contact(&mut self, node: NodeId) {
+        if let Some(observation) = self.nodes.get_mut(&node) {
+            observation.last_heard_at = self.now;
+            observation.up_since.get_or_insert(self.now);
+        }
+    }
+
+    fn add_group_report(&mut self, leader: NodeId, report: GroupReport, map_version: MapVersion) {
+        if self.find_group(report.group).is_some_and(|known| known.report.term > report.term) {
+            return;
+        }
+        let Some(slot) = self.groups.get_mut(report.group.0 as usize) else { return };
+        let average_load = slot.as_ref().map_or(0.0, |known| {
+            let elapsed = self.now.saturating_sub(known.received_at);
+            let weight = elapsed.div_duration_f64(elapsed + LOAD_TIME_CONSTANT);
+            known.average_load + weight * (f64::from(report.load) - known.average_load)
+        });
+        *slot = Some(GroupObservation { leader, report, map_version, received_at: self.now, average_load });
+    }
+
+    fn is_recent(&self, time: Duration) -> bool {
+        self.now <= time + self.silence_timeout
+    }
+
+    /// Returns the latest report about `group`, unless it is outdated.
+    pub fn find_group(&self, group: GroupId) -> Option<&GroupObservation> {
+        self.groups.get(group.0 as usize)?.as_ref().filter(|known| self.is_recent(known.received_at))
+    }
+
+    pub fn get_average_load(&self, group: GroupId) -> f64 {
+        self.groups[group.0 as usize].as_ref().map_or(0.0, |known| known.average_load)
+    }
+
+    /// Returns the latest report of `node` without its groups, unless it is outdated.
+    pub fn find_report(&self, node: NodeId) -> Option<&NodeReport> {
+        let (report, received_at) = self.nodes.get(&node)?.report.as_ref()?;
+        self.is_recent(*received_at).then_some(report)
+    }
+
+    /// Returns how long `node` has been up, if it is.
+    pub fn get_uptime(&self, node: NodeId) -> Option<Duration> {
+        Some(self.now.saturating_sub(self.nodes.get(&node)?.up_since?))
+    }
+
+    /// Returns how long `node` has been silent, if it is down. A node that is new to the planner
+    /// is neither up nor down.
+    pub fn get_downtime(&self, node: NodeId) -> Option<Duration> {
+        let last_heard_at = self.nodes.get(&node).map_or(Duration::ZERO, |known| known.last_heard_at);
+        (!self.is_recent(last_heard_at)).then(|| self.now - last_heard_at)
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.get_uptime(node).is_some()
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.get_downtime(node).is_some()
+    }
+}

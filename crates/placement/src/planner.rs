@@ -1,0 +1,189 @@
+//! Decides the next version of the map from the nodes' reports.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_types::{GroupId, NodeId, NodeList};
+
+use crate::leaders::LeaderBalancer;
+use crate::moves::{MoveLimits, list_pending_groups, reconcile_groups, start_moves};
+use crate::observations::Observations;
+use crate::{
+    ClusterMap, MapChanges, Member, MemberChange, MemberChangeError, MemberState, NodeReport, compute_goal,
+};
+
+/// More than one node in this many being down is a mass outage.
+const MASS_OUTAGE_DIVISOR: usize = 5;
+/// A mass outage multiplies the repair timeout by this, because it is most likely a partition.
+const MASS_OUTAGE_TIMEOUT_FACTOR: u32 = 12;
+/// A dead node is active again once it has been up for the repair timeout divided by this.
+const REVIVAL_DIVISOR: u32 = 10;
+/// Rebalancing waits this long after a node joins, leaves, fails or returns, so that nodes which
+/// start together get their replicas in one step.
+const SETTLE_DELAY: Duration = Duration::from_secs(2);
+const LEADER_BALANCE_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Settings of a [`Planner`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct PlannerConfig {
+    /// How long a node is silent before its replicas are rebuilt elsewhere.
+    pub repair_timeout: Duration,
+    /// Most moves in which one node sends or receives a replica. Repairs may use twice as many.
+    pub move_concurrency: usize,
+}
+
+impl Default for PlannerConfig {
+    fn default() -> Self {
+        Self { repair_timeout: Duration::from_secs(300), move_concurrency: 32 }
+    }
+}
+
+/// The placement that the moves lead to.
+#[derive(Debug, Default)]
+struct Goal {
+    /// The version of each member, and whether it is up. The goal is valid while they stay the same.
+    inputs: Vec<(u64, bool)>,
+    inputs_changed_at: Duration,
+    /// Empty until computed.
+    voters: Vec<NodeList>,
+}
+
+/// The decisions of one leader of the metadata group. Its state is only a cache of reports.
+#[derive(Debug, Default)]
+pub struct Planner {
+    config: PlannerConfig,
+    observations: Observations,
+    goal: Goal,
+    balancer: LeaderBalancer,
+    next_balance_at: Duration,
+    pending_group_count: Option<usize>,
+}
+
+impl Planner {
+    /// Creates a planner that has heard from no node.
+    pub fn new(config: PlannerConfig, map: &ClusterMap, now: Duration) -> Self {
+        let mut planner = Self { config, ..Self::default() };
+        planner.observations.synchronize(map, now);
+        planner
+    }
+
+    /// Records the report of `node`.
+    pub fn add_report(&mut self, node: NodeId, report: NodeReport, now: Duration) {
+        self.observations.add_report(node, report, now);
+    }
+
+    /// Returns the current report of each node that has one.
+    pub fn collect_reports(&self, map: &ClusterMap) -> BTreeMap<NodeId, NodeReport> {
+        let find_report = |(node, _)| Some((node, self.observations.find_report(node)?.clone()));
+        let mut reports: BTreeMap<_, _> = map.iter_members().filter_map(find_report).collect();
+        for observation in map.iter_groups().filter_map(|(group, _)| self.observations.find_group(group)) {
+            if let Some(report) = reports.get_mut(&observation.leader) {
+                report.groups.push(observation.report.clone());
+            }
+        }
+        reports
+    }
+
+    /// Returns how many groups wait for a move, or `None` while that is not known.
+    pub fn get_pending_group_count(&self) -> Option<usize> {
+        self.pending_group_count
+    }
+
+    /// Returns the changes toward the next version of `map`, and the result of each of `requests`.
+    /// The results hold once the changes are committed. The caller may also discard the changes.
+    pub fn plan_changes(
+        &mut self,
+        map: &ClusterMap,
+        requests: &[MemberChange],
+        now: Duration,
+    ) -> (MapChanges, Vec<Result<(), MemberChangeError>>) {
+        self.observations.synchronize(map, now);
+        let mut changes = map.begin_changes();
+        self.update_members(map, &mut changes);
+        let results = requests.iter().map(|request| map.plan_member_change(request, &mut changes)).collect();
+        if reconcile_groups(map, &self.observations, &mut changes) {
+            self.goal.voters.clear();
+            self.pending_group_count = None;
+        } else if changes.members.is_empty() {
+            self.plan_moves(map, now, &mut changes);
+        } else {
+            self.pending_group_count = None;
+        }
+        if now >= self.next_balance_at {
+            self.next_balance_at = now + LEADER_BALANCE_INTERVAL;
+            self.balancer.plan_transfers(map, &self.observations, now, &mut changes);
+        }
+        (changes, results)
+    }
+
+    fn update_members(&self, map: &ClusterMap, changes: &mut MapChanges) {
+        let factor = if self.is_mass_outage(map) { MASS_OUTAGE_TIMEOUT_FACTOR } else { 1 };
+        let PlannerConfig { repair_timeout, .. } = self.config;
+        let mut used_nodes = None;
+        for (node, member) in map.iter_members() {
+            let (uptime, downtime) =
+                (self.observations.get_uptime(node), self.observations.get_downtime(node));
+            let state = match member.state {
+                MemberState::Active if downtime > Some(repair_timeout.saturating_mul(factor)) => {
+                    MemberState::Dead
+                }
+                MemberState::Dead if uptime > Some(repair_timeout / REVIVAL_DIVISOR) => MemberState::Active,
+                MemberState::Removing
+                    if !used_nodes.get_or_insert_with(|| map.list_used_nodes()).contains(&node) =>
+                {
+                    MemberState::Removed
+                }
+                state => state,
+            };
+            let report = self.observations.find_report(node);
+            let (zone, address) =
+                report.map_or((&member.zone, &member.address), |report| (&report.zone, &report.address));
+            if (state, zone, address) != (member.state, &member.zone, &member.address) {
+                changes.set_member(
+                    node,
+                    Member { zone: zone.clone(), address: address.clone(), state, version: 0 },
+                );
+            }
+        }
+    }
+
+    /// Returns whether many active nodes, or all of one zone's, are down.
+    fn is_mass_outage(&self, map: &ClusterMap) -> bool {
+        let mut zones = BTreeMap::<&str, (usize, usize)>::new();
+        for (node, member) in map.iter_members().filter(|(_, member)| member.state == MemberState::Active) {
+            let (node_count, down_count) = zones.entry(&member.zone).or_default();
+            *node_count += 1;
+            *down_count += usize::from(self.observations.is_down(node));
+        }
+        let node_count: usize = zones.values().map(|(node_count, _)| node_count).sum();
+        let down_count: usize = zones.values().map(|(_, down_count)| down_count).sum();
+        down_count > (node_count / MASS_OUTAGE_DIVISOR).max(1)
+            || zones.values().any(|&(node_count, down_count)| down_count > 1 && down_count == node_count)
+    }
+
+    fn plan_moves(&mut self, map: &ClusterMap, now: Duration, changes: &mut MapChanges) {
+        let (observations, goal) = (&self.observations, &mut self.goal);
+        let is_unknown = |node| !observations.is_up(node) && !observations.is_down(node);
+        if map.iter_members().any(|(node, member)| member.state == MemberState::Active && is_unknown(node)) {
+            self.pending_group_count = None;
+            return;
+        }
+        let inputs: Vec<_> =
+            map.iter_members().map(|(node, member)| (member.version, observations.is_up(node))).collect();
+        if inputs != goal.inputs {
+            *goal = Goal { inputs, inputs_changed_at: now, voters: Vec::new() };
+        }
+        if goal.voters.is_empty() {
+            goal.voters = compute_goal(map, |node| observations.is_up(node));
+        } else if self.pending_group_count == Some(0) {
+            return;
+        }
+        let pending_groups: Vec<GroupId> = list_pending_groups(map, &goal.voters);
+        self.pending_group_count = Some(pending_groups.len());
+        let limits = MoveLimits {
+            concurrency: self.config.move_concurrency,
+            allows_rebalancing: now >= goal.inputs_changed_at + SETTLE_DELAY,
+        };
+        start_moves(map, observations, (&goal.voters, &pending_groups), &limits, changes);
+    }
+}

@@ -1,0 +1,64 @@
+//! What each node periodically tells the leader of the metadata group.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tailwater_types::{GroupId, NodeList, Term};
+
+use crate::MapVersion;
+
+const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// The leader receives at most 200 periodic reports a second, whatever the size of the cluster.
+const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
+
+/// Returns how often each of `node_count` nodes reports.
+pub fn get_report_interval(node_count: usize) -> Duration {
+    MIN_REPORT_INTERVAL.max(REPORT_INTERVAL_PER_NODE * node_count as u32)
+}
+
+/// A group, as its established leader sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupReport {
+    /// The group.
+    pub group: GroupId,
+    /// The leader's term.
+    pub term: Term,
+    /// The voters in effect.
+    pub voters: NodeList,
+    /// The voters that are down, unverified or catching up.
+    pub unhealthy_voters: NodeList,
+    /// Whether the membership is committed, is not joint and has no learner.
+    pub is_settled: bool,
+    /// Requests a second since the previous report, weighted by size.
+    pub load: u32,
+}
+
+/// A node's use of its resources.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeUsage {
+    /// Whether the node passes its readiness check.
+    pub is_ready: bool,
+    /// Replicas of groups that own streams.
+    pub replica_count: usize,
+    /// Local bytes that are in no object yet.
+    pub untiered_bytes: u64,
+    /// The limit on `untiered_bytes`.
+    pub hot_budget_bytes: u64,
+    /// Sealed segments that this node has to upload.
+    pub upload_backlog_segments: u64,
+}
+
+/// The state of one node and of the groups that it leads.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    /// The version of the map that the node's shards followed when they described `groups`.
+    pub map_version: MapVersion,
+    /// The configured failure domain.
+    pub zone: String,
+    /// The configured peer address.
+    pub address: String,
+    /// The use of resources.
+    pub usage: NodeUsage,
+    /// The groups that the node leads.
+    pub groups: Vec<GroupReport>,
+}
