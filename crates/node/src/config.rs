@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_placement::PlannerConfig;
 use tailwater_replica_store::{SnapshotConfig, StoreConfig};
 use tailwater_storage::{Disk, FreshnessMarker, RowStore};
 use tailwater_tiering::{LifecycleConfig, ObjectStore, TieringConfig};
@@ -22,7 +23,7 @@ pub struct NodeConfig {
     pub zone: String,
     /// The address at which other nodes reach this one.
     pub address: String,
-    /// Addresses of the founding nodes. They may include this node's.
+    /// Addresses of members, or of the founding nodes. They may include this node's.
     pub seeds: Vec<String>,
     /// 1 to [`tailwater_types::limits::MAX_WORKER_COUNT`].
     pub worker_count: usize,
@@ -42,7 +43,7 @@ pub struct NodeConfig {
     pub tuning: Tuning,
 }
 
-/// Limits that no setting exposes. The simulator shrinks them, so that little data reaches rare paths.
+/// Limits that have good defaults. The simulator shrinks them, so that little data reaches rare paths.
 #[derive(Debug, Clone, Default)]
 pub struct Tuning {
     /// Replaces the division of the memory budget.
@@ -53,6 +54,8 @@ pub struct Tuning {
     pub tiering: TieringConfig,
     /// The limits of snapshot transfers.
     pub snapshots: SnapshotConfig,
+    /// The planner's limits, which apply while this node leads the metadata group.
+    pub planner: PlannerConfig,
 }
 
 /// Everything through which a node observes or changes the outside world, apart from peer messages

@@ -12,13 +12,13 @@ use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterDescriptor, NodeDescriptor};
+use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, MemberChangeError, NodeDescriptor};
 use tailwater_types::{Bytes, ClusterId, NodeId, codec};
 
 use crate::Node;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_CALLS: usize = 64;
+const MAX_CONCURRENT_CALLS: usize = 128;
 
 /// Delivers a request to [`Node::handle_control_request`] of the node at an address.
 pub trait ControlTransport: Send + Sync {
@@ -26,7 +26,7 @@ pub trait ControlTransport: Send + Sync {
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>>;
 }
 
-/// The current peer address of each node. A restarted node announces its address to its seeds.
+/// The current peer address of each node: from the cluster map, or as the node has announced it.
 #[derive(Debug, Clone, Default)]
 pub struct AddressBook(Arc<RwLock<BTreeMap<NodeId, String>>>);
 
@@ -63,8 +63,14 @@ pub(crate) enum ControlRequest {
         /// Refuses the request unless the descriptor names the receiver's current run.
         requires_founder: bool,
     },
-    /// Answered with a [`crate::status::NodeReport`].
+    /// Answered with a `StatusReport`.
     GetReport,
+    /// Answered with an `Option<ClusterStatus>`, which only the coordinator fills.
+    GetCachedStatus,
+    /// Answered with an `Option<MapUpdate>`, which only a node of that cluster fills.
+    GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
+    /// Answered with a `Result<(), MemberChangeError>`.
+    ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
 }
 
 impl Node {
@@ -80,9 +86,19 @@ impl Node {
                 if requires_founder && !self.is_founder_of(&descriptor) {
                     return Err(format!("node {} restarted during initialization", self.config.node_id));
                 }
-                codec::encode(&self.join_cluster(descriptor).await.map_err(|error| error.to_string())?)
+                codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
             }
-            ControlRequest::GetReport => codec::encode(&self.build_report().await),
+            ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
+            ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),
+            ControlRequest::GetMapUpdate { cluster_id, base_version } => {
+                codec::encode(&self.belongs_to(cluster_id).then(|| self.build_map_update(base_version)))
+            }
+            ControlRequest::ChangeMembers { cluster_id, change, may_forward } => {
+                codec::encode(&match self.belongs_to(cluster_id) {
+                    true => self.submit_member_change(change, may_forward).await,
+                    false => Err(MemberChangeError::Unavailable),
+                })
+            }
         };
         Ok(response.into())
     }
@@ -99,12 +115,15 @@ impl Node {
 
     pub(crate) fn record_address(&self, introduction: &Introduction) {
         let Introduction { node, cluster_id } = introduction;
-        if let Some(descriptor) = self.get_descriptor()
-            && *cluster_id == Some(descriptor.cluster_id)
-            && descriptor.find_node(node.id).is_some()
+        if cluster_id.is_some_and(|cluster_id| self.belongs_to(cluster_id))
+            && self.get_map().members.contains_key(&node.id)
         {
             self.addresses.set_address(node.id, &node.address);
         }
+    }
+
+    fn belongs_to(&self, cluster_id: ClusterId) -> bool {
+        self.get_descriptor().is_some_and(|descriptor| descriptor.cluster_id == cluster_id)
     }
 
     pub(crate) async fn call_node<T: DeserializeOwned>(

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use tailwater_placement::DescriptorError;
+use tailwater_placement::{DescriptorError, MemberChangeError};
 use tailwater_replication::FormatError;
 use tailwater_types::{ClusterId, NodeId};
 
@@ -27,13 +27,13 @@ pub enum NodeError {
         /// The ID that most seeds reported.
         seed_cluster_id: ClusterId,
     },
-    /// The seeds' cluster was created without this node.
-    #[error("node.id {node_id} is not a member of cluster {cluster_id}")]
-    NotMember {
-        /// The configured ID.
-        node_id: NodeId,
+    /// The seeds' cluster does not accept this empty node.
+    #[error("cannot join cluster {cluster_id}: {cause}")]
+    NotAdmitted {
         /// The seeds' cluster.
         cluster_id: ClusterId,
+        /// The conflict.
+        cause: MemberChangeError,
     },
     /// The identity file is missing, damaged or of an unknown version.
     #[error("cannot use the file `identity` in the data directory: {0}")]

@@ -4,16 +4,18 @@
 //! [`Node::initialize_cluster`] checks that all seeds are empty and records their run IDs in the
 //! descriptor. The node with the lowest ID saves it first, which decides between concurrent attempts.
 //! A node that finds its *current* run ID there has never stored anything for this cluster, and
-//! starts verified replicas. Any other empty node may have lost data, and its replicas must rejoin.
+//! starts verified replicas. Any other empty node is new or has lost data, and gets its replicas from
+//! the groups' leaders.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_placement::{ClusterDescriptor, DescriptorError, NodeDescriptor};
+use tailwater_placement::{ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
 use tailwater_types::{ClusterId, NodeId, Priority};
 use tokio::time::sleep;
 
+use crate::cluster::CachedMap;
 use crate::control::{ControlRequest, Introduction};
 use crate::identity::Identity;
 use crate::{Node, NodeError};
@@ -121,11 +123,14 @@ impl Node {
                 seeds.by_ref().take(POLLED_SEED_COUNT.min(self.config.seeds.len())).cloned().collect();
             let poll_seeds = async {
                 let results = self.call_nodes(&addresses, &ControlRequest::GetDescriptor).await;
-                match results.into_iter().find_map(|result| result.ok().flatten()) {
-                    Some(descriptor) => return self.join_cluster(descriptor).await.map(drop),
-                    None => sleep(poll_interval).await,
+                for (address, result) in addresses.iter().zip(results) {
+                    let Ok(Some(descriptor)) = result else { continue };
+                    if self.join_through_seed(address, descriptor).await? {
+                        return Ok(());
+                    }
                 }
-                Ok(())
+                sleep(poll_interval).await;
+                Ok::<_, NodeError>(())
             };
             tokio::select! {
                 biased;
@@ -136,20 +141,35 @@ impl Node {
         }
     }
 
+    /// Returns whether this node has joined the cluster of the seed at `address`.
+    async fn join_through_seed(
+        self: &Arc<Self>,
+        address: &str,
+        descriptor: ClusterDescriptor,
+    ) -> Result<bool, NodeError> {
+        descriptor.validate()?;
+        if self.is_founder_of(&descriptor) {
+            return self.join_cluster(descriptor, None).await.map(|_| true);
+        }
+        match self.request_admission(address, &descriptor).await? {
+            Some(map) => self.join_cluster(descriptor, Some(map)).await.map(|_| true),
+            None => Ok(false),
+        }
+    }
+
     pub(crate) fn is_founder_of(&self, descriptor: &ClusterDescriptor) -> bool {
         descriptor.find_node(self.config.node_id).is_some_and(|node| node.run_id == self.environment.run_id)
     }
 
     /// Saves `descriptor` unless this node already has a cluster. Returns the ID of the node's cluster.
+    /// Without `map`, the node starts from the founding map.
     pub(crate) async fn join_cluster(
         self: &Arc<Self>,
         descriptor: ClusterDescriptor,
+        map: Option<ClusterMap>,
     ) -> Result<ClusterId, NodeError> {
         descriptor.validate()?;
         let node_id = self.config.node_id;
-        if descriptor.find_node(node_id).is_none() {
-            return Err(NodeError::NotMember { node_id, cluster_id: descriptor.cluster_id });
-        }
         let node = self.clone();
         // One blocking task saves and publishes, so a cancelled caller cannot separate the two.
         let save_identity = move || {
@@ -161,19 +181,20 @@ impl Node {
             let identity = Identity { node_id, descriptor, needs_bootstrap: is_founder };
             identity.save(&*node.environment.disk)?;
             tracing::info!(%cluster_id, is_founder, "joined cluster");
-            node.publish_identity(identity);
+            node.publish_identity(identity, map.map(CachedMap::new));
             Ok(cluster_id)
         };
         self.environment.executor.run(Priority::Checkpoint, save_identity).await
     }
 
-    /// Exchanges addresses with each seed once, retrying until it answers. Fails if most seeds
+    /// Exchanges addresses with the first seeds once, retrying until they answer. Fails if most of them
     /// belong to one other cluster, because this node then has the wrong data directory.
     pub async fn introduce_to_seeds(&self) -> Result<(), NodeError> {
         let own_introduction = self.build_introduction();
         let own_cluster_id = own_introduction.cluster_id.expect("the node has joined a cluster");
         let request = ControlRequest::Introduce(own_introduction);
-        let mut pending_seeds = self.config.seeds.clone();
+        let mut pending_seeds: Vec<_> = self.config.seeds.iter().take(POLLED_SEED_COUNT).cloned().collect();
+        let asked_count = pending_seeds.len();
         let mut foreign_seed_counts = BTreeMap::<ClusterId, usize>::new();
         let mut poll_interval = MIN_POLL_INTERVAL;
         while !pending_seeds.is_empty() {
@@ -186,7 +207,7 @@ impl Node {
                         tracing::error!(%address, %seed_cluster_id, %own_cluster_id, "seed belongs to another cluster");
                         let seed_count = foreign_seed_counts.entry(seed_cluster_id).or_default();
                         *seed_count += 1;
-                        if 2 * *seed_count > self.config.seeds.len() {
+                        if 2 * *seed_count > asked_count {
                             return Err(NodeError::WrongCluster { own_cluster_id, seed_cluster_id });
                         }
                     }

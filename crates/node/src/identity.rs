@@ -1,20 +1,22 @@
 //! The file that binds a data directory to one node of one cluster.
 //!
-//! Layout: the magic `TWID`, a version (u32), the encoded [`Identity`], and a CRC32C of all that.
 //! A second copy replaces the file if it is damaged or missing.
 
-use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterDescriptor;
 use tailwater_storage::Disk;
-use tailwater_types::{NodeId, codec};
+use tailwater_types::NodeId;
 
 use crate::NodeError;
+use crate::file_format::FileFormat;
 
 const PATH: &str = "identity";
 const BACKUP_PATH: &str = "identity.backup";
-const MAGIC: [u8; 4] = *b"TWID";
-const VERSION: u32 = 1;
+const FORMAT: FileFormat = FileFormat {
+    magic: *b"TWID",
+    version: 1,
+    damage_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
+};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
@@ -22,10 +24,6 @@ pub(crate) struct Identity {
     pub descriptor: ClusterDescriptor,
     /// Set on a founder until its initial replicas are durable, which is before it sends any message.
     pub needs_bootstrap: bool,
-}
-
-fn compute_checksum(content: &[u8]) -> [u8; 4] {
-    (crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, content) as u32).to_le_bytes()
 }
 
 /// Returns the number of replicas of each group in the cluster that `disk` belongs to, if any.
@@ -50,30 +48,15 @@ impl Identity {
 
     fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>, NodeError> {
         let content = disk.read_file(path).map_err(NodeError::during("read the identity file"))?;
-        content.map(|content| Self::decode(&content).map_err(NodeError::Identity)).transpose()
+        content.map(|content| FORMAT.decode(&content).map_err(NodeError::Identity)).transpose()
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {
-        let mut content = [MAGIC, VERSION.to_le_bytes()].concat();
-        codec::encode_into(self, &mut content);
-        content.extend(compute_checksum(&content));
+        let content = FORMAT.encode(self);
         // The backup is never older than the file.
         [BACKUP_PATH, PATH]
             .iter()
             .try_for_each(|path| disk.replace_file(path, &content))
             .map_err(NodeError::during("save the identity file"))
-    }
-
-    fn decode(content: &[u8]) -> Result<Self, String> {
-        let (version, body) = content
-            .split_last_chunk()
-            .filter(|(content, checksum)| compute_checksum(content) == **checksum)
-            .and_then(|(content, _)| content.strip_prefix(&MAGIC)?.split_first_chunk())
-            .ok_or("it is damaged and has no intact copy; empty the directory to restore this node from its peers")?;
-        let version = u32::from_le_bytes(*version);
-        if version != VERSION {
-            return Err(format!("it has format version {version}; this release supports version {VERSION}"));
-        }
-        codec::decode(body).map_err(|error| error.to_string())
     }
 }

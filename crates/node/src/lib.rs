@@ -9,10 +9,12 @@
 //! 4. stops all of them as soon as one returns an error.
 
 mod checkpoint;
+mod cluster;
 mod config;
 mod control;
 mod dispatch;
 mod error;
+mod file_format;
 mod founding;
 mod identity;
 mod inspection;
@@ -28,6 +30,7 @@ mod tiering_host;
 mod wal;
 mod worker;
 
+pub use cluster::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::Dispatcher;
@@ -38,7 +41,8 @@ pub use mailbox::{Event, Mailboxes};
 pub use node::Node;
 pub use recovery::NodeParts;
 pub use service::Service;
-pub use status::{ClusterStatus, NodeStats, NodeStatus};
+pub use status::NodeStats;
+pub use tailwater_placement::{MemberChange, MemberChangeError, PlannerConfig};
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;
 pub use wal::WalCommitter;

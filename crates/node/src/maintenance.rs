@@ -32,7 +32,6 @@ pub(crate) async fn run_maintenance(
         compact_rows(node, shared),
         crate::repair::watch_disk(node, shared),
         snapshot_server.run().map(Ok),
-        node.introduce_to_seeds(),
     )?;
     Ok(())
 }

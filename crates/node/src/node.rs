@@ -6,10 +6,11 @@ use futures::channel::oneshot;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use tailwater_placement::ClusterDescriptor;
+use tailwater_placement::{ClusterDescriptor, ClusterMap};
 use tailwater_types::{GroupId, UnixMillis};
 use tokio::sync::Notify;
 
+use crate::cluster::{CachedMap, ClusterState};
 use crate::identity::Identity;
 use crate::mailbox::Event;
 use crate::service::Shared;
@@ -26,6 +27,7 @@ pub struct Node {
     pub(crate) environment: Environment,
     pub(crate) mailboxes: Mailboxes,
     pub(crate) addresses: AddressBook,
+    pub(crate) cluster: ClusterState,
     /// Set once the identity file is durable.
     pub(crate) identity: OnceLock<Identity>,
     /// Held while the identity file is first written.
@@ -44,6 +46,7 @@ impl Node {
         let node = Self {
             mailboxes: Mailboxes::new(config.worker_count),
             addresses: AddressBook::default(),
+            cluster: ClusterState::default(),
             identity: OnceLock::new(),
             identity_lock: Mutex::new(()),
             joined: Notify::new(),
@@ -56,7 +59,10 @@ impl Node {
             Some(Identity { node_id: saved_node_id, .. }) if saved_node_id != node.config.node_id => {
                 return Err(NodeError::WrongNode { saved_node_id, node_id: node.config.node_id });
             }
-            Some(identity) => node.publish_identity(identity),
+            Some(identity) => {
+                let map = node.load_saved_map(&identity.descriptor);
+                node.publish_identity(identity, map);
+            }
             None => node.check_empty()?,
         }
         Ok(Arc::new(node))
@@ -78,10 +84,10 @@ impl Node {
         ))
     }
 
-    pub(crate) fn publish_identity(&self, identity: Identity) {
-        for node in &identity.descriptor.nodes {
-            self.addresses.set_address(node.id, &node.address);
-        }
+    pub(crate) fn publish_identity(&self, identity: Identity, map: Option<CachedMap>) {
+        self.install_map(
+            map.unwrap_or_else(|| CachedMap::new(ClusterMap::create_founding(&identity.descriptor))),
+        );
         self.addresses.set_address(self.config.node_id, &self.config.address);
         assert!(self.identity.set(identity).is_ok(), "a node joins a cluster only once");
         self.joined.notify_one();

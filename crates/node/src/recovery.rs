@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tailwater_placement::Placement;
+use tailwater_placement::ClusterMap;
 use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SavedGroup, StoreConfig,
 };
@@ -31,7 +31,6 @@ impl Node {
     /// Recovers the replicas of a node that has a cluster. Call it once. Blocks on disk.
     pub fn recover(self: &Arc<Self>) -> Result<NodeParts, NodeError> {
         let identity = self.identity.get().expect("recovery requires a cluster");
-        let placement = Placement::compute(&identity.descriptor);
         let store_config = StoreConfig {
             hot_retention: self.config.lifecycle.limit_wait(self.config.hot_retention),
             max_trimmed_age: self.config.lifecycle.limit_wait(self.config.tuning.store.max_trimmed_age),
@@ -44,7 +43,8 @@ impl Node {
             ReplicaStore::open(self.environment.disk.clone(), self.environment.rows.clone(), store_config)
                 .map_err(NodeError::during("open the last checkpoint"))?;
         if identity.needs_bootstrap && checkpoint.groups.is_empty() {
-            checkpoint.groups = self.write_founder_checkpoint(&store, &placement)?;
+            let founding_map = ClusterMap::create_founding(&identity.descriptor);
+            checkpoint.groups = self.write_founder_checkpoint(&store, &founding_map)?;
         }
         let (groups, queue, writer) = self.replay_wal(identity, checkpoint)?;
         if identity.needs_bootstrap {
@@ -53,7 +53,7 @@ impl Node {
 
         let wal = SharedWal::new(queue, self.config.worker_count);
         let wal_committer = WalCommitter { writer, shared: wal.clone(), mailboxes: self.mailboxes.clone() };
-        let (shared, services) = Shared::create_with_services(self, placement, store, wal);
+        let (shared, services) = Shared::create_with_services(self, store, wal);
         assert!(self.shared.set(shared.clone()).is_ok(), "a node recovers only once");
         let mut workers: Vec<_> = (0..self.config.worker_count)
             .map(|index| WorkerParts::new(self.clone(), shared.clone(), index))
@@ -67,10 +67,11 @@ impl Node {
     fn write_founder_checkpoint(
         &self,
         store: &ReplicaStore,
-        placement: &Placement,
+        founding_map: &ClusterMap,
     ) -> Result<Vec<SavedGroup>, NodeError> {
-        let saved_groups: Vec<_> = placement
-            .iter()
+        let saved_groups: Vec<_> = founding_map
+            .iter_groups()
+            .map(|(group, placement)| (group, &placement.voters))
             .filter(|(_, voters)| voters.contains(&self.config.node_id))
             .map(|(group, voters)| SavedGroup {
                 group,

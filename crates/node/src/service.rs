@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use tailwater_placement::Placement;
 use tailwater_replica_store::{ReplicaStore, SnapshotServer, SnapshotService};
 use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering};
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tailwater_types::{Bytes, NodeId};
+use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 use crate::checkpoint::CheckpointState;
+use crate::cluster::{INBOX_LENGTH, run_cluster_service};
 use crate::dispatch::SERVICE_WORKER;
 use crate::jobs::{MaintenanceJob, ReadJob, run_jobs};
 use crate::mailbox::Event;
@@ -19,7 +20,6 @@ use crate::{Node, NodeError};
 
 /// The state of a recovered node.
 pub(crate) struct Shared {
-    pub placement: Placement,
     pub store: Arc<ReplicaStore>,
     pub wal: Arc<SharedWal>,
     pub snapshots: SnapshotService,
@@ -29,6 +29,7 @@ pub(crate) struct Shared {
     pub read_jobs: UnboundedSender<ReadJob>,
     /// Bounded by one snapshot fetch for each group.
     pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
+    pub cluster_messages: Sender<(NodeId, Bytes)>,
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
     pub declines_leadership: AtomicBool,
@@ -38,6 +39,7 @@ enum Task {
     Maintenance(UnboundedReceiver<MaintenanceJob>, Box<SnapshotServer>),
     StoredReads(UnboundedReceiver<ReadJob>),
     Tiering,
+    Cluster(Receiver<(NodeId, Bytes)>),
 }
 
 /// A node-wide task. Its future is not `Send`, so a host moves the service to a thread and runs it there.
@@ -50,7 +52,6 @@ pub struct Service {
 impl Shared {
     pub fn create_with_services(
         node: &Arc<Node>,
-        placement: Placement,
         store: Arc<ReplicaStore>,
         wal: Arc<SharedWal>,
     ) -> (Arc<Self>, Vec<Service>) {
@@ -66,13 +67,14 @@ impl Shared {
         );
         let (read_jobs, read_receiver) = unbounded_channel();
         let (maintenance_jobs, maintenance_receiver) = unbounded_channel();
+        let (cluster_messages, cluster_inbox) = channel(INBOX_LENGTH);
         let shared = Arc::new(Self {
             tiering: create_tiering_context(node, store.clone()),
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
             disk_health: Default::default(),
             declines_leadership: AtomicBool::new(false),
-            placement,
+            cluster_messages,
             store,
             wal,
             snapshots,
@@ -83,6 +85,7 @@ impl Shared {
             Task::Maintenance(maintenance_receiver, Box::new(snapshot_server)),
             Task::StoredReads(read_receiver),
             Task::Tiering,
+            Task::Cluster(cluster_inbox),
         ];
         let services = tasks.map(|task| Service { node: node.clone(), shared: shared.clone(), task });
         (shared, services.into())
@@ -118,6 +121,7 @@ impl Service {
             Task::Maintenance(..) => "maintenance",
             Task::StoredReads(_) => "stored-reads",
             Task::Tiering => "tiering",
+            Task::Cluster(_) => "cluster",
         }
     }
 
@@ -137,6 +141,7 @@ impl Service {
                 let reader = StoredReader::new(shared.tiering.clone());
                 run_jobs(jobs, |job| job.run(&node, &reader)).await
             }
+            Task::Cluster(inbox) => run_cluster_service(&node, inbox).await,
             Task::Tiering => {
                 run_tiering(WorkerTieringHost::new(&node, &shared), shared.tiering.clone()).await;
                 Ok(())

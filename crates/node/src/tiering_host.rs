@@ -38,6 +38,22 @@ impl Proposals {
     }
 }
 
+impl Node {
+    /// Proposes a maintenance command if this node leads `group` in `term`.
+    pub(crate) async fn propose_command(
+        &self,
+        group: GroupId,
+        term: Term,
+        command: Command,
+    ) -> ProposalResult {
+        let (sender, receiver) = oneshot::channel();
+        self.notify_worker(self.get_worker(group), move |context| {
+            context.shard.propose(group, term, command, context.proposals.register_sender(sender));
+        });
+        receiver.await.unwrap_or(ProposalResult::Unknown)
+    }
+}
+
 pub(crate) struct WorkerTieringHost<'a> {
     node: &'a Node,
     shared: &'a Shared,
@@ -67,11 +83,7 @@ impl TieringHost for WorkerTieringHost<'_> {
     }
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
-        let (sender, receiver) = oneshot::channel();
-        self.node.notify_worker(self.node.get_worker(group), move |context| {
-            context.shard.propose(group, term, command, context.proposals.register_sender(sender));
-        });
-        receiver.await.unwrap_or(ProposalResult::Unknown)
+        self.node.propose_command(group, term, command).await
     }
 
     fn get_time(&self) -> QuorumTime {

@@ -109,7 +109,7 @@ impl Worker {
             unsaved_budget_bytes: budgets.unsaved_bytes,
             read_budget_bytes: budgets.stored_read_bytes,
         };
-        let mut shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
+        let shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
         let router = RouterHandle::new(RouterConfig {
             node_id,
             worker: index,
@@ -117,18 +117,15 @@ impl Worker {
             seed: router_seed,
             memory_budget_bytes: budgets.router_bytes,
         });
-        for (group, replicas) in shared.placement.iter() {
-            router.set_replicas(group, replicas);
-            if group.get_worker(worker_count) == index {
-                shard.set_target(group, replicas);
-            }
-        }
-        let context = ShardContext {
+        let mut context = ShardContext {
             shard,
             router,
             staged_snapshots: BTreeMap::new(),
             proposals: Proposals::default(),
         };
+        for (group, placement) in node.get_map().iter_groups() {
+            context.set_placement(group, placement, group.get_worker(worker_count) == index);
+        }
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
         Self { node, shared, index, context, wal, start_time: Instant::now() }
     }
@@ -240,7 +237,7 @@ impl Worker {
                 router.receive(source, message, now);
             }
             Message::Snapshot(payload) => self.shared.snapshots.receive(source, payload),
-            Message::Control(_) => tracing::debug!(%source, "ignoring a control message"),
+            Message::Control(payload) => drop(self.shared.cluster_messages.try_send((source, payload))),
         }
     }
 }

@@ -85,7 +85,7 @@ impl Layout {
         let zone_limit = get_zone_limit(&zones, replica_count);
         let get_share =
             |zone: &Vec<_>, level: usize| level.min((zone_limit * group_count).div_ceil(zone.len()));
-        let get_capacity = |level| -> usize {
+        let get_capacity = |level: usize| -> usize {
             zones.iter().map(|zone| (zone.len() * level).min(zone_limit * group_count)).sum()
         };
         let level = (1..group_count)

@@ -221,11 +221,11 @@ impl Group {
             GROUP_TIMEOUT
         };
         self.timers.deadline = now + context.random.random_range(backoff..backoff * 2);
+        self.query_removal(context);
         // A leader stamps entries with the time, and its votes count only once they are on disk.
         if context.time.is_some() && !context.is_disk_stalled {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
             context.stats.campaign_count += 1;
-            self.query_removal(context);
             self.call_replica(context, |replica, environment| replica.campaign(environment));
         }
     }

@@ -8,7 +8,8 @@ use http::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_gateway::{AdminRequest, AdminResponse};
-use tailwater_node::InitError;
+use tailwater_node::{InitError, MemberChange, MemberChangeError};
+use tailwater_types::NodeId;
 
 use crate::metrics::render_metrics;
 use crate::process::{Phase, Server};
@@ -22,6 +23,12 @@ const INIT_START_TIMEOUT: Duration = Duration::from_secs(10);
 struct InitRequest {
     groups: Option<u32>,
     replicas: Option<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct MemberRequest {
+    nodes: Vec<NodeId>,
 }
 
 /// Returns `None` for an unknown path.
@@ -38,6 +45,9 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/init" if request.method == Method::POST => {
             initialize_cluster(&server, &request.body).await
         }
+        "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
+        "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
+        "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
         path @ ("/healthz" | "/readyz" | "/metrics" | "/v1/cluster/status" | "/v1/cluster/init") => {
             build_problem(405, "method_not_allowed", format!("{path} does not support {}", request.method))
         }
@@ -58,9 +68,9 @@ async fn check_readiness(server: &Server) -> AdminResponse {
     let cause = match phase {
         Phase::Starting => describe_startup(server).into(),
         Phase::Draining => "the node is shutting down".into(),
-        Phase::Serving => match server.node.get_stats().await.missing_voter_count {
-            0 => return build_text("text/plain", "ok\n".into()),
-            replica_count => format!("{replica_count} replicas are not verified yet"),
+        Phase::Serving => match server.node.find_unready_cause().await {
+            None => return build_text("text/plain", "ok\n".into()),
+            Some(cause) => cause,
         },
     };
     build_problem(503, "not_ready", cause)
@@ -88,6 +98,33 @@ async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         Err(error @ InitError::Invalid(_)) => build_problem(400, "invalid_cluster", error),
         Err(error @ InitError::AlreadyInitialized { .. }) => build_problem(409, "already_initialized", error),
         Err(error @ InitError::SeedUnavailable { .. }) => build_problem(503, "seed_unavailable", error),
+    }
+}
+
+async fn change_members(
+    server: &Server,
+    request: &AdminRequest,
+    build_change: fn(Vec<NodeId>) -> MemberChange,
+) -> AdminResponse {
+    if request.method != Method::POST {
+        return build_problem(
+            405,
+            "method_not_allowed",
+            format!("{} does not support {}", request.path, request.method),
+        );
+    }
+    let nodes = match serde_json::from_slice::<MemberRequest>(&request.body) {
+        Ok(request) => request.nodes,
+        Err(error) => return build_problem(400, "invalid_nodes", error),
+    };
+    if server.get_workers().is_empty() {
+        return build_problem(503, "not_ready", describe_startup(server));
+    }
+    match server.node.change_members(build_change(nodes)).await {
+        Ok(()) => build_json(&json!({})),
+        Err(error @ MemberChangeError::Unavailable) => build_problem(503, "metadata_unavailable", error),
+        Err(error @ MemberChangeError::UnknownNode(_)) => build_problem(404, "unknown_node", error),
+        Err(error) => build_problem(409, "change_refused", error),
     }
 }
 

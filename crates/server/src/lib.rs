@@ -5,7 +5,7 @@
 //! | `worker-N` | One shard and one router, with client and peer connections |
 //! | `wal` | Group commit |
 //! | `service` | Listeners, control calls and the object store's connections |
-//! | `maintenance`, `stored-reads`, `tiering` | One [`tailwater_node::Service`] each |
+//! | `maintenance`, `stored-reads`, `tiering`, `cluster` | One [`tailwater_node::Service`] each |
 //! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
 mod admin;
@@ -22,4 +22,4 @@ mod worker_thread;
 
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};
-pub use tailwater_node::ClusterStatus;
+pub use tailwater_node::{ClusterStatus, NodeState, NodeStatus};

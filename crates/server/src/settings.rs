@@ -8,6 +8,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use tailwater_node::PlannerConfig;
 use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
@@ -68,6 +69,7 @@ pub struct Settings {
     /// By default, the bound address of the peer listener.
     pub(crate) peer_advertise: Option<String>,
     pub(crate) seeds: Vec<String>,
+    pub(crate) planner: PlannerConfig,
     pub(crate) hot_budget_bytes: u64,
     pub(crate) flush_interval: Duration,
     pub(crate) hot_retention: Duration,
@@ -105,6 +107,7 @@ impl Settings {
 
     fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let planner = PlannerConfig::default();
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         Ok(Self {
             node_id: NodeId(values.take("node.id")?.unwrap_or(1)),
@@ -118,6 +121,13 @@ impl Settings {
             peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
             peer_advertise: values.take("peer.advertise")?,
             seeds: split_list(&values.take::<String>("cluster.seeds")?.unwrap_or_default()),
+            planner: PlannerConfig {
+                repair_timeout: values
+                    .take_duration("cluster.repair_timeout", planner.repair_timeout.as_secs())?,
+                move_concurrency: values
+                    .take("cluster.move_concurrency")?
+                    .unwrap_or(planner.move_concurrency),
+            },
             hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
             flush_interval: values.take_duration("tiering.flush_interval", 60)?,
             hot_retention: values.take_duration("tiering.hot_retention", 600)?,
@@ -149,6 +159,7 @@ impl Settings {
         }
         for (key, is_zero) in [
             ("storage.hot_budget", self.hot_budget_bytes == 0),
+            ("cluster.move_concurrency", self.planner.move_concurrency == 0),
             ("http.long_poll_timeout", self.long_poll_timeout.is_zero()),
             ("tiering.flush_interval", self.flush_interval.is_zero()),
             ("tiering.compaction_interval", self.lifecycle.compaction_interval.is_zero()),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow};
-use tailwater_node::{Environment, Node, NodeConfig};
+use tailwater_node::{Environment, Node, NodeConfig, Tuning};
 use tailwater_storage::{
     FreshnessMarker, LocalDisk, LsmConfig, LsmRowStore, MappedMarker, MemoryMarker, WalOptions,
 };
@@ -40,7 +40,7 @@ pub(crate) fn open_node(
         flush_interval: settings.flush_interval,
         hot_retention: settings.hot_retention,
         wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,
-        tuning: Default::default(),
+        tuning: Tuning { planner: settings.planner, ..Tuning::default() },
     };
     let root = disk.get_root();
     let row_config = LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64 };

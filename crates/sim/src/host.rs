@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, WalCommitter, Worker};
-use tailwater_types::{NodeId, UnixMillis};
+use tailwater_types::UnixMillis;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -143,7 +143,12 @@ impl Host {
             node_id: id,
             zone: format!("zone-{}", id.0 % u32::from(settings.replica_count)),
             address: Machine::format_address(id),
-            seeds: (1..=settings.node_count).map(NodeId).map(Machine::format_address).collect(),
+            seeds: self
+                .cluster
+                .list_machines()
+                .iter()
+                .map(|machine| Machine::format_address(machine.id))
+                .collect(),
             worker_count: draw_range(1..=settings.max_worker_count),
             ..settings.node.clone()
         }

@@ -69,6 +69,21 @@ fn replay_seeds_exactly() {
 }
 
 #[test]
+fn change_membership_under_faults() {
+    let coverage = assert_seeds_pass("membership", 0..100).coverage;
+    for path in
+        ["node added", "node declared dead", "node drained", "node removed", "membership change refused"]
+    {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
+fn heal_cluster_of_one_hundred_nodes() {
+    assert_seeds_pass("100-nodes", 0..1);
+}
+
+#[test]
 fn move_leadership_during_uploads() {
     assert_seeds_pass("leader-change", 0..1);
 }

@@ -1,14 +1,19 @@
 //! `tailwater cluster`: operations on a whole cluster.
 
+mod members;
+mod table;
+
 use std::io::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use bytesize::ByteSize;
 use serde_json::{Value, json};
-use tailwater_server::ClusterStatus;
+use tailwater_server::{ClusterStatus, NodeState};
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
+
+use self::members::EvacuationArgs;
+use self::table::format_status;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -37,12 +42,22 @@ enum Operation {
         #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },
-    /// Show the nodes, and how many groups have a leader
+    /// Show the nodes, and the groups that are unavailable, under-replicated or moving
     Status {
         /// Print JSON
         #[arg(long)]
         json: bool,
     },
+    /// Move all replicas off nodes, which stay members
+    Drain(EvacuationArgs),
+    /// Let drained nodes hold replicas again
+    Undrain {
+        /// Node IDs
+        #[arg(required = true, value_name = "NODE")]
+        nodes: Vec<u32>,
+    },
+    /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
+    Remove(EvacuationArgs),
 }
 
 /// Runs the operation.
@@ -61,6 +76,14 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
+        Operation::Drain(args) => {
+            format_status(&client.evacuate_nodes("drain", &args, Some(NodeState::Drained))?)
+        }
+        Operation::Undrain { nodes } => {
+            client.change_members("undrain", &nodes)?;
+            format_status(&client.get_status()?)
+        }
+        Operation::Remove(args) => format_status(&client.evacuate_nodes("remove", &args, None)?),
     };
     Ok(writeln!(std::io::stdout(), "{output}")?)
 }
@@ -125,31 +148,4 @@ fn read_body(result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Stri
         bail!("{} ({status})", problem["detail"].as_str().unwrap_or("unexpected response"));
     }
     Ok(body)
-}
-
-fn format_status(status: &ClusterStatus) -> String {
-    let Some(cluster_id) = &status.cluster_id else {
-        return format!("Node {} has no cluster. Run `tailwater cluster init`.", status.node_id);
-    };
-    let format_row = |[id, zone, address, state, leaders, untiered]: [&str; 6]| {
-        format!("{id:<6} {zone:<10} {address:<22} {state:<12} {leaders:>7} {untiered:>11}")
-    };
-    let mut lines = vec![
-        format!(
-            "Cluster {cluster_id}: {} of {} groups available, {} replicas each\n",
-            status.groups_available, status.groups_total, status.replicas
-        ),
-        format_row(["NODE", "ZONE", "ADDRESS", "STATE", "LEADERS", "UNTIERED"]),
-    ];
-    for node in &status.nodes {
-        let state = match (node.is_reachable, node.is_ready) {
-            (false, _) => "unreachable",
-            (true, false) => "recovering",
-            (true, true) => "ready",
-        };
-        let (id, leaders, untiered) =
-            (node.id.to_string(), node.leader_count.to_string(), ByteSize(node.untiered_bytes));
-        lines.push(format_row([&id, &node.zone, &node.address, state, &leaders, &untiered.to_string()]));
-    }
-    lines.join("\n")
 }

@@ -6,6 +6,7 @@
 mod clock;
 mod data_loss;
 mod disk;
+mod membership;
 mod network;
 mod object_store;
 mod process;
@@ -16,6 +17,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 pub(crate) use self::disk::hang_disk;
+pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};
 pub(crate) use self::object_store::set_store_faults;
 pub(crate) use self::process::pause_process;
 use crate::cluster::Cluster;

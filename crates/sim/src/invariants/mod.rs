@@ -4,6 +4,7 @@ mod agreement;
 mod consensus;
 mod memory;
 mod objects;
+mod placement;
 mod recovery;
 
 use std::cell::RefCell;
@@ -39,6 +40,7 @@ impl Default for Invariants {
             Box::new(consensus::Consensus::default()),
             Box::new(agreement::Agreement::default()),
             Box::new(memory::Memory),
+            Box::new(placement::Placement),
             Box::new(objects::Objects),
         ]))
     }

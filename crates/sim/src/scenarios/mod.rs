@@ -1,7 +1,9 @@
 //! Scripts for whole runs.
 
 mod fan_out;
+mod large_cluster;
 mod leader_change;
+mod membership;
 mod store_stall;
 mod swarm;
 
@@ -30,6 +32,9 @@ pub const SCENARIOS: &[Scenario] = &[
         name: "short-store-stall",
         run: || store_stall::run_store_stall(Duration::from_secs(60)).boxed_local(),
     },
+    Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
+    Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
+    Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
 ];
 

@@ -43,6 +43,7 @@ pub(super) struct Layout {
     pub replica_count: u16,
     peer_addresses: Vec<SocketAddr>,
     thread_count: usize,
+    zone_count: u16,
 }
 
 impl Layout {
@@ -88,6 +89,7 @@ impl Layout {
                 .map_or(shared_core_count, usize::from)
                 .clamp(1, MAX_WORKER_COUNT),
             group_count: args.groups,
+            zone_count: args.zones,
             directory,
             nodes,
             object_store,
@@ -125,9 +127,11 @@ impl Layout {
             let (data_directory, endpoint) =
                 (node.data_directory.display().to_string(), self.object_store.get_url());
             let (http_address, peer_address) = (node.http_address.to_string(), peer_address.as_str());
+            let zone = format!("zone-{}", (node.id - 1) % self.zone_count + 1);
             let config = toml::toml! {
                 [node]
                 id = id
+                zone = zone
                 data_dir = data_directory
                 threads = threads
                 [http]

@@ -33,6 +33,9 @@ pub struct Args {
     /// Replicas of each group of a new cluster [default: 3, or 1 with fewer than 3 nodes]
     #[arg(long)]
     replicas: Option<u16>,
+    /// Number of zones. The nodes are assigned to them in turn
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    zones: u16,
     /// Client port of the first node. The cluster uses ports up to PORT + 3 * NODES
     #[arg(long, default_value_t = 4437, value_parser = clap::value_parser!(u16).range(1..))]
     port: u16,

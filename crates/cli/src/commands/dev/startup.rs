@@ -99,8 +99,14 @@ fn send_init_request(agent: &Agent, layout: &Layout) -> anyhow::Result<(StatusCo
 }
 
 fn check_ready(agent: &Agent, node: &Member) -> anyhow::Result<()> {
-    fetch_text(agent, node, "/readyz")?;
     let status = fetch_status(agent, node)?;
+    // A drained or removed node never becomes ready.
+    let is_active = |member: &Value| member["id"] == node.id && member["state"] == "active";
+    if status["initialized"] != true
+        || status["nodes"].as_array().is_some_and(|nodes| nodes.iter().any(is_active))
+    {
+        fetch_text(agent, node, "/readyz")?;
+    }
     let (available, total) = (&status["groups_available"], &status["groups_total"]);
     ensure!(
         total.as_u64() > Some(0) && available == total,

@@ -1,0 +1,65 @@
+//! `cluster drain`, `undrain` and `remove`.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tailwater_server::{ClusterStatus, NodeState};
+
+use super::{ClusterClient, read_body};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The nodes whose replicas move away.
+#[derive(clap::Args)]
+pub(super) struct EvacuationArgs {
+    /// Node IDs. Name all nodes in one command, so that no replica moves twice
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<u32>,
+    /// Return once the request is committed
+    #[arg(long)]
+    no_wait: bool,
+    /// How long to wait for the replicas to move. They continue to move afterwards
+    #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+impl ClusterClient {
+    /// `operation` is the last part of the path.
+    pub(super) fn change_members(&self, operation: &str, nodes: &[u32]) -> anyhow::Result<()> {
+        let url = format!("{}/{operation}", self.base_url);
+        let result = self
+            .agent
+            .post(&url)
+            .content_type("application/json")
+            .send(json!({ "nodes": nodes }).to_string());
+        read_body(result).map(drop).with_context(|| format!("POST {url} failed"))
+    }
+
+    /// Returns once each node has `final_state`, or is no longer listed.
+    pub(super) fn evacuate_nodes(
+        &self,
+        operation: &str,
+        args: &EvacuationArgs,
+        final_state: Option<NodeState>,
+    ) -> anyhow::Result<ClusterStatus> {
+        self.change_members(operation, &args.nodes)?;
+        let start_time = Instant::now();
+        loop {
+            let status = self.get_status()?;
+            let nodes = status.nodes.iter().filter(|node| args.nodes.contains(&node.id));
+            let pending_nodes: Vec<_> =
+                nodes.filter(|node| Some(node.state) != final_state).map(|node| node.id).collect();
+            if args.no_wait || pending_nodes.is_empty() {
+                return Ok(status);
+            }
+            ensure!(
+                start_time.elapsed() < args.timeout,
+                "nodes {pending_nodes:?} still hold replicas after {:?}; {} groups are unavailable",
+                args.timeout,
+                status.groups_unavailable
+            );
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+}

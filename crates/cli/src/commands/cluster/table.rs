@@ -1,0 +1,77 @@
+//! The text form of a cluster's status.
+
+use bytesize::ByteSize;
+use tailwater_server::{ClusterStatus, NodeState, NodeStatus};
+
+const HEADINGS: [&str; 9] =
+    ["NODE", "ZONE", "ADDRESS", "STATE", "REPLICAS", "LEADERS", "LOAD", "HOT BUDGET", "TO UPLOAD"];
+/// The columns before this index are aligned to the left.
+const FIRST_NUMBER_COLUMN: usize = 4;
+
+pub(super) fn format_status(status: &ClusterStatus) -> String {
+    let Some(cluster_id) = &status.cluster_id else {
+        return format!("Node {} has no cluster. Run `tailwater cluster init`.", status.node_id);
+    };
+    let ClusterStatus { groups_available, groups_total, replicas, map_version, .. } = status;
+    let mut lines = vec![
+        format!(
+            "Cluster {cluster_id}: {groups_available} of {groups_total} groups available, {replicas} replicas each"
+        ),
+        format!(
+            "Groups: {} unavailable, {} under-replicated, {} moving, {} to move",
+            status.groups_unavailable,
+            status.groups_under_replicated,
+            status.groups_moving,
+            status.groups_to_move.map_or("unknown".into(), |count| count.to_string()),
+        ),
+        match status.coordinator {
+            Some(node) => format!("Metadata: map version {map_version}, coordinated by node {node}"),
+            None => format!("Metadata: map version {map_version}, no coordinator"),
+        },
+    ];
+    if status.groups_unavailable > 0 {
+        let has_more = status.groups_unavailable > status.unavailable_group_ids.len();
+        lines.push(format!(
+            "Unavailable: {:?}{}",
+            status.unavailable_group_ids,
+            if has_more { " ..." } else { "" }
+        ));
+    }
+    lines.push(String::new());
+    let rows: Vec<_> =
+        [HEADINGS.map(String::from)].into_iter().chain(status.nodes.iter().map(build_row)).collect();
+    let widths: [usize; 9] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    for row in &rows {
+        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| match column {
+            ..FIRST_NUMBER_COLUMN => format!("{cell:<width$}"),
+            _ => format!("{cell:>width$}"),
+        });
+        lines.push(cells.collect::<Vec<_>>().join("  "));
+    }
+    lines.join("\n")
+}
+
+fn build_row(node: &NodeStatus) -> [String; 9] {
+    let state = match (node.state, node.is_reachable, node.is_ready) {
+        (NodeState::Active, false, _) => "unreachable",
+        (NodeState::Active, true, false) => "recovering",
+        (NodeState::Active, true, true) => "ready",
+        (NodeState::Dead, ..) => "dead",
+        (NodeState::Draining, ..) => "draining",
+        (NodeState::Drained, ..) => "drained",
+        (NodeState::Removing, ..) => "removing",
+    };
+    let percent = node.untiered_bytes.saturating_mul(100).checked_div(node.hot_budget_bytes).unwrap_or(0);
+    [
+        node.id.to_string(),
+        node.zone.escape_debug().to_string(),
+        node.address.clone(),
+        state.into(),
+        node.replica_count.to_string(),
+        node.leader_count.to_string(),
+        format!("{}/s", node.leader_load),
+        format!("{} ({percent}%)", ByteSize(node.untiered_bytes)),
+        node.upload_backlog_segments.to_string(),
+    ]
+}

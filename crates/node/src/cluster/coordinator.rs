@@ -1,0 +1,168 @@
+//! What the leader of the metadata group does: plan, commit each new map, and announce it.
+//!
+//! Only this task proposes to the group, in one term, after all earlier terms are applied, and one
+//! map at a time. So each committed map derives from the previous one.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use tailwater_placement::{
+    ClusterMap, MapChanges, MapVersion, MemberChange, MemberChangeError, NodeReport, Planner,
+};
+use tailwater_streams::Command;
+use tailwater_tiering::ProposalResult;
+use tailwater_types::{Bytes, NodeId, Term};
+use tokio::time::{Instant, sleep};
+
+use super::CachedMap;
+use super::agent::get_interval;
+use crate::Node;
+
+const PLANS_PER_REPORT_INTERVAL: u32 = 5;
+/// How often a node with a replica of the metadata group checks whether it leads.
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_QUEUED_REQUEST_COUNT: usize = 4096;
+
+type ChangeResult = Result<(), MemberChangeError>;
+
+/// The state of one term as coordinator.
+pub(super) struct Coordination {
+    planner: Planner,
+    start_time: Instant,
+    /// The version that each node has, or has been sent.
+    sent_versions: BTreeMap<NodeId, MapVersion>,
+    requests: Vec<(MemberChange, oneshot::Sender<ChangeResult>)>,
+}
+
+impl Coordination {
+    /// The caller sends `node` the changes through `sent_version`.
+    pub fn add_report(&mut self, node: NodeId, report: NodeReport, sent_version: MapVersion) {
+        self.sent_versions.insert(node, sent_version);
+        self.planner.add_report(node, report, self.start_time.elapsed());
+    }
+
+    /// Dropping the sender tells the requester to retry.
+    pub fn queue_request(&mut self, change: MemberChange) -> oneshot::Receiver<ChangeResult> {
+        let (sender, receiver) = oneshot::channel();
+        if self.requests.len() < MAX_QUEUED_REQUEST_COUNT {
+            self.requests.push((change, sender));
+        }
+        receiver
+    }
+}
+
+/// Returns the nodes that must learn of `changes` at once. The others learn with their next report.
+fn list_affected_nodes(previous_map: &ClusterMap, changes: &MapChanges) -> BTreeSet<NodeId> {
+    if !changes.members.is_empty() {
+        return previous_map.iter_members().map(|(node, _)| node).collect();
+    }
+    let placements =
+        changes.groups.iter().flat_map(|(&group, placement)| [placement, previous_map.get_group(group)]);
+    placements.flat_map(|placement| placement.list_nodes()).collect()
+}
+
+impl Node {
+    /// Returns the term and the committed map while this node leads the metadata group.
+    async fn find_metadata_leadership(&self) -> Option<(Term, Bytes)> {
+        let worker = self.get_worker(self.get_map().get_metadata_group());
+        self.call_worker(worker, |context| context.shard.find_led_cluster_map()).await
+    }
+
+    pub(super) async fn run_coordinator(&self) {
+        loop {
+            if let Some((term, encoding)) = self.find_metadata_leadership().await {
+                // The group holds no map until the first change.
+                match (!encoding.is_empty()).then(|| CachedMap::decode(&encoding)).transpose() {
+                    Ok(committed_map) => {
+                        committed_map.into_iter().for_each(|cached| self.install_map(cached));
+                        self.coordinate_cluster(term).await;
+                    }
+                    Err(cause) => tracing::error!(cause, "cannot use the cluster map in the metadata group"),
+                }
+            }
+            let map = self.get_map();
+            let has_replica =
+                map.get_group(map.get_metadata_group()).list_nodes().contains(&self.config.node_id);
+            sleep(if has_replica { LEADERSHIP_POLL_INTERVAL } else { get_interval(&map) }).await;
+        }
+    }
+
+    /// Returns when `term` has ended.
+    async fn coordinate_cluster(&self, term: Term) {
+        let map = self.get_map();
+        tracing::info!(term, map_version = map.version, "coordinating the cluster");
+        *self.cluster.coordination.lock() = Some(Coordination {
+            planner: Planner::new(self.config.tuning.planner, &map, Duration::ZERO),
+            start_time: Instant::now(),
+            sent_versions: BTreeMap::new(),
+            requests: Vec::new(),
+        });
+        self.send_map_updates(map.iter_members().map(|(node, _)| (node, map.version)));
+        self.cluster.report_requested.notify_one();
+        loop {
+            sleep(get_interval(&self.get_map()) / PLANS_PER_REPORT_INTERVAL).await;
+            if self.find_metadata_leadership().await.is_none_or(|(current_term, _)| current_term != term) {
+                break;
+            }
+            self.run_planner(term).await;
+        }
+        *self.cluster.coordination.lock() = None;
+    }
+
+    fn update_coordination<T>(&self, update: impl FnOnce(&mut Coordination) -> T) -> T {
+        update(
+            self.cluster.coordination.lock().as_mut().expect("only the coordinator task ends a coordination"),
+        )
+    }
+
+    async fn run_planner(&self, term: Term) {
+        let map = self.get_map();
+        let (changes, results, senders) = self.update_coordination(|coordination| {
+            let (requests, senders): (Vec<_>, Vec<_>) = coordination.requests.drain(..).unzip();
+            let (changes, results) =
+                coordination.planner.plan_changes(&map, &requests, coordination.start_time.elapsed());
+            (changes, results, senders)
+        });
+        if changes.is_empty() || self.commit_changes(term, &map, changes).await {
+            senders.into_iter().zip(results).for_each(|(sender, result)| drop(sender.send(result)));
+        }
+    }
+
+    async fn commit_changes(&self, term: Term, map: &ClusterMap, changes: MapChanges) -> bool {
+        let cached =
+            CachedMap::new(map.apply_changes(changes.clone()).expect("the changes derive from the map"));
+        let command = Command::SetClusterMap(cached.encoding.clone());
+        if self.propose_command(map.get_metadata_group(), term, command).await != ProposalResult::Accepted {
+            return false;
+        }
+        for (node, member) in &changes.members {
+            tracing::info!(%node, state = ?member.state, member.zone, member.address, "changed a member");
+        }
+        self.install_map(cached);
+        let recipients: Vec<_> = self.update_coordination(|coordination| {
+            coordination.sent_versions.retain(|node, _| map.members.contains_key(node));
+            let nodes = list_affected_nodes(map, &changes).into_iter();
+            nodes
+                .map(|node| {
+                    (node, coordination.sent_versions.insert(node, changes.version).unwrap_or(map.version))
+                })
+                .collect()
+        });
+        self.send_map_updates(recipients);
+        true
+    }
+
+    /// Returns the nodes' latest reports, if this node is the coordinator.
+    pub(crate) fn collect_cached_reports(&self) -> Option<BTreeMap<NodeId, NodeReport>> {
+        let map = self.get_cluster_map()?;
+        Some(self.cluster.coordination.lock().as_ref()?.planner.collect_reports(&map))
+    }
+
+    /// Returns how many groups are moving or wait for a move, if this node is the coordinator and knows.
+    pub(crate) fn count_unsettled_groups(&self) -> Option<usize> {
+        let map = self.get_cluster_map()?;
+        let pending_count = self.cluster.coordination.lock().as_ref()?.planner.get_pending_group_count()?;
+        Some(pending_count + map.groups.iter().filter(|placement| placement.is_moving()).count())
+    }
+}

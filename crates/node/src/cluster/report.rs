@@ -1,0 +1,137 @@
+//! Describes this node and the groups that it leads.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_placement::{ClusterMap, GroupReport, MemberState, NodeReport, NodeUsage};
+use tailwater_replication::GroupStatus;
+use tailwater_types::{GroupId, NodeId, Trust};
+use tokio::time::Instant;
+
+use crate::Node;
+use crate::worker::ShardContext;
+
+const MIN_LOAD_WINDOW: Duration = Duration::from_millis(500);
+
+/// Turns the led groups' request counters into rates.
+#[derive(Default)]
+pub(super) struct LoadMeter {
+    measured_at: Option<Instant>,
+    /// The counter and the rate at `measured_at`.
+    groups: BTreeMap<GroupId, (u64, u32)>,
+}
+
+impl LoadMeter {
+    fn measure_loads(&mut self, led_groups: &[GroupStatus]) {
+        let elapsed = self.measured_at.map_or(Duration::MAX, |time| time.elapsed());
+        if elapsed < MIN_LOAD_WINDOW {
+            return;
+        }
+        let measure = |status: &GroupStatus| {
+            let previous_count =
+                self.groups.get(&status.group).map_or(status.load_count, |&(count, _)| count);
+            let rate = status.load_count.saturating_sub(previous_count) as f64 / elapsed.as_secs_f64();
+            (status.group, (status.load_count, rate.round() as u32))
+        };
+        self.groups = led_groups.iter().map(measure).collect();
+        self.measured_at = Some(Instant::now());
+    }
+
+    fn get_load(&self, group: GroupId) -> u32 {
+        self.groups.get(&group).map_or(0, |&(_, rate)| rate)
+    }
+}
+
+/// One shard's share of a report.
+#[derive(Default)]
+struct ShardSummary {
+    led_groups: Vec<GroupStatus>,
+    verified_groups: Vec<GroupId>,
+    replica_count: usize,
+    upload_backlog_segments: u64,
+}
+
+fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
+    let mut summary =
+        ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
+    for status in context.shard.iter_group_statuses() {
+        summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
+        summary.led_groups.extend(status.is_available.then_some(status));
+    }
+    let statuses = context.shard.iter_led_groups().map(|led| led.status);
+    summary.upload_backlog_segments =
+        statuses.map(|status| status.open_segment.0 - status.first_uncommitted_segment.0).sum();
+    summary
+}
+
+fn describe_group(leader: NodeId, status: GroupStatus, load: u32) -> GroupReport {
+    let GroupStatus { group, term, membership, healthy_followers, is_membership_committed, .. } = status;
+    let is_unhealthy = |node: &NodeId| *node != leader && !healthy_followers.contains(node);
+    GroupReport {
+        group,
+        term,
+        unhealthy_voters: membership.voters.iter().copied().filter(is_unhealthy).collect(),
+        is_settled: is_membership_committed
+            && membership.outgoing_voters.is_empty()
+            && membership.learners.is_empty(),
+        voters: membership.voters,
+        load,
+    }
+}
+
+impl Node {
+    /// Replicas that a move adds or removes do not count, so rebalancing leaves a node ready.
+    fn count_missing_voters(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> usize {
+        let is_expected = |group: &GroupId| map.get_group(*group).is_lasting_voter(self.config.node_id);
+        let verified_groups = summaries.iter().flat_map(|summary| summary.verified_groups.iter().copied());
+        map.iter_groups().map(|(group, _)| group).filter(is_expected).count()
+            - verified_groups.filter(is_expected).count()
+    }
+
+    /// Returns the number of groups in which this recovered node should be a verified voter, and is not.
+    pub(crate) async fn get_missing_voter_count(&self) -> usize {
+        let summaries = self.call_workers(summarize_shard).await;
+        self.count_missing_voters(&self.get_map(), &summaries)
+    }
+
+    fn describe_unreadiness(&self, map: &ClusterMap, missing_voter_count: usize) -> Option<String> {
+        match map.get_member_state(self.config.node_id) {
+            MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
+            MemberState::Removed => Some("the node is not a member of the cluster".into()),
+            MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
+                .then(|| format!("{missing_voter_count} replicas are not verified yet")),
+        }
+    }
+
+    /// Returns why a load balancer should not send requests to this recovered node, if there is a cause.
+    pub async fn find_unready_cause(&self) -> Option<String> {
+        let missing_voter_count = self.get_missing_voter_count().await;
+        self.describe_unreadiness(&self.get_map(), missing_voter_count)
+    }
+
+    /// Before recovery, the report has only the node's settings.
+    pub(crate) async fn build_report(&self) -> NodeReport {
+        let (zone, address) = (self.config.zone.clone(), self.config.address.clone());
+        let Some(shared) = self.shared.get() else {
+            return NodeReport { zone, address, ..NodeReport::default() };
+        };
+        // Every worker has received this map before it handles the call.
+        let map = self.get_map();
+        let summaries = self.call_workers(summarize_shard).await;
+        let usage = NodeUsage {
+            is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
+            replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
+            untiered_bytes: shared.store.get_stats().untiered_bytes,
+            hot_budget_bytes: self.config.hot_budget_bytes,
+            upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
+        };
+        let led_groups: Vec<_> = summaries.into_iter().flat_map(|summary| summary.led_groups).collect();
+        let mut load_meter = self.cluster.load_meter.lock();
+        load_meter.measure_loads(&led_groups);
+        let groups = led_groups.into_iter().map(|status| {
+            let load = load_meter.get_load(status.group);
+            describe_group(self.config.node_id, status, load)
+        });
+        NodeReport { map_version: map.version, zone, address, usage, groups: groups.collect() }
+    }
+}

@@ -1,0 +1,225 @@
+//! The state of the whole cluster, for operators.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
+use tailwater_types::{ClusterId, GroupId, NodeId};
+
+use crate::Node;
+use crate::control::ControlRequest;
+
+/// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
+/// last reports, if there is a coordinator.
+const MAX_POLLED_NODE_COUNT: usize = 32;
+/// Most group IDs in one list.
+const MAX_LISTED_GROUP_COUNT: usize = 100;
+
+/// A node's answer to [`ControlRequest::GetReport`].
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StatusReport {
+    identity: Option<(ClusterId, NodeId)>,
+    report: NodeReport,
+    /// Only the coordinator knows it.
+    unsettled_group_count: Option<usize>,
+}
+
+/// The body of `GET /v1/cluster/status`. The counts of groups exclude the metadata group, except `groups_to_move`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// Whether the answering node has a cluster. If not, only `node_id` is set.
+    pub initialized: bool,
+    /// The answering node.
+    pub node_id: u32,
+    /// The cluster ID, in hexadecimal.
+    pub cluster_id: Option<String>,
+    /// The version of the cluster map.
+    pub map_version: u64,
+    /// The leader of the metadata group.
+    pub coordinator: Option<u32>,
+    /// Number of groups.
+    pub groups_total: usize,
+    /// Groups that a reachable node leads.
+    pub groups_available: usize,
+    /// The other groups.
+    pub groups_unavailable: usize,
+    /// Available groups with fewer healthy voters than `replicas`.
+    pub groups_under_replicated: usize,
+    /// Groups whose replicas are moving.
+    pub groups_moving: usize,
+    /// Groups that are moving or wait for a move. Absent until a coordinator has a plan.
+    pub groups_to_move: Option<usize>,
+    /// The first unavailable groups.
+    pub unavailable_group_ids: Vec<u32>,
+    /// Voters in each group.
+    pub replicas: u8,
+    /// All nodes that are not removed, in ascending order of ID.
+    pub nodes: Vec<NodeStatus>,
+}
+
+/// A node's role in placement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// It holds its share of the replicas.
+    Active,
+    /// It was silent past the repair timeout.
+    Dead,
+    /// Its replicas are moving away.
+    Draining,
+    /// It has no replica left, and may be stopped.
+    Drained,
+    /// It leaves the cluster once its replicas have moved.
+    Removing,
+}
+
+/// One node's part of a [`ClusterStatus`].
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The node.
+    pub id: u32,
+    /// Its failure domain.
+    pub zone: String,
+    /// Its peer address.
+    pub address: String,
+    /// Its role in placement.
+    pub state: NodeState,
+    /// Whether it answered. If not, the following fields are zero.
+    pub is_reachable: bool,
+    /// Whether it passes `/readyz`.
+    pub is_ready: bool,
+    /// Groups that it leads.
+    pub leader_count: usize,
+    /// Requests a second to those groups, weighted by size.
+    pub leader_load: u64,
+    /// Replicas that it holds.
+    pub replica_count: usize,
+    /// Bytes that count against its hot budget.
+    pub untiered_bytes: u64,
+    /// Its hot budget.
+    pub hot_budget_bytes: u64,
+    /// Sealed segments that it has to upload.
+    pub upload_backlog_segments: u64,
+}
+
+fn get_node_state(member: &Member, is_used: bool) -> NodeState {
+    match member.state {
+        MemberState::Active => NodeState::Active,
+        MemberState::Dead => NodeState::Dead,
+        MemberState::Draining if is_used => NodeState::Draining,
+        MemberState::Draining => NodeState::Drained,
+        MemberState::Removing | MemberState::Removed => NodeState::Removing,
+    }
+}
+
+impl Node {
+    pub(crate) async fn build_status_report(&self) -> StatusReport {
+        StatusReport {
+            identity: self.get_descriptor().map(|descriptor| (descriptor.cluster_id, self.config.node_id)),
+            report: self.build_report().await,
+            unsettled_group_count: self.count_unsettled_groups(),
+        }
+    }
+
+    /// Describes the cluster from the last periodic reports, if this node is the coordinator.
+    pub(crate) fn build_cached_status(&self) -> Option<ClusterStatus> {
+        let reports = self.collect_cached_reports()?;
+        Some(self.summarize_reports(&self.get_map(), &reports, self.count_unsettled_groups()))
+    }
+
+    /// Describes the cluster. It needs no metadata group.
+    pub async fn get_cluster_status(&self) -> ClusterStatus {
+        let node_id = self.config.node_id.0;
+        let Some(descriptor) = self.get_descriptor() else {
+            return ClusterStatus { node_id, ..ClusterStatus::default() };
+        };
+        let nodes: Vec<_> = self.get_map().iter_members().map(|(node, _)| node).collect();
+        let coordinator = self.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODE_COUNT);
+        if let Some(address) = coordinator.and_then(|node| self.addresses.find_address(node))
+            && let Ok(Some(status)) = self.call_node(&address, &ControlRequest::GetCachedStatus).await
+        {
+            return ClusterStatus { node_id, ..status };
+        }
+        let addresses: Vec<_> =
+            nodes.iter().map(|&node| self.addresses.find_address(node).unwrap_or_default()).collect();
+        let results = self.call_nodes::<StatusReport>(&addresses, &ControlRequest::GetReport).await;
+        let (mut reports, mut unsettled_group_count) = (BTreeMap::new(), None);
+        for (node, result) in nodes.into_iter().zip(results) {
+            if let Some(answer) =
+                result.ok().filter(|answer| answer.identity == Some((descriptor.cluster_id, node)))
+            {
+                unsettled_group_count = unsettled_group_count.or(answer.unsettled_group_count);
+                reports.insert(node, answer.report);
+            }
+        }
+        self.summarize_reports(&self.get_map(), &reports, unsettled_group_count)
+    }
+
+    fn summarize_reports(
+        &self,
+        map: &ClusterMap,
+        reports: &BTreeMap<NodeId, NodeReport>,
+        groups_to_move: Option<usize>,
+    ) -> ClusterStatus {
+        let mut claims: Vec<_> = reports
+            .iter()
+            .flat_map(|(&node, report)| report.groups.iter().map(move |group| (node, group)))
+            .collect();
+        claims.sort_by_key(|(_, report)| report.term);
+        let mut leaders: BTreeMap<GroupId, (NodeId, &GroupReport)> =
+            claims.into_iter().map(|(node, report)| (report.group, (node, report))).collect();
+        let metadata_group = map.get_metadata_group();
+        let coordinator = leaders.remove(&metadata_group).map(|(node, _)| node.0);
+        let is_under_replicated = |report: &GroupReport| {
+            let is_healthy = |node: &&NodeId| !report.unhealthy_voters.contains(node);
+            report.voters.iter().filter(is_healthy).count() < map.replica_count.into()
+        };
+        let unavailable_ids: Vec<_> =
+            (0..metadata_group.0).filter(|&id| !leaders.contains_key(&GroupId(id))).collect();
+        let stream_groups = &map.groups[..metadata_group.0 as usize];
+        ClusterStatus {
+            initialized: true,
+            node_id: self.config.node_id.0,
+            cluster_id: self.get_descriptor().map(|descriptor| descriptor.cluster_id.to_string()),
+            map_version: map.version,
+            coordinator,
+            groups_total: stream_groups.len(),
+            groups_available: leaders.len(),
+            groups_unavailable: unavailable_ids.len(),
+            groups_under_replicated: leaders
+                .values()
+                .filter(|(_, report)| is_under_replicated(report))
+                .count(),
+            groups_moving: stream_groups.iter().filter(|placement| placement.is_moving()).count(),
+            groups_to_move,
+            unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
+            replicas: map.replica_count,
+            nodes: self.describe_nodes(map, reports),
+        }
+    }
+
+    fn describe_nodes(&self, map: &ClusterMap, reports: &BTreeMap<NodeId, NodeReport>) -> Vec<NodeStatus> {
+        let used_nodes = map.list_used_nodes();
+        let describe_node = |(node, member): (NodeId, &Member)| {
+            let report = reports.get(&node);
+            let usage = report.map(|report| report.usage).unwrap_or_default();
+            let led_groups = report.iter().flat_map(|report| &report.groups);
+            let led_groups = led_groups.filter(|report| report.group != map.get_metadata_group());
+            NodeStatus {
+                id: node.0,
+                zone: member.zone.clone(),
+                address: self.addresses.find_address(node).unwrap_or_default(),
+                state: get_node_state(member, used_nodes.contains(&node)),
+                is_reachable: report.is_some(),
+                is_ready: usage.is_ready,
+                leader_count: led_groups.clone().count(),
+                leader_load: led_groups.map(|report| u64::from(report.load)).sum(),
+                replica_count: usage.replica_count,
+                untiered_bytes: usage.untiered_bytes,
+                hot_budget_bytes: usage.hot_budget_bytes,
+                upload_backlog_segments: usage.upload_backlog_segments,
+            }
+        };
+        map.iter_members().map(describe_node).collect()
+    }
+}

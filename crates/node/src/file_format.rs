@@ -1,0 +1,42 @@
+//! The layout of a node's small files: a magic, a version (u32), one encoded value, and a CRC32C of all that.
+
+use crc_fast::CrcAlgorithm;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tailwater_types::codec;
+
+pub(crate) struct FileFormat {
+    pub magic: [u8; 4],
+    pub version: u32,
+    /// The error for a wrong checksum.
+    pub damage_message: &'static str,
+}
+
+pub(crate) fn compute_checksum(content: &[u8]) -> u32 {
+    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, content) as u32
+}
+
+impl FileFormat {
+    pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
+        let mut content = [self.magic, self.version.to_le_bytes()].concat();
+        codec::encode_into(value, &mut content);
+        content.extend(compute_checksum(&content).to_le_bytes());
+        content
+    }
+
+    pub fn decode<T: DeserializeOwned>(&self, content: &[u8]) -> Result<T, String> {
+        let (version, body) = content
+            .split_last_chunk()
+            .filter(|(content, checksum)| compute_checksum(content).to_le_bytes() == **checksum)
+            .and_then(|(content, _)| content.strip_prefix(&self.magic)?.split_first_chunk())
+            .ok_or(self.damage_message)?;
+        let version = u32::from_le_bytes(*version);
+        if version != self.version {
+            return Err(format!(
+                "it has format version {version}; this release supports version {}",
+                self.version
+            ));
+        }
+        codec::decode(body).map_err(|error| error.to_string())
+    }
+}

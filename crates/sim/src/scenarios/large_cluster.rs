@@ -1,0 +1,92 @@
+//! A large cluster under traffic grows, loses its coordinator and other nodes for good, and heals.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tailwater_node::MemberChange;
+use tailwater_placement::MemberState;
+use tailwater_types::{Expiry, NodeId};
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
+use crate::faults::{find_member_state, request_change};
+use crate::random::draw_option;
+use crate::run_state::{add_path_count, verify};
+use crate::settings::Settings;
+use crate::signal::wait_until;
+use crate::workloads::{run_appender, run_producer, run_reader, run_tail_reader};
+
+const CLIENTS_PER_WORKLOAD: usize = 20;
+const ADDED_NODE_COUNT: u32 = 3;
+/// The coordinator talks to every node. Any other node talks to its replication peers, the coordinator,
+/// and the nodes that this small workload routes it to.
+const MAX_MEDIAN_IDLE_LINK_COUNT: usize = 12;
+
+/// Ends with `node_count` machines having run.
+pub(super) async fn run_large_cluster(node_count: u32) {
+    let mut settings = Settings {
+        node_count: node_count - ADDED_NODE_COUNT,
+        group_count: 3 * node_count + 72,
+        max_worker_count: 1,
+        stream_count: 400,
+        sample_interval: Duration::from_secs(2),
+        ..Settings::create_production_like()
+    };
+    settings.node.wal_file_bytes = 16 << 10;
+    settings.node.tuning.planner.repair_timeout = Duration::from_secs(5);
+    let cluster = Cluster::found(settings).await;
+    sleep(Duration::from_secs(10)).await;
+    verify_idle_links(&cluster);
+
+    (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
+    for _ in 0..CLIENTS_PER_WORKLOAD {
+        let client = Client::new(&cluster);
+        cluster.spawn_client(run_appender(client.clone()));
+        cluster.spawn_client(run_producer(client.clone()));
+        cluster.spawn_client(run_reader(client.clone()));
+        cluster.spawn_client(run_tail_reader(client));
+    }
+    (0..ADDED_NODE_COUNT).for_each(|_| drop(cluster.add_machine()));
+    cluster.wait_for_processes("join", |process| process.is_serving()).await;
+    lose_nodes(&cluster).await;
+    cluster.verify_recovery().await;
+}
+
+fn verify_idle_links(cluster: &Cluster) {
+    let mut link_counts = vec![0; cluster.list_machines().len()];
+    cluster.network.reset_links(|(source, _)| {
+        link_counts[source.0 as usize - 1] += 1;
+        false
+    });
+    link_counts.sort_unstable();
+    let median = link_counts[link_counts.len() / 2];
+    add_path_count("median links of an idle node", median as u64);
+    verify!("idle cost", median <= MAX_MEDIAN_IDLE_LINK_COUNT, "the median idle node has {median} links");
+}
+
+/// Destroys the coordinator and another node of its zone. They are removed only after the repair has begun.
+async fn lose_nodes(cluster: &Rc<Cluster>) {
+    let map = cluster.list_serving_processes()[0].get_node().get_cluster_map().expect("the node is serving");
+    let coordinator = map.get_group(map.get_metadata_group()).voters[0];
+    let zone_nodes = map
+        .iter_members()
+        .filter(|(node, member)| *node != coordinator && member.zone == map.members[&coordinator].zone);
+    let nodes = vec![coordinator, draw_option(&zone_nodes.map(|(node, _)| node).collect::<Vec<NodeId>>())];
+    for machine in nodes.iter().filter_map(|&node| cluster.find_machine(node)) {
+        machine.is_retired.set(true);
+        machine.cut_power();
+    }
+    wait_for_states(cluster, &nodes, MemberState::Dead).await;
+    let is_committed = request_change(cluster, MemberChange::Remove(nodes.clone())).await;
+    verify!("recovery", is_committed, "the removal of nodes {nodes:?} failed");
+    wait_for_states(cluster, &nodes, MemberState::Removed).await;
+}
+
+async fn wait_for_states(cluster: &Cluster, nodes: &[NodeId], state: MemberState) {
+    let check_node = |&node: &NodeId| match find_member_state(cluster, node) {
+        Some(current_state) if current_state == state => Ok(()),
+        current_state => Err(format!("node {node} is {current_state:?}, not {state:?}")),
+    };
+    wait_until("recovery", RECOVERY_TIMEOUT, || nodes.iter().try_for_each(check_node)).await;
+}
