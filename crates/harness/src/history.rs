@@ -243,3 +243,20 @@ pub fn read_entries(path: &Path) -> anyhow::Result<impl Iterator<Item = anyhow::
         entry.with_context(|| format!("invalid or truncated history at line {}", index + 1))
     }))
 }
+
+pub fn print_stream_entries(path: &Path, stream: u64) -> anyhow::Result<()> {
+    let mut entries = Vec::new();
+    for entry in read_entries(path)? {
+        let entry = entry?;
+        let time_us = match &entry {
+            Entry::Operation(operation) if operation.stream == stream => operation.start_us,
+            Entry::Note { time_us, .. } | Entry::Unreachable { start_us: time_us, .. } => *time_us,
+            Entry::Start { .. } => 0,
+            _ => continue,
+        };
+        entries.push((time_us, serde_json::to_string(&entry)?));
+    }
+    entries.sort_by_key(|(time_us, _)| *time_us);
+    let mut output = io::stdout().lock();
+    Ok(entries.iter().try_for_each(|(_, line)| writeln!(output, "{line}"))?)
+}

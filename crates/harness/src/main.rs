@@ -35,6 +35,14 @@ enum Command {
         /// A file that `record` or `run` wrote
         history: PathBuf,
     },
+    /// Prints the operations of one stream in the order of their starts, with the faults
+    Show {
+        /// A file that `record` or `run` wrote
+        history: PathBuf,
+        /// The stream's number, as a violation gives it
+        #[arg(long)]
+        stream: u64,
+    },
     /// Starts a local cluster, injects faults while it records, and checks the history
     Run(run::RunOptions),
 }
@@ -50,6 +58,7 @@ fn main() -> anyhow::Result<()> {
                 .await
         }),
         Command::Check { history } => check::check_history(&history),
+        Command::Show { history, stream } => history::print_stream_entries(&history, stream),
         Command::Run(options) => run::run_scenario(&options, runtime.handle()),
     }
 }
