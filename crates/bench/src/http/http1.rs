@@ -3,9 +3,10 @@
 use std::mem::MaybeUninit;
 
 use httparse::Status;
+use tailwater_http::BodyDecoder;
 
 use super::{
-    Event, EventBatch, HeaderName, ReceiveMode, Request, RequestId, ResponseHead, TransportError,
+    Event, EventBatch, HeaderValue, ReceiveMode, Request, RequestId, ResponseHead, TransportError,
     parse_decimal,
 };
 
@@ -16,16 +17,8 @@ const MALFORMED_RESPONSE: TransportError = TransportError::Protocol("malformed H
 enum Expected {
     #[default]
     Head,
-    Body {
-        remaining_bytes: u64,
-    },
+    Body(BodyDecoder),
     BodyUntilClose,
-    ChunkSize,
-    ChunkData {
-        remaining_bytes: u64,
-    },
-    ChunkEnd,
-    Trailer,
 }
 
 #[derive(Default)]
@@ -71,60 +64,22 @@ impl Http1Session {
     pub fn receive(&mut self, input: &mut &[u8], batch: &mut EventBatch) -> Result<(), TransportError> {
         while !input.is_empty() {
             let request_id = self.request_id.ok_or(MALFORMED_RESPONSE)?;
-            let Some(consumed_bytes) = self.parse_part(request_id, input, batch)? else { break };
-            *input = &input[consumed_bytes..];
-            match self.expected {
-                Expected::Body { remaining_bytes: 0 } => self.end_response(batch),
-                Expected::ChunkData { remaining_bytes: 0 } => self.expected = Expected::ChunkEnd,
-                _ => {}
+            let previous_length = input.len();
+            match &mut self.expected {
+                Expected::Head => *input = &input[self.parse_head(request_id, input, batch)?.unwrap_or(0)..],
+                Expected::Body(decoder) => batch.push_data(request_id, decoder.decode_data(input)?),
+                Expected::BodyUntilClose => batch.push_data(request_id, std::mem::take(input)),
+            }
+            if matches!(self.expected, Expected::Body(decoder) if decoder.is_complete()) {
+                self.end_response(batch);
+            } else if input.len() == previous_length {
+                break;
             }
         }
         Ok(())
     }
 
-    /// Returns the length of the parsed part, or `None` if it is incomplete.
-    fn parse_part(
-        &mut self,
-        request_id: RequestId,
-        input: &[u8],
-        batch: &mut EventBatch,
-    ) -> Result<Option<usize>, TransportError> {
-        match &mut self.expected {
-            Expected::Head => self.parse_head(request_id, input, batch),
-            Expected::Body { remaining_bytes } | Expected::ChunkData { remaining_bytes } => {
-                let length = (*remaining_bytes).min(input.len() as u64);
-                *remaining_bytes -= length;
-                batch.push_data(request_id, &input[..length as usize]);
-                Ok(Some(length as usize))
-            }
-            Expected::BodyUntilClose => {
-                batch.push_data(request_id, input);
-                Ok(Some(input.len()))
-            }
-            Expected::ChunkSize => match httparse::parse_chunk_size(input).map_err(|_| MALFORMED_RESPONSE)? {
-                Status::Partial => Ok(None),
-                Status::Complete((length, remaining_bytes)) => {
-                    self.expected = if remaining_bytes == 0 {
-                        Expected::Trailer
-                    } else {
-                        Expected::ChunkData { remaining_bytes }
-                    };
-                    Ok(Some(length))
-                }
-            },
-            Expected::ChunkEnd | Expected::Trailer => {
-                let Some(line_end) = memchr::memchr(b'\n', input) else { return Ok(None) };
-                match (self.expected, &input[..line_end]) {
-                    (Expected::ChunkEnd, b"\r") => self.expected = Expected::ChunkSize,
-                    (Expected::ChunkEnd, _) => return Err(MALFORMED_RESPONSE),
-                    (_, b"\r") => self.expected = Expected::Body { remaining_bytes: 0 },
-                    _ => {}
-                }
-                Ok(Some(line_end + 1))
-            }
-        }
-    }
-
+    /// Returns the length of the head, or `None` if it is incomplete.
     fn parse_head(
         &mut self,
         request_id: RequestId,
@@ -145,19 +100,20 @@ impl Http1Session {
         }
         self.expected = Expected::BodyUntilClose;
         for &httparse::Header { name, value } in response.headers.iter() {
-            if name.eq_ignore_ascii_case("content-length") {
-                self.expected =
-                    Expected::Body { remaining_bytes: parse_decimal(value).ok_or(MALFORMED_RESPONSE)? };
-            } else if name.eq_ignore_ascii_case("transfer-encoding") {
-                self.expected = Expected::ChunkSize;
-            } else if name.eq_ignore_ascii_case("connection") {
-                self.is_closing = value.eq_ignore_ascii_case(b"close");
-            } else {
-                head.set_header(HeaderName::parse(name.as_bytes()), value);
+            let mut name = HeaderValue::from_slice(name.as_bytes());
+            name.make_ascii_lowercase();
+            match &name[..] {
+                b"content-length" => {
+                    let length = parse_decimal(value).ok_or(MALFORMED_RESPONSE)?;
+                    self.expected = Expected::Body(BodyDecoder::for_length(length));
+                }
+                b"transfer-encoding" => self.expected = Expected::Body(BodyDecoder::for_chunks()),
+                b"connection" => self.is_closing = value.eq_ignore_ascii_case(b"close"),
+                name => head.set_header(name, value),
             }
         }
         if matches!(head.status, 204 | 304) {
-            self.expected = Expected::Body { remaining_bytes: 0 };
+            self.expected = Expected::Body(BodyDecoder::for_length(0));
         }
         batch.push(request_id, Event::Head(head));
         Ok(Some(length))

@@ -6,10 +6,8 @@
 
 mod client;
 mod connection;
-mod hpack;
 mod http1;
 mod http2;
-mod huffman;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -56,37 +54,6 @@ impl Request<'_> {
     }
 }
 
-/// The response headers that the generator interprets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum HeaderName {
-    Status,
-    NextOffset,
-    Cursor,
-    Location,
-    UpToDate,
-    Closed,
-    DataEncoding,
-    ExpectedSequence,
-    Other,
-}
-
-impl HeaderName {
-    fn parse(name: &[u8]) -> Self {
-        const NAMES: [(&str, HeaderName); 8] = [
-            (":status", HeaderName::Status),
-            ("stream-next-offset", HeaderName::NextOffset),
-            ("stream-cursor", HeaderName::Cursor),
-            ("location", HeaderName::Location),
-            ("stream-up-to-date", HeaderName::UpToDate),
-            ("stream-closed", HeaderName::Closed),
-            ("stream-sse-data-encoding", HeaderName::DataEncoding),
-            ("producer-expected-seq", HeaderName::ExpectedSequence),
-        ];
-        let entry = NAMES.iter().find(|(known_name, _)| name.eq_ignore_ascii_case(known_name.as_bytes()));
-        entry.map_or(Self::Other, |(_, header_name)| *header_name)
-    }
-}
-
 /// A response's status and protocol headers. Absent headers are empty.
 #[derive(Debug, Default)]
 pub struct ResponseHead {
@@ -101,17 +68,18 @@ pub struct ResponseHead {
 }
 
 impl ResponseHead {
-    fn set_header(&mut self, name: HeaderName, value: &[u8]) {
+    /// Records one header. `name` is in lower case.
+    fn set_header(&mut self, name: &[u8], value: &[u8]) {
         match name {
-            HeaderName::Status => self.status = parse_decimal(value).unwrap_or(0),
-            HeaderName::NextOffset => self.next_offset = HeaderValue::from_slice(value),
-            HeaderName::Cursor => self.cursor = HeaderValue::from_slice(value),
-            HeaderName::Location => self.location = HeaderValue::from_slice(value),
-            HeaderName::UpToDate => self.is_up_to_date = value.eq_ignore_ascii_case(b"true"),
-            HeaderName::Closed => self.is_closed = value.eq_ignore_ascii_case(b"true"),
-            HeaderName::DataEncoding => self.is_base64 = value.eq_ignore_ascii_case(b"base64"),
-            HeaderName::ExpectedSequence => self.is_sequence_gap = true,
-            HeaderName::Other => {}
+            b":status" => self.status = parse_decimal(value).unwrap_or(0),
+            b"stream-next-offset" => self.next_offset = HeaderValue::from_slice(value),
+            b"stream-cursor" => self.cursor = HeaderValue::from_slice(value),
+            b"location" => self.location = HeaderValue::from_slice(value),
+            b"stream-up-to-date" => self.is_up_to_date = value.eq_ignore_ascii_case(b"true"),
+            b"stream-closed" => self.is_closed = value.eq_ignore_ascii_case(b"true"),
+            b"stream-sse-data-encoding" => self.is_base64 = value.eq_ignore_ascii_case(b"base64"),
+            b"producer-expected-seq" => self.is_sequence_gap = true,
+            _ => {}
         }
     }
 }
@@ -133,6 +101,12 @@ pub enum TransportError {
     StreamReset,
     #[error("protocol_error ({0})")]
     Protocol(&'static str),
+}
+
+impl From<tailwater_http::Malformed> for TransportError {
+    fn from(error: tailwater_http::Malformed) -> Self {
+        Self::Protocol(error.0)
+    }
 }
 
 impl From<std::io::Error> for TransportError {

@@ -2,7 +2,7 @@
 
 use httlib_huffman::encoder::table::ENCODE_TABLE;
 
-use super::TransportError;
+use crate::Malformed;
 
 const LOOKUP_BITS: u8 = 10;
 
@@ -24,6 +24,23 @@ static LOOKUP_TABLE: [(u8, u8); 1 << LOOKUP_BITS] = {
 
 static CODES: [(u8, u32); 257] = ENCODE_TABLE;
 
+/// `(code in the most significant bits, symbol)` in ascending order.
+static SORTED_CODES: [(u32, u16); 257] = {
+    let mut table = [(0, 0); 257];
+    let mut symbol = 0;
+    while symbol < table.len() {
+        let code = CODES[symbol].1 << (32 - CODES[symbol].0);
+        let mut index = symbol;
+        while index > 0 && table[index - 1].0 > code {
+            table[index] = table[index - 1];
+            index -= 1;
+        }
+        table[index] = (code, symbol as u16);
+        symbol += 1;
+    }
+    table
+};
+
 pub fn get_encoded_length(input: &[u8]) -> usize {
     input.iter().map(|&byte| usize::from(CODES[usize::from(byte)].0)).sum::<usize>().div_ceil(8)
 }
@@ -43,7 +60,7 @@ pub fn encode(input: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(&(padded_bits as u32).to_be_bytes()[..usize::from(bit_count.div_ceil(8))]);
 }
 
-pub fn decode(input: &[u8], output: &mut Vec<u8>) -> Result<(), TransportError> {
+pub fn decode(input: &[u8], output: &mut Vec<u8>) -> Result<(), Malformed> {
     // The `bit_count` unread bits are the most significant bits of `bits`.
     let (mut bits, mut bit_count) = (0u64, 0u8);
     let mut bytes = input.iter();
@@ -59,7 +76,7 @@ pub fn decode(input: &[u8], output: &mut Vec<u8>) -> Result<(), TransportError> 
         }
         let (length, symbol) = find_symbol(bits)
             .filter(|(length, _)| *length <= bit_count)
-            .ok_or(TransportError::Protocol("invalid Huffman code"))?;
+            .ok_or(Malformed("invalid Huffman code"))?;
         output.push(symbol);
         bits <<= length;
         bit_count -= length;
@@ -71,9 +88,10 @@ fn find_symbol(bits: u64) -> Option<(u8, u8)> {
     if entry.0 != 0 {
         return Some(entry);
     }
-    (0..=u8::MAX).zip(&CODES).find_map(|(symbol, &(length, code))| {
-        (bits >> (64 - length) == u64::from(code)).then_some((length, symbol))
-    })
+    let index = SORTED_CODES.partition_point(|&(code, _)| code <= (bits >> 32) as u32) - 1;
+    // The last code is EOS, which must not occur.
+    let symbol = u8::try_from(SORTED_CODES[index].1).ok()?;
+    Some((CODES[usize::from(symbol)].0, symbol))
 }
 
 #[cfg(test)]
@@ -100,6 +118,7 @@ mod tests {
     #[test]
     fn reject_invalid_padding() {
         assert!(decode(&[0xff], &mut Vec::new()).is_err());
+        assert!(decode(&[0xff; 4], &mut Vec::new()).is_err());
         assert!(decode(&[0x00], &mut Vec::new()).is_err());
     }
 }

@@ -1,0 +1,265 @@
+//! The server side of an HTTP/2 connection: its state, responses and shutdown.
+//!
+//! Received data is passed on at once and its flow-control credit is returned, so a receive window
+//! never reaches zero. The sink bounds memory by refusing requests.
+
+mod control;
+mod head;
+mod receive;
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use crate::frame::{self, ReceiveWindow};
+use crate::hpack::{Decoder, ResponseEncoder};
+use crate::response::BodyFraming;
+use crate::{HeadWriter, MAX_HEAD_BYTES, MAX_STREAM_COUNT, Malformed, RequestKey};
+
+const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// The flood limit. A frame that advances no request, or cancels one before its response, costs one
+/// credit, and each response frame earns one. A proxy can still cancel all of its streams at once.
+const MAX_CREDIT: usize = 3 * MAX_STREAM_COUNT;
+/// Frames that were in flight are ignored for this many of the streams that the server has reset.
+const MAX_RESET_ID_COUNT: usize = 1024;
+const SHUTDOWN_PING: &[u8; 8] = b"shutdown";
+
+/// An error that ends the connection with GOAWAY.
+struct ConnectionError {
+    code: u32,
+    cause: Malformed,
+}
+
+impl ConnectionError {
+    #[cold]
+    fn new(code: u32, cause: &'static str) -> Self {
+        Self { code, cause: Malformed(cause) }
+    }
+}
+
+impl From<Malformed> for ConnectionError {
+    fn from(cause: Malformed) -> Self {
+        Self { code: frame::PROTOCOL_ERROR, cause }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ResponseState {
+    Unanswered,
+    Sending,
+    /// The stream only discards the rest of its request.
+    Ended,
+}
+
+struct Stream {
+    id: u32,
+    /// Negative after the client has lowered `SETTINGS_INITIAL_WINDOW_SIZE`.
+    send_window_bytes: i64,
+    receive_window: ReceiveWindow,
+    content_length: Option<u64>,
+    received_bytes: u64,
+    response: ResponseState,
+    is_request_open: bool,
+    is_head_request: bool,
+    /// Whether the stream is reset, not drained, if its response ends before its request.
+    is_body_abandoned: bool,
+    /// Whether the response waits for its own window, or in `blocked_ids` for the connection's.
+    is_blocked: bool,
+}
+
+/// Graceful shutdown (RFC 9113, section 6.8).
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Serving,
+    /// A first GOAWAY and a PING are sent. Requests that are in flight are still accepted.
+    Announced,
+    /// New streams are refused.
+    Closing,
+}
+
+pub struct Http2Session {
+    streams: Slab<Stream>,
+    keys: FxHashMap<u32, u32>,
+    decoder: Decoder,
+    encoder: ResponseEncoder,
+    /// Streams that wait for the connection's send window, in their order of arrival.
+    blocked_ids: Vec<u32>,
+    reset_ids: VecDeque<u32>,
+    /// The highest stream ID that the client has used, and the highest that was accepted.
+    last_stream_id: u32,
+    last_accepted_id: u32,
+    send_window_bytes: i64,
+    initial_stream_window_bytes: i64,
+    receive_window: ReceiveWindow,
+    credit: usize,
+    has_settings: bool,
+    phase: Phase,
+}
+
+impl Http2Session {
+    /// Starts a session after the client's preface.
+    pub fn new(output: &mut Vec<u8>) -> Self {
+        frame::write_settings(
+            output,
+            &[
+                (frame::SETTINGS_MAX_CONCURRENT_STREAMS, MAX_STREAM_COUNT as u32),
+                (frame::SETTINGS_INITIAL_WINDOW_SIZE, STREAM_WINDOW_BYTES),
+                (frame::SETTINGS_MAX_HEADER_LIST_SIZE, MAX_HEAD_BYTES as u32),
+            ],
+        );
+        frame::write_window_update(output, 0, CONNECTION_WINDOW_BYTES - frame::DEFAULT_WINDOW_BYTES);
+        Self {
+            streams: Slab::new(),
+            keys: FxHashMap::default(),
+            decoder: Decoder::default(),
+            encoder: ResponseEncoder::default(),
+            blocked_ids: Vec::new(),
+            reset_ids: VecDeque::new(),
+            last_stream_id: 0,
+            last_accepted_id: 0,
+            send_window_bytes: frame::DEFAULT_WINDOW_BYTES.into(),
+            initial_stream_window_bytes: frame::DEFAULT_WINDOW_BYTES.into(),
+            receive_window: ReceiveWindow::default(),
+            credit: MAX_CREDIT,
+            has_settings: false,
+            phase: Phase::Serving,
+        }
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.phase == Phase::Closing && self.streams.is_empty()
+    }
+
+    pub fn send_continue(&mut self, key: RequestKey, output: &mut Vec<u8>) {
+        let stream = &mut self.streams[key];
+        stream.is_body_abandoned = false;
+        frame::write_headers(output, stream.id, false, |output| self.encoder.encode_status(100, output));
+    }
+
+    pub fn send_head(
+        &mut self,
+        key: RequestKey,
+        status: u16,
+        body_length: Option<u64>,
+        output: &mut Vec<u8>,
+        write_fields: impl FnOnce(&mut HeadWriter<'_>),
+    ) -> bool {
+        let stream = &mut self.streams[key];
+        assert!(stream.response == ResponseState::Unanswered, "stream {} already has a response", stream.id);
+        stream.response = ResponseState::Sending;
+        let framing = BodyFraming::new(status, body_length, stream.is_head_request);
+        frame::write_headers(output, stream.id, !framing.has_body, |output| {
+            self.encoder.encode_status(status, output);
+            let mut writer = HeadWriter { output, encoder: Some(&mut self.encoder) };
+            write_fields(&mut writer);
+            writer.add_content_length(framing);
+        });
+        self.earn_credit();
+        if !framing.has_body {
+            self.end_response(key, output);
+        }
+        framing.has_body
+    }
+
+    pub fn send_data(&mut self, key: RequestKey, bytes: &[u8], is_last: bool, output: &mut Vec<u8>) -> usize {
+        let stream = &mut self.streams[key];
+        assert!(stream.response == ResponseState::Sending, "stream {} is not sending a body", stream.id);
+        let length = stream.send_window_bytes.min(self.send_window_bytes).clamp(0, bytes.len() as i64);
+        stream.send_window_bytes -= length;
+        self.send_window_bytes -= length;
+        let length = length as usize;
+        frame::write_data(output, stream.id, &bytes[..length], is_last && length == bytes.len());
+        if length < bytes.len() {
+            if !std::mem::replace(&mut stream.is_blocked, true) && stream.send_window_bytes > 0 {
+                self.blocked_ids.push(stream.id);
+            }
+        } else if is_last {
+            self.end_response(key, output);
+        }
+        if length > 0 {
+            self.earn_credit();
+        }
+        length
+    }
+
+    pub fn abort_response(&mut self, key: RequestKey, output: &mut Vec<u8>) {
+        self.reset_stream(key, frame::INTERNAL_ERROR, output);
+    }
+
+    pub fn abandon_body(&mut self, key: RequestKey) {
+        self.streams[key].is_body_abandoned = true;
+    }
+
+    pub fn begin_shutdown(&mut self, output: &mut Vec<u8>) {
+        if self.phase == Phase::Serving {
+            self.phase = Phase::Announced;
+            write_goaway(output, frame::MAX_STREAM_ID, frame::NO_ERROR, "");
+            frame::write_frame(output, frame::PING, 0, 0, SHUTDOWN_PING);
+        }
+    }
+
+    pub fn run_maintenance(&mut self, output: &mut Vec<u8>) {
+        self.credit = MAX_CREDIT;
+        let answered = self.streams.iter().filter(|(_, stream)| stream.response == ResponseState::Ended);
+        for key in answered.map(|(key, _)| key).collect::<Vec<_>>() {
+            self.reset_stream(key, frame::NO_ERROR, output);
+        }
+        self.blocked_ids.retain(|stream_id| self.keys.contains_key(stream_id));
+        if self.streams.is_empty() {
+            (self.streams, self.keys, self.blocked_ids) = Default::default();
+        }
+    }
+
+    fn find_key(&self, stream_id: u32) -> Option<RequestKey> {
+        self.keys.get(&stream_id).map(|&key| key as RequestKey)
+    }
+
+    fn end_response(&mut self, key: RequestKey, output: &mut Vec<u8>) {
+        let stream = &mut self.streams[key];
+        stream.response = ResponseState::Ended;
+        if !stream.is_request_open {
+            self.remove_stream(key);
+        } else if stream.is_body_abandoned {
+            self.reset_stream(key, frame::NO_ERROR, output);
+        }
+    }
+
+    fn remove_stream(&mut self, key: RequestKey) -> Stream {
+        let stream = self.streams.remove(key);
+        self.keys.remove(&stream.id);
+        stream
+    }
+
+    fn reset_stream(&mut self, key: RequestKey, error_code: u32, output: &mut Vec<u8>) -> Stream {
+        let stream = self.remove_stream(key);
+        self.send_reset(stream.id, error_code, output);
+        stream
+    }
+
+    fn send_reset(&mut self, stream_id: u32, error_code: u32, output: &mut Vec<u8>) {
+        frame::write_reset(output, stream_id, error_code);
+        if self.reset_ids.len() == MAX_RESET_ID_COUNT {
+            self.reset_ids.pop_front();
+        }
+        self.reset_ids.push_back(stream_id);
+    }
+
+    fn earn_credit(&mut self) {
+        self.credit = MAX_CREDIT.min(self.credit + 1);
+    }
+
+    fn spend_credit(&mut self, amount: usize) -> Result<(), ConnectionError> {
+        let remaining = self.credit.checked_sub(amount);
+        self.credit = remaining.ok_or_else(|| {
+            ConnectionError::new(frame::ENHANCE_YOUR_CALM, "too many frames advance no request")
+        })?;
+        Ok(())
+    }
+}
+
+fn write_goaway(output: &mut Vec<u8>, last_stream_id: u32, error_code: u32, cause: &str) {
+    let payload = [&last_stream_id.to_be_bytes(), &error_code.to_be_bytes(), cause.as_bytes()].concat();
+    frame::write_frame(output, frame::GOAWAY, 0, 0, &payload);
+}
