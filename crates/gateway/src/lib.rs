@@ -4,7 +4,7 @@
 //!
 //! - `protocol` parses requests and builds response heads, JSON arrays and SSE frames, without I/O.
 //! - `service` executes requests through the worker's router, and produces response bodies.
-//! - `transport` runs connections on hyper, and enforces the limits on slow clients.
+//! - `transport` runs connections over the sessions of `tailwater-http`, and enforces the limits on slow clients.
 
 mod admin;
 mod budget;

@@ -32,9 +32,13 @@ pub struct GatewayMetrics {
     pub buffered_request_bytes: Metric,
     /// Gauge: bytes held for catch-up responses.
     pub buffered_response_bytes: Metric,
+    /// Gauge: unsent output and incomplete input that is held for slow clients.
+    pub backlog_bytes: Metric,
+    /// Connections and responses aborted because `backlog_bytes` had reached its limit.
+    pub evicted_clients: Metric,
     /// Connections refused at `max_connection_count`.
     pub refused_connections: Metric,
-    /// Connections closed at `client_timeout`.
+    /// Connections and HTTP/2 responses ended at `client_timeout`.
     pub timed_out_connections: Metric,
     /// Requests received.
     pub requests: Metric,

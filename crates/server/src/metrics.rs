@@ -94,6 +94,12 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     add_sum("http_response_buffer_bytes", "Bytes held for catch-up responses.", |m| {
         &m.buffered_response_bytes
     });
+    add_sum("http_backlog_bytes", "Unsent output and incomplete input of slow clients.", |m| {
+        &m.backlog_bytes
+    });
+    add_sum("http_evicted_clients_total", "Slow clients dropped at the backlog limit.", |m| {
+        &m.evicted_clients
+    });
     add_sum("http_refused_connections_total", "Connections refused at the limit.", |m| {
         &m.refused_connections
     });

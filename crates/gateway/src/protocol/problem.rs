@@ -30,6 +30,7 @@ macro_rules! define_error_codes {
 }
 
 define_error_codes! {
+    MalformedRequest = 400 "malformed_request",
     InvalidName = 400 "invalid_name",
     InvalidHeader = 400 "invalid_header",
     InvalidQuery = 400 "invalid_query",

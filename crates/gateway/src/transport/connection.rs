@@ -1,190 +1,258 @@
-//! The life cycle of connections: admission, protocol detection, timeouts and draining.
+//! One connection's turns: read, advance the requests, write.
 
-use std::cell::{Cell, RefCell};
-use std::future::poll_fn;
-use std::pin::pin;
+use std::collections::VecDeque;
+use std::io;
+use std::pin::Pin;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::task::{Poll, Waker};
-use std::time::Duration;
+use std::task::{Context, Poll};
 
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use hyper_util::server::conn::auto;
-use slab::Slab;
-use tailwater_router::RouterHandle;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
-use tokio::time::Instant;
+use bytes::Bytes;
+use tailwater_http::{FieldList, MAX_HEAD_BYTES, MAX_UNPARSED_BYTES, ServerSession};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::activity::{Activity, Liveness, MonitoredSocket, TICKS_PER_TIMEOUT};
-use super::exchange::{MAX_HEAD_BYTES, RequestHandler};
-use crate::protocol::problem::{ErrorCode, Problem};
-use crate::service::StreamService;
-use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
+use super::backlog::{Backlog, Evicted, HeldBytes};
+use super::exchange::{OUTPUT_LIMIT_BYTES, Responder};
+use super::exchange_table::ExchangeTable;
+use super::response_head::DateCache;
+use super::{StallCounter, TICKS_PER_TIMEOUT};
+use crate::service::dispatch::Dispatcher;
 
-const MAX_HTTP2_STREAM_COUNT: u32 = 10_000;
-const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
-const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 4 << 20;
-/// How long a refused connection stays open, so that a reset does not overtake the 503.
-const REFUSAL_TIMEOUT: Duration = Duration::from_millis(250);
+/// Most bytes that one turn reads: about 150 chat appends.
+const TURN_INPUT_BYTES: usize = 64 << 10;
+/// No input is read above this much unsent output, which bounds the replies to a client that does not
+/// read. It is more than bodies alone can cause, so downloads do not delay requests.
+const INPUT_PAUSE_BYTES: usize = 4 * OUTPUT_LIMIT_BYTES;
 
-/// One worker's HTTP server. Clones share all state.
-#[derive(Clone)]
-pub struct Gateway(Rc<GatewayState>);
-
-struct GatewayState {
-    handler: Rc<RequestHandler>,
-    builder: auto::Builder<LocalExecutor>,
-    /// The task of every open connection, to wake when draining begins.
-    connections: RefCell<Slab<Waker>>,
-    is_draining: Cell<bool>,
+/// What the connections of a worker use in turn.
+pub struct SharedBuffers {
+    input: Box<[u8]>,
+    output: Vec<u8>,
+    fields: FieldList,
+    date: DateCache,
+    backlog: Backlog,
 }
 
-impl Gateway {
-    /// Creates the gateway. `admin` serves the paths outside `/v1/stream/`.
-    pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
-        let mut builder = auto::Builder::new(LocalExecutor);
-        builder.http1().max_buf_size(MAX_HEAD_BYTES).header_read_timeout(None);
-        builder
-            .http2()
-            .max_concurrent_streams(MAX_HTTP2_STREAM_COUNT)
-            // A proxy whose own clients disconnect cancels many streams at once.
-            .max_pending_accept_reset_streams(MAX_HTTP2_STREAM_COUNT as usize)
-            .max_header_list_size(MAX_HEAD_BYTES as u32)
-            .max_send_buf_size(MAX_HEAD_BYTES)
-            .initial_stream_window_size(HTTP2_STREAM_WINDOW_BYTES)
-            .initial_connection_window_size(HTTP2_CONNECTION_WINDOW_BYTES);
-        let handler = Rc::new(RequestHandler::new(StreamService::new(router, config), admin));
-        Self(Rc::new(GatewayState {
-            handler,
-            builder,
-            connections: RefCell::default(),
-            is_draining: Cell::new(false),
-        }))
+impl SharedBuffers {
+    pub fn new(backlog: Backlog) -> Self {
+        let (output, fields, date) = Default::default();
+        Self { input: vec![0; MAX_UNPARSED_BYTES + TURN_INPUT_BYTES].into(), output, fields, date, backlog }
     }
+}
 
-    /// Returns the counters, which any thread may read.
-    pub fn get_metrics(&self) -> Arc<GatewayMetrics> {
-        self.get_service().metrics.clone()
+/// Why a connection ends at once.
+#[derive(Debug, thiserror::Error)]
+pub enum Disconnect {
+    #[error("the client closed the connection")]
+    Closed,
+    #[error("the client neither completed its request nor read within client_timeout")]
+    TimedOut,
+    #[error("the connection's waiting bytes were evicted")]
+    Evicted,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl From<Evicted> for Disconnect {
+    fn from(_: Evicted) -> Self {
+        Self::Evicted
     }
+}
 
-    /// Ends tails cleanly, and closes each connection after its current requests.
-    pub fn begin_drain(&self) {
-        self.0.is_draining.set(true);
-        self.get_service().router.begin_drain();
-        self.0.connections.borrow().iter().for_each(|(_, waker)| waker.wake_by_ref());
-    }
+/// What a turn does besides I/O.
+pub struct TurnOptions {
+    /// Present for a periodic check: `idle_timeout` in checks.
+    pub idle_tick_limit: Option<u32>,
+    pub is_draining: bool,
+}
 
-    /// Serves HTTP/1.1 or HTTP/2 on `socket` until it closes. Spawn it on the worker's `LocalSet`.
-    pub async fn serve_connection(self, socket: TcpStream) {
-        if socket.set_nodelay(true).is_ok() {
-            self.serve_socket(socket, false).await;
+pub struct Connection<S> {
+    pub socket: S,
+    session: ServerSession,
+    exchanges: ExchangeTable,
+    unparsed: Option<HeldBytes>,
+    unsent: VecDeque<HeldBytes>,
+    unsent_bytes: usize,
+    /// Whether `unparsed` was left because the session did not accept input, not as incomplete.
+    is_input_deferred: bool,
+    /// Whether the socket may hold bytes of its own, as TLS does.
+    needs_flush: bool,
+    input_stall: StallCounter,
+    output_stall: StallCounter,
+    idleness: StallCounter,
+}
+
+impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
+    pub fn new(socket: S, dispatcher: Rc<Dispatcher>, is_tls: bool) -> Self {
+        Self {
+            socket,
+            session: ServerSession::default(),
+            exchanges: ExchangeTable::new(dispatcher, is_tls),
+            unparsed: None,
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            is_input_deferred: false,
+            needs_flush: false,
+            input_stall: StallCounter::default(),
+            output_stall: StallCounter::default(),
+            idleness: StallCounter::default(),
         }
     }
 
-    /// Like [`Self::serve_connection`], for a socket whose TLS handshake is complete.
-    pub async fn serve_tls_connection(self, socket: impl AsyncRead + AsyncWrite + Unpin + 'static) {
-        self.serve_socket(socket, true).await;
-    }
-
-    async fn serve_socket(self, socket: impl AsyncRead + AsyncWrite + Unpin + 'static, is_tls: bool) {
-        let StreamService { config, metrics, .. } = self.get_service();
-        if self.0.connections.borrow().len() >= config.max_connection_count {
-            metrics.refused_connections.add(1);
-            let refusal = refuse_connection(socket, config.max_connection_count);
-            _ = Box::pin(tokio::time::timeout(REFUSAL_TIMEOUT, refusal)).await;
-            return;
+    /// Runs one turn. It is ready with `Ok` when the session has finished and all output is sent.
+    pub fn run_turn(
+        &mut self,
+        context: &mut Context<'_>,
+        buffers: &mut SharedBuffers,
+        options: TurnOptions,
+    ) -> Poll<Result<(), Disconnect>> {
+        buffers.output.clear();
+        buffers.date.begin_turn();
+        self.send_unsent(context)?;
+        let has_more_input = self.unsent_bytes < INPUT_PAUSE_BYTES && self.receive_input(context, buffers)?;
+        if let Some(idle_tick_limit) = options.idle_tick_limit {
+            self.check_progress(idle_tick_limit, &mut buffers.output)?;
         }
-        let _registration =
-            Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-        self.drive_connection(socket, is_tls).await;
+        if options.is_draining {
+            self.session.begin_shutdown(&mut buffers.output);
+        }
+        let SharedBuffers { output, date, backlog, .. } = buffers;
+        let unsent_bytes = self.unsent_bytes;
+        let responder = &mut Responder { session: &mut self.session, output, date, backlog, unsent_bytes };
+        self.exchanges.advance_exchanges(context.waker(), responder);
+        self.send_output(context, buffers)?;
+
+        if self.session.is_finished() && self.unsent.is_empty() && !self.needs_flush {
+            return Poll::Ready(Ok(()));
+        }
+        let can_parse = self.is_input_deferred
+            && self.session.is_accepting_input()
+            && self.unsent_bytes < INPUT_PAUSE_BYTES;
+        if has_more_input || can_parse || self.exchanges.has_work(self.unsent_bytes < OUTPUT_LIMIT_BYTES) {
+            context.waker().wake_by_ref();
+        }
+        Poll::Pending
     }
 
-    async fn drive_connection(&self, socket: impl AsyncRead + AsyncWrite + Unpin + 'static, is_tls: bool) {
-        let StreamService { config, metrics, .. } = self.get_service();
-        let activity = Rc::<Activity>::default();
-        let socket = TokioIo::new(MonitoredSocket { socket, activity: activity.clone() });
-        let service = service_fn(|request| {
-            self.0.handler.clone().handle_request(request, activity.begin_request(), is_tls)
-        });
-        let mut connection = pin!(self.0.builder.serve_connection(socket, service));
-        let tick_interval = config.client_timeout / TICKS_PER_TIMEOUT;
-        let idle_tick_limit = config.idle_timeout.div_duration_f64(tick_interval).ceil() as u32;
-        let mut timer = pin!(tokio::time::sleep(tick_interval));
-        let mut is_closing = false;
-        poll_fn(|context| {
-            let mut liveness = Liveness::Active;
-            while timer.as_mut().poll(context).is_ready() {
-                timer.as_mut().reset(Instant::now() + tick_interval);
-                liveness = activity.check_liveness(idle_tick_limit);
+    /// Returns whether the socket may have more input, in which case no wake-up is registered.
+    fn receive_input(
+        &mut self,
+        context: &mut Context<'_>,
+        buffers: &mut SharedBuffers,
+    ) -> Result<bool, Disconnect> {
+        let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
+        // Reading continues during a response, in order to notice a client that has gone.
+        let is_full = self.is_input_deferred && prefix.len() >= MAX_HEAD_BYTES;
+        let mut unread = ReadBuf::new(&mut buffers.input[prefix.len()..][..TURN_INPUT_BYTES]);
+        let has_more_input = !is_full && self.read_socket(context, &mut unread)?;
+        let (read_length, is_accepting) = (unread.filled().len(), self.session.is_accepting_input());
+        let mut input = &prefix[..];
+        if read_length > 0 {
+            buffers.input[..prefix.len()].copy_from_slice(&prefix);
+            input = &buffers.input[..prefix.len() + read_length];
+        } else if !(self.is_input_deferred && is_accepting) {
+            return Ok(false);
+        }
+        let input_length = input.len();
+        if let Err(error) =
+            self.session.receive(&mut input, &mut buffers.fields, &mut buffers.output, &mut self.exchanges)
+        {
+            tracing::debug!(%error, "closing a client connection after a protocol error");
+            self.exchanges.cancel_all_requests();
+        }
+        if input.len() < input_length {
+            self.input_stall.record_progress();
+        }
+        self.is_input_deferred = !input.is_empty() && !self.session.is_accepting_input();
+        match &mut self.unparsed {
+            _ if input.is_empty() => self.unparsed = None,
+            Some(held) if read_length == 0 => held.consume_prefix(input_length - input.len()),
+            held => {
+                *held = None;
+                *held = Some(buffers.backlog.hold_bytes(Bytes::copy_from_slice(input), 0, context.waker()));
             }
-            if liveness == Liveness::Stalled {
-                metrics.timed_out_connections.add(1);
-                return Poll::Ready(());
+        }
+        Ok(has_more_input || (is_full && (input.len() < MAX_HEAD_BYTES || !self.is_input_deferred)))
+    }
+
+    /// Returns whether `buffer` is full. After a short read, tokio reports `Pending` without a system call.
+    fn read_socket(
+        &mut self,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Result<bool, Disconnect> {
+        while buffer.remaining() > 0 {
+            let previous_length = buffer.filled().len();
+            match Pin::new(&mut self.socket).poll_read(context, buffer)? {
+                Poll::Pending => return Ok(false),
+                Poll::Ready(()) if buffer.filled().len() > previous_length => {}
+                Poll::Ready(()) if previous_length == 0 => return Err(Disconnect::Closed),
+                // The bytes before the end get their turn first.
+                Poll::Ready(()) => break,
             }
-            if !is_closing && (liveness == Liveness::Idle || self.0.is_draining.get()) {
-                is_closing = true;
-                connection.as_mut().graceful_shutdown();
+        }
+        Ok(true)
+    }
+
+    fn send_unsent(&mut self, context: &mut Context<'_>) -> Result<(), Disconnect> {
+        while let Some(held) = self.unsent.front() {
+            let bytes = held.get_bytes()?;
+            let length = self.write_socket(context, &bytes)?;
+            self.unsent_bytes -= length;
+            if length < bytes.len() {
+                self.unsent[0].consume_prefix(length);
+                break;
             }
-            connection.as_mut().poll(context).map(|result| {
-                if let Err(error) = result {
-                    tracing::debug!(%error, "client connection failed");
-                }
-            })
-        })
-        .await;
+            self.unsent.pop_front();
+        }
+        Ok(())
     }
 
-    fn get_service(&self) -> &StreamService {
-        &self.0.handler.dispatcher.service
+    fn send_output(&mut self, context: &mut Context<'_>, buffers: &SharedBuffers) -> Result<(), Disconnect> {
+        let length = if self.unsent.is_empty() { self.write_socket(context, &buffers.output)? } else { 0 };
+        if let remainder @ [_, ..] = &buffers.output[length..] {
+            self.unsent.push_back(buffers.backlog.hold_bytes(
+                Bytes::copy_from_slice(remainder),
+                0,
+                context.waker(),
+            ));
+            self.unsent_bytes += remainder.len();
+        }
+        if self.needs_flush {
+            self.needs_flush = Pin::new(&mut self.socket).poll_flush(context)?.is_pending();
+        }
+        Ok(())
     }
-}
 
-/// An entry of [`GatewayState::connections`], removed on drop.
-struct Registration<'a> {
-    gateway: &'a Gateway,
-    key: usize,
-}
-
-impl<'a> Registration<'a> {
-    fn new(gateway: &'a Gateway, waker: Waker) -> Self {
-        gateway.get_service().metrics.open_connections.add(1);
-        Self { gateway, key: gateway.0.connections.borrow_mut().insert(waker) }
+    /// Returns the number of bytes written. If it is short, a wake-up is registered.
+    fn write_socket(&mut self, context: &mut Context<'_>, bytes: &[u8]) -> io::Result<usize> {
+        let mut written_length = 0;
+        while written_length < bytes.len() {
+            match Pin::new(&mut self.socket).poll_write(context, &bytes[written_length..])? {
+                Poll::Pending => break,
+                Poll::Ready(0) => return Err(io::ErrorKind::WriteZero.into()),
+                Poll::Ready(length) => written_length += length,
+            }
+            self.output_stall.record_progress();
+            self.needs_flush = true;
+        }
+        Ok(written_length)
     }
-}
 
-impl Drop for Registration<'_> {
-    fn drop(&mut self) {
-        self.gateway.0.connections.borrow_mut().remove(self.key);
-        self.gateway.get_service().metrics.open_connections.subtract(1);
-    }
-}
-
-/// Answers 503 in HTTP/1.1 without parsing the request.
-async fn refuse_connection(
-    mut socket: impl AsyncRead + AsyncWrite + Unpin,
-    max_connection_count: usize,
-) -> std::io::Result<()> {
-    let detail = format!("the limit of {max_connection_count} connections per worker is reached");
-    let (_, body) = Problem::new(ErrorCode::Overloaded, detail).into_parts();
-    let head = format!(
-        "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: 1\r\n\
-         content-type: application/problem+json\r\ncontent-length: {}\r\n\r\n",
-        body.len()
-    );
-    socket.write_all(&[head.as_bytes(), &body].concat()).await?;
-    socket.shutdown().await?;
-    while socket.read(&mut [0; 1024]).await? > 0 {}
-    Ok(())
-}
-
-/// Runs the tasks of HTTP/2 streams on the current worker.
-#[derive(Clone, Copy)]
-struct LocalExecutor;
-
-impl<F: Future + 'static> hyper::rt::Executor<F> for LocalExecutor {
-    fn execute(&self, future: F) {
-        tokio::task::spawn_local(future);
+    fn check_progress(&mut self, idle_tick_limit: u32, output: &mut Vec<u8>) -> Result<(), Disconnect> {
+        let awaits_input = self.unparsed.is_some() && !self.is_input_deferred;
+        let is_input_stalled = self.input_stall.count_tick(awaits_input, TICKS_PER_TIMEOUT);
+        let awaits_output = !self.unsent.is_empty() || self.needs_flush;
+        if self.output_stall.count_tick(awaits_output, TICKS_PER_TIMEOUT) || is_input_stalled {
+            return Err(Disconnect::TimedOut);
+        }
+        self.session.run_maintenance(output);
+        let is_idle = self.exchanges.check_progress(&mut self.session, output);
+        // An idle connection is asked to close, but an HTTP/2 client can ignore that.
+        if self.idleness.count_tick(is_idle, idle_tick_limit.saturating_add(TICKS_PER_TIMEOUT)) {
+            return Err(Disconnect::TimedOut);
+        } else if self.idleness.0 > idle_tick_limit {
+            self.session.begin_shutdown(output);
+        }
+        Ok(())
     }
 }

@@ -1,161 +1,272 @@
-//! Converts one request and its response between hyper's types and the protocol's.
+//! One request and its response, for both HTTP versions.
 
-use std::cell::RefCell;
-use std::convert::Infallible;
-use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use bytes::{Bytes, BytesMut};
-use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
-use http_body::{Frame, SizeHint};
-use hyper::body::Incoming;
+use bytes::Bytes;
+use futures::future::LocalBoxFuture;
+use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, ServerSession};
 
-use super::activity::RequestGuard;
-use super::request_body::RequestBody;
-use crate::AdminHandler;
+use super::backlog::{Backlog, HeldBytes};
+use super::response_head::{DateCache, write_response_head};
+use super::upload::Upload;
+use super::{StallCounter, TICKS_PER_TIMEOUT};
+use crate::budget::Permit;
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::response::{Header, HeaderSink};
 use crate::service::dispatch::{Dispatcher, ParsedRequest, RawHead};
-use crate::service::{BodyAborted, Response, ResponseBody, StreamService};
+use crate::service::{Response, ResponseBody};
 
-/// Largest request head. It also bounds hyper's buffers for one HTTP/1.1 connection or HTTP/2 stream.
-pub const MAX_HEAD_BYTES: usize = 64 << 10;
-/// Header values of consecutive responses share allocations of this size.
-const VALUE_BLOCK_BYTES: usize = 1024;
+/// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
+pub const OUTPUT_LIMIT_BYTES: usize = 64 << 10;
 
-/// Answers the requests of all connections of one worker.
-pub struct RequestHandler {
-    pub dispatcher: Dispatcher,
-    /// Indexed by [`Header`].
-    header_names: Vec<HeaderName>,
-    value_block: RefCell<BytesMut>,
+/// A connection's output during one turn.
+pub struct Responder<'a> {
+    pub session: &'a mut ServerSession,
+    pub output: &'a mut Vec<u8>,
+    pub date: &'a mut DateCache,
+    pub backlog: &'a Backlog,
+    /// Output of earlier turns that the socket has not accepted.
+    pub unsent_bytes: usize,
 }
 
-impl RequestHandler {
-    pub fn new(service: StreamService, admin: AdminHandler) -> Self {
-        let header_names = Header::NAMES.iter().map(|name| HeaderName::from_static(name)).collect();
-        Self { dispatcher: Dispatcher { service, admin }, header_names, value_block: RefCell::default() }
+impl Responder<'_> {
+    pub fn has_room(&self) -> bool {
+        self.unsent_bytes + self.output.len() < OUTPUT_LIMIT_BYTES
     }
+}
 
-    /// Parses the head at once, so that the future holds neither it nor hyper's read buffer.
-    pub fn handle_request(
-        self: Rc<Self>,
-        request: http::Request<Incoming>,
-        guard: RequestGuard,
+/// Why [`Exchange::advance`] has returned.
+pub enum Progress {
+    /// The request's waker, or the session, reports when it can continue.
+    Pending,
+    /// It continues when the connection's output has room.
+    NeedsRoom,
+    Finished,
+}
+
+pub enum Exchange {
+    /// The key is not in use.
+    Vacant,
+    Receiving(Box<IncomingRequest>),
+    Executing(LocalBoxFuture<'static, Response>),
+    Sending(OutgoingBody),
+}
+
+pub struct IncomingRequest {
+    request: ParsedRequest,
+    upload: Upload,
+    expects_continue: bool,
+}
+
+pub struct OutgoingBody {
+    body: ResponseBody,
+    /// What flow control or the output limit has left of the body's last part.
+    remainder: Option<HeldBytes>,
+    stall: StallCounter,
+}
+
+impl Exchange {
+    pub fn begin(
+        dispatcher: &Rc<Dispatcher>,
+        head: Result<&RequestHead<'_>, HeadError>,
         is_tls: bool,
-    ) -> impl Future<Output = Result<http::Response<OutgoingBody>, Infallible>> {
-        self.dispatcher.service.metrics.requests.add(1);
-        let (mut parts, body) = request.into_parts();
-        let mut body = RequestBody::new(body, &parts.headers);
-        let head = RawHead {
-            method: parts.method.as_str(),
-            path: parts.uri.path(),
-            query: parts.uri.query().unwrap_or_default(),
-            authority: parts.uri.authority().map(|authority| authority.as_str().as_bytes()),
-            is_tls,
+    ) -> Self {
+        dispatcher.service.metrics.requests.add(1);
+        let head = match head {
+            Ok(head) => head,
+            Err(error) => {
+                return Self::execute(dispatcher, reject_head(error).into(), Ok(Bytes::new()), None);
+            }
         };
-        let fields: Vec<_> =
-            parts.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes())).collect();
-        let request = check_head_size(&parts).map_or_else(ParsedRequest::from, |()| {
-            self.dispatcher.parse_request(head, fields.iter().copied())
-        });
-        // The response reuses the map's allocation.
-        parts.headers.clear();
-        let headers = parts.headers;
-        async move {
-            let service = &self.dispatcher.service;
-            let mut permit = service.request_budget.create_permit();
-            let bytes = match request.get_body_limit() {
-                Some(limit_bytes) => body.read_to_end(service, &mut permit, limit_bytes).await,
-                None => Ok(Bytes::new()),
-            };
-            let response = self.dispatcher.execute_request(request, bytes).await;
-            body.discard_remainder(service.config.client_timeout, &guard);
-            Ok(self.build_response(response, headers, guard))
+        let RequestHead { method, path, query, authority, .. } = *head;
+        let request = dispatcher
+            .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
+        let Some(limit_bytes) = request.get_body_limit() else {
+            return Self::execute(dispatcher, request, Ok(Bytes::new()), None);
+        };
+        match Upload::new(&dispatcher.service.request_budget, head.content_length, limit_bytes) {
+            Ok(upload) => {
+                let expects_continue = head.expects_continue;
+                Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue }))
+            }
+            Err(problem) => Self::execute(dispatcher, request, Err(problem), None),
         }
     }
 
-    fn build_response(
-        &self,
-        response: Response,
-        mut headers: HeaderMap,
-        guard: RequestGuard,
-    ) -> http::Response<OutgoingBody> {
-        let Response { head, body } = response;
-        let value_block = &mut self.value_block.borrow_mut();
-        head.write_headers(&mut HeaderMapSink {
-            headers: &mut headers,
-            names: &self.header_names,
-            value_block,
-        });
-        let mut response = http::Response::new(OutgoingBody { body, _guard: guard });
-        *response.status_mut() = StatusCode::from_u16(head.status).expect("a status code has three digits");
-        *response.headers_mut() = headers;
-        response
-    }
-}
-
-/// hyper applies its limit only to an incomplete head, so it accepts a larger one that arrives at once.
-fn check_head_size(parts: &Parts) -> Result<(), Problem> {
-    let target_bytes = parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
-    let header_bytes: usize =
-        parts.headers.iter().map(|(name, value)| name.as_str().len() + value.len()).sum();
-    if target_bytes + header_bytes > MAX_HEAD_BYTES {
-        let detail = format!("the request head exceeds {MAX_HEAD_BYTES} bytes");
-        return Err(Problem::new(ErrorCode::HeadTooLarge, detail));
-    }
-    Ok(())
-}
-
-struct HeaderMapSink<'a> {
-    headers: &'a mut HeaderMap,
-    names: &'a [HeaderName],
-    value_block: &'a mut BytesMut,
-}
-
-impl HeaderSink for HeaderMapSink<'_> {
-    fn add_static(&mut self, header: Header, value: &'static str) {
-        self.headers.insert(&self.names[header as usize], HeaderValue::from_static(value));
+    fn execute(
+        dispatcher: &Rc<Dispatcher>,
+        request: ParsedRequest,
+        body: Result<Bytes, Problem>,
+        permit: Option<Permit>,
+    ) -> Self {
+        let dispatcher = dispatcher.clone();
+        Self::Executing(Box::pin(async move {
+            let _permit = permit;
+            dispatcher.execute_request(request, body).await
+        }))
     }
 
-    fn add_bytes(&mut self, header: Header, value: &[u8]) {
-        if self.value_block.capacity() < value.len() {
-            self.value_block.reserve(VALUE_BLOCK_BYTES);
+    /// Returns whether [`Self::advance`] has work after a change that came from the session.
+    pub fn is_runnable(&self) -> bool {
+        match self {
+            Self::Vacant | Self::Sending(_) => false,
+            Self::Receiving(incoming) => incoming.expects_continue,
+            Self::Executing(_) => true,
         }
-        self.value_block.extend_from_slice(value);
-        match HeaderValue::from_maybe_shared(self.value_block.split().freeze()) {
-            Ok(value) => _ = self.headers.insert(&self.names[header as usize], value),
-            Err(_) => {
-                tracing::warn!(?header, "omitting a response header whose value has a control character")
+    }
+
+    pub fn receive_body(&mut self, dispatcher: &Rc<Dispatcher>, bytes: &[u8]) {
+        if let Self::Receiving(incoming) = self
+            && let Err(problem) = incoming.upload.add_bytes(bytes, &dispatcher.service.request_budget)
+        {
+            self.finish_upload(dispatcher, Err(problem));
+        }
+    }
+
+    pub fn end_body(&mut self, dispatcher: &Rc<Dispatcher>, result: Result<(), Malformed>) {
+        let reject_body =
+            |cause| Problem::new(ErrorCode::IncompleteBody, format!("the upload was aborted: {cause}"));
+        self.finish_upload(dispatcher, result.map_err(reject_body));
+    }
+
+    fn finish_upload(&mut self, dispatcher: &Rc<Dispatcher>, result: Result<(), Problem>) {
+        *self = match (std::mem::replace(self, Self::Vacant), result) {
+            (Self::Receiving(incoming), Ok(())) => {
+                let (body, permit) = incoming.upload.into_body();
+                Self::execute(dispatcher, incoming.request, Ok(body), Some(permit))
+            }
+            (Self::Receiving(incoming), Err(problem)) => {
+                Self::execute(dispatcher, incoming.request, Err(problem), None)
+            }
+            (other, _) => other,
+        };
+    }
+
+    /// Performs one periodic check. Returns whether the client has not read for `client_timeout`.
+    pub fn check_progress(
+        &mut self,
+        key: RequestKey,
+        dispatcher: &Rc<Dispatcher>,
+        session: &mut ServerSession,
+    ) -> bool {
+        match self {
+            Self::Receiving(incoming) => {
+                if let Err(problem) = incoming.upload.check_progress(dispatcher.service.config.client_timeout)
+                {
+                    session.abandon_body(key);
+                    self.finish_upload(dispatcher, Err(problem));
+                }
+                false
+            }
+            Self::Sending(outgoing) => {
+                outgoing.stall.count_tick(outgoing.remainder.is_some(), TICKS_PER_TIMEOUT)
+            }
+            Self::Vacant | Self::Executing(_) => false,
+        }
+    }
+
+    /// Requests are executed also while the client does not read, so that they release the router's
+    /// budget. Only bodies wait for room.
+    pub fn advance(
+        &mut self,
+        key: RequestKey,
+        context: &mut Context<'_>,
+        responder: &mut Responder<'_>,
+    ) -> Progress {
+        match self {
+            Self::Vacant => Progress::Pending,
+            Self::Receiving(incoming) => {
+                if std::mem::take(&mut incoming.expects_continue) {
+                    responder.session.send_continue(key, responder.output);
+                }
+                Progress::Pending
+            }
+            Self::Executing(future) => {
+                let Poll::Ready(Response { head, body }) = future.as_mut().poll(context) else {
+                    return Progress::Pending;
+                };
+                let Responder { session, output, date, .. } = responder;
+                let length = body.get_remaining_length();
+                if !session.send_head(key, head.status, length, output, |writer| {
+                    write_response_head(&head, date, writer)
+                }) {
+                    return Progress::Finished;
+                }
+                *self = Self::Sending(OutgoingBody { body, remainder: None, stall: StallCounter::default() });
+                self.advance(key, context, responder)
+            }
+            Self::Sending(outgoing) => {
+                outgoing.send_parts(key, context, responder).unwrap_or_else(|Aborted| {
+                    responder.session.abort_response(key, responder.output);
+                    Progress::Finished
+                })
             }
         }
     }
 }
 
-/// A response body. Its request counts as active until hyper drops it.
-pub struct OutgoingBody {
-    body: ResponseBody,
-    _guard: RequestGuard,
+struct Aborted;
+
+impl OutgoingBody {
+    fn send_parts(
+        &mut self,
+        key: RequestKey,
+        context: &mut Context<'_>,
+        responder: &mut Responder<'_>,
+    ) -> Result<Progress, Aborted> {
+        loop {
+            let part = match &self.remainder {
+                Some(remainder) => remainder.get_bytes().map_err(|_| Aborted)?,
+                // A tail that waits for room stays a cursor. A complete body moves to the backlog.
+                None if !responder.has_room() && !matches!(self.body, ResponseBody::Complete(_)) => {
+                    return Ok(Progress::NeedsRoom);
+                }
+                None => match self.body.poll_next(context) {
+                    Poll::Pending => return Ok(Progress::Pending),
+                    Poll::Ready(Some(part)) => part.map_err(|_| Aborted)?,
+                    Poll::Ready(None) => {
+                        responder.session.send_data(key, &[], true, responder.output);
+                        return Ok(Progress::Finished);
+                    }
+                },
+            };
+            if let Some(progress) = self.send_part(key, part, context, responder) {
+                return Ok(progress);
+            }
+        }
+    }
+
+    /// Returns `None` if the next part may follow at once.
+    fn send_part(
+        &mut self,
+        key: RequestKey,
+        part: Bytes,
+        context: &Context<'_>,
+        responder: &mut Responder<'_>,
+    ) -> Option<Progress> {
+        let offered_length = if responder.has_room() { part.len().min(OUTPUT_LIMIT_BYTES) } else { 0 };
+        let is_last = offered_length == part.len() && self.body.get_remaining_length() == Some(0);
+        let sent_length =
+            responder.session.send_data(key, &part[..offered_length], is_last, responder.output);
+        if sent_length > 0 {
+            self.stall.record_progress();
+        }
+        if sent_length == part.len() {
+            self.remainder = None;
+            return is_last.then_some(Progress::Finished);
+        }
+        match &mut self.remainder {
+            Some(remainder) => remainder.consume_prefix(sent_length),
+            None => self.remainder = Some(responder.backlog.hold_bytes(part, sent_length, context.waker())),
+        }
+        Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsRoom })
+    }
 }
 
-impl http_body::Body for OutgoingBody {
-    type Data = Bytes;
-    type Error = BodyAborted;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, BodyAborted>>> {
-        self.body.poll_next(context).map_ok(Frame::data)
-    }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.get_remaining_length() == Some(0)
-    }
-
-    fn size_hint(&self) -> SizeHint {
-        self.body.get_remaining_length().map_or_else(SizeHint::new, SizeHint::with_exact)
-    }
+fn reject_head(error: HeadError) -> Problem {
+    let code = match error {
+        HeadError::TooLarge => ErrorCode::HeadTooLarge,
+        HeadError::Malformed(_) => ErrorCode::MalformedRequest,
+    };
+    Problem::new(code, error.to_string())
 }

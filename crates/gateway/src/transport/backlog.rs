@@ -1,0 +1,160 @@
+//! The bytes that wait for clients: unsent output and incomplete input.
+//!
+//! Their total is bounded. When it is exceeded, the bytes that have waited longest without progress are
+//! dropped and their connection or response is aborted. Blocked clients therefore cannot take the
+//! memory that a client which keeps reading needs for a moment.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::Waker;
+
+use bytes::{Buf, Bytes};
+use rustc_hash::FxHashMap;
+
+use crate::GatewayMetrics;
+
+/// Charged for each entry in addition to its buffer.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+/// One worker's backlog.
+#[derive(Clone)]
+pub struct Backlog(Rc<RefCell<BacklogState>>);
+
+struct BacklogState {
+    /// By the time of the last progress.
+    entries: BTreeMap<u64, Entry>,
+    /// By end address. A buffer that many readers share, such as an SSE frame, is charged once.
+    buffers: FxHashMap<usize, Buffer>,
+    last_sequence: u64,
+    capacity_bytes: usize,
+    metrics: Arc<GatewayMetrics>,
+}
+
+struct Entry {
+    bytes: Bytes,
+    owner: Waker,
+}
+
+struct Buffer {
+    entry_count: usize,
+    byte_count: usize,
+}
+
+/// The bytes were dropped to make room for newer ones.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Evicted;
+
+impl Backlog {
+    pub fn new(capacity_bytes: usize, metrics: Arc<GatewayMetrics>) -> Self {
+        let (entries, buffers) = Default::default();
+        Self(Rc::new(RefCell::new(BacklogState {
+            entries,
+            buffers,
+            last_sequence: 0,
+            capacity_bytes,
+            metrics,
+        })))
+    }
+
+    /// Holds `bytes[consumed_length..]`, which must not be empty. `owner` is woken on eviction.
+    pub fn hold_bytes(&self, mut bytes: Bytes, consumed_length: usize, owner: &Waker) -> HeldBytes {
+        let state = &mut *self.0.borrow_mut();
+        let new_buffer = Buffer { entry_count: 0, byte_count: bytes.len() };
+        let buffer = state.buffers.entry(get_end_address(&bytes)).or_insert(new_buffer);
+        let added_bytes = if buffer.entry_count == 0 { buffer.byte_count } else { 0 };
+        buffer.entry_count += 1;
+        state.metrics.backlog_bytes.add(added_bytes + ENTRY_OVERHEAD_BYTES);
+        while state.metrics.backlog_bytes.get_value() as usize > state.capacity_bytes
+            && let Some((_, entry)) = state.entries.pop_first()
+        {
+            state.metrics.evicted_clients.add(1);
+            state.release_buffer(&entry.bytes);
+            entry.owner.wake();
+        }
+        bytes.advance(consumed_length);
+        let sequence = state.insert_entry(Entry { bytes, owner: owner.clone() });
+        HeldBytes { backlog: self.clone(), sequence }
+    }
+}
+
+fn get_end_address(bytes: &Bytes) -> usize {
+    bytes.as_ptr_range().end.addr()
+}
+
+impl BacklogState {
+    fn insert_entry(&mut self, entry: Entry) -> u64 {
+        assert!(!entry.bytes.is_empty(), "an empty buffer has no address");
+        self.last_sequence += 1;
+        self.entries.insert(self.last_sequence, entry);
+        self.last_sequence
+    }
+
+    fn release_buffer(&mut self, bytes: &Bytes) {
+        let address = get_end_address(bytes);
+        let buffer = self.buffers.get_mut(&address).expect("each entry's buffer is registered");
+        buffer.entry_count -= 1;
+        self.metrics.backlog_bytes.subtract(ENTRY_OVERHEAD_BYTES);
+        if buffer.entry_count == 0 {
+            self.metrics.backlog_bytes.subtract(buffer.byte_count);
+            self.buffers.remove(&address);
+        }
+    }
+}
+
+/// An entry of the [`Backlog`], removed on drop.
+pub struct HeldBytes {
+    backlog: Backlog,
+    sequence: u64,
+}
+
+impl HeldBytes {
+    pub fn get_bytes(&self) -> Result<Bytes, Evicted> {
+        self.backlog.0.borrow().entries.get(&self.sequence).map(|entry| entry.bytes.clone()).ok_or(Evicted)
+    }
+
+    /// Removes a proper prefix, which counts as progress unless it is empty.
+    pub fn consume_prefix(&mut self, length: usize) {
+        let state = &mut *self.backlog.0.borrow_mut();
+        if length > 0
+            && let Some(mut entry) = state.entries.remove(&self.sequence)
+        {
+            entry.bytes.advance(length);
+            self.sequence = state.insert_entry(entry);
+        }
+    }
+}
+
+impl Drop for HeldBytes {
+    fn drop(&mut self) {
+        let state = &mut *self.backlog.0.borrow_mut();
+        if let Some(entry) = state.entries.remove(&self.sequence) {
+            state.release_buffer(&entry.bytes);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn charge_shared_buffers_once_and_evict_bytes_without_progress() {
+        let metrics = Arc::<GatewayMetrics>::default();
+        let backlog = Backlog::new(25_000, metrics.clone());
+        let hold_bytes = |bytes: &Bytes| backlog.hold_bytes(bytes.clone(), 1, Waker::noop());
+        let [shared, blocked, newest] = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 10_000]));
+        let mut readers = [hold_bytes(&shared), hold_bytes(&shared)];
+        assert_eq!(metrics.backlog_bytes.get_value() as usize, 10_000 + 2 * ENTRY_OVERHEAD_BYTES);
+
+        let blocked = hold_bytes(&blocked);
+        readers.iter_mut().for_each(|reader| reader.consume_prefix(9));
+        let newest = hold_bytes(&newest);
+        assert_eq!(blocked.get_bytes(), Err(Evicted));
+        assert_eq!(readers[0].get_bytes(), Ok(shared.slice(10..)));
+
+        drop((readers, blocked, newest));
+        assert_eq!((metrics.backlog_bytes.get_value(), metrics.evicted_clients.get_value()), (0, 1));
+    }
+}

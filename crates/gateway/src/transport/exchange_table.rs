@@ -1,0 +1,156 @@
+//! The requests in progress on one connection, and the order in which they are polled.
+
+use std::collections::VecDeque;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use futures::task::waker_ref;
+use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink, ServerSession};
+
+use super::exchange::{Exchange, Progress, Responder};
+use super::wake_queue::{RequestWaker, WakeQueue};
+use crate::service::dispatch::Dispatcher;
+
+/// Most requests that one turn polls, so that other tasks wait well under a millisecond.
+const MAX_TURN_POLL_COUNT: usize = 256;
+
+struct Slot {
+    exchange: Exchange,
+    waker: Arc<RequestWaker>,
+    /// Whether the key is in `room_keys`.
+    needs_room: bool,
+}
+
+pub struct ExchangeTable {
+    dispatcher: Rc<Dispatcher>,
+    /// Indexed by [`RequestKey`].
+    slots: Vec<Slot>,
+    wake_queue: WakeQueue,
+    /// New requests stay in their order of arrival, which pipelined producers rely on for speed.
+    ready_keys: VecDeque<u32>,
+    /// Responses that wait for room in the output, in round-robin order.
+    room_keys: VecDeque<u32>,
+    active_count: u32,
+    /// Whether a request has begun since the last periodic check.
+    has_new_request: bool,
+    is_tls: bool,
+}
+
+impl ExchangeTable {
+    pub fn new(dispatcher: Rc<Dispatcher>, is_tls: bool) -> Self {
+        let (slots, wake_queue, ready_keys, room_keys) = Default::default();
+        Self {
+            dispatcher,
+            slots,
+            wake_queue,
+            ready_keys,
+            room_keys,
+            active_count: 0,
+            has_new_request: false,
+            is_tls,
+        }
+    }
+
+    /// Returns whether another turn has work without a further wake-up.
+    pub fn has_work(&self, has_room: bool) -> bool {
+        !self.ready_keys.is_empty() || (has_room && !self.room_keys.is_empty())
+    }
+
+    /// Polls one time slice of the requests that can advance.
+    pub fn advance_exchanges(&mut self, task: &Waker, responder: &mut Responder<'_>) {
+        self.wake_queue.take_keys(&mut self.ready_keys, task);
+        for _ in 0..MAX_TURN_POLL_COUNT {
+            if responder.has_room()
+                && let Some(key) = self.room_keys.pop_front()
+            {
+                self.slots[key as usize].needs_room = false;
+                self.advance_exchange(key as usize, responder);
+            } else if let Some(key) = self.ready_keys.pop_front() {
+                self.slots[key as usize].waker.mark_dequeued();
+                self.advance_exchange(key as usize, responder);
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
+        let Slot { exchange, waker, needs_room } = &mut self.slots[key];
+        match exchange.advance(key, &mut Context::from_waker(&waker_ref(waker)), responder) {
+            Progress::NeedsRoom if !std::mem::replace(needs_room, true) => {
+                self.room_keys.push_back(key as u32)
+            }
+            Progress::Pending | Progress::NeedsRoom => {}
+            Progress::Finished => self.cancel_request(key),
+        }
+    }
+
+    /// Performs one periodic check. Returns whether the connection has been idle since the last one.
+    pub fn check_progress(&mut self, session: &mut ServerSession, output: &mut Vec<u8>) -> bool {
+        for key in 0..self.slots.len() {
+            if self.slots[key].exchange.check_progress(key, &self.dispatcher, session) {
+                self.dispatcher.service.metrics.timed_out_connections.add(1);
+                session.abort_response(key, output);
+                self.cancel_request(key);
+            }
+            self.queue_if_runnable(key);
+        }
+        let is_idle = !std::mem::take(&mut self.has_new_request) && self.active_count == 0;
+        if is_idle {
+            self.cancel_all_requests();
+        }
+        is_idle
+    }
+
+    /// Also releases the table's memory. Wakers that are still held elsewhere become ineffective.
+    pub fn cancel_all_requests(&mut self) {
+        *self = Self::new(self.dispatcher.clone(), self.is_tls);
+    }
+
+    fn queue_if_runnable(&mut self, key: RequestKey) {
+        if self.slots[key].exchange.is_runnable() {
+            self.resume_response(key);
+        }
+    }
+}
+
+impl RequestSink for ExchangeTable {
+    fn begin_request(&mut self, key: RequestKey, head: Result<&RequestHead<'_>, HeadError>) {
+        if self.slots.is_empty() {
+            // An HTTP/1.1 connection never needs more.
+            self.slots.reserve_exact(1);
+        }
+        while self.slots.len() <= key {
+            let waker = self.wake_queue.create_waker(self.slots.len());
+            self.slots.push(Slot { exchange: Exchange::Vacant, waker, needs_room: false });
+        }
+        let exchange = &mut self.slots[key].exchange;
+        assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
+        *exchange = Exchange::begin(&self.dispatcher, head, self.is_tls);
+        self.active_count += 1;
+        self.has_new_request = true;
+        self.queue_if_runnable(key);
+    }
+
+    fn receive_body(&mut self, key: RequestKey, bytes: &[u8]) {
+        self.slots[key].exchange.receive_body(&self.dispatcher, bytes);
+        self.queue_if_runnable(key);
+    }
+
+    fn end_body(&mut self, key: RequestKey, result: Result<(), Malformed>) {
+        self.slots[key].exchange.end_body(&self.dispatcher, result);
+        self.queue_if_runnable(key);
+    }
+
+    fn cancel_request(&mut self, key: RequestKey) {
+        self.slots[key].exchange = Exchange::Vacant;
+        self.active_count -= 1;
+    }
+
+    fn resume_response(&mut self, key: RequestKey) {
+        if self.slots[key].waker.mark_queued() {
+            self.ready_keys.push_back(key as u32);
+        }
+    }
+}

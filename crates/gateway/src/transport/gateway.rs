@@ -1,0 +1,183 @@
+//! The life cycle of connections: admission, the periodic timer, draining and closing.
+
+use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use slab::Slab;
+use tailwater_router::RouterHandle;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::unconstrained;
+use tokio::time::{Instant, Sleep};
+
+use super::TICKS_PER_TIMEOUT;
+use super::backlog::Backlog;
+use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
+use crate::protocol::problem::{ErrorCode, Problem};
+use crate::service::StreamService;
+use crate::service::dispatch::Dispatcher;
+use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
+
+/// How long input is discarded before a close, so that a TCP reset does not overtake the last response.
+const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// One worker's HTTP server. Clones share all state.
+#[derive(Clone)]
+pub struct Gateway(Rc<GatewayState>);
+
+struct GatewayState {
+    dispatcher: Rc<Dispatcher>,
+    buffers: RefCell<SharedBuffers>,
+    /// The task of every open connection, to wake when draining begins.
+    connections: RefCell<Slab<Waker>>,
+    is_draining: Cell<bool>,
+}
+
+impl Gateway {
+    /// Creates the gateway. `admin` serves the paths outside `/v1/stream/`.
+    pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
+        let service = StreamService::new(router, config);
+        let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
+        Self(Rc::new(GatewayState {
+            dispatcher: Rc::new(Dispatcher { service, admin }),
+            buffers: RefCell::new(SharedBuffers::new(backlog)),
+            connections: RefCell::default(),
+            is_draining: Cell::new(false),
+        }))
+    }
+
+    /// Returns the counters, which any thread may read.
+    pub fn get_metrics(&self) -> Arc<GatewayMetrics> {
+        self.get_service().metrics.clone()
+    }
+
+    /// Ends tails cleanly, and closes each connection after its current requests.
+    pub fn begin_drain(&self) {
+        self.0.is_draining.set(true);
+        self.get_service().router.begin_drain();
+        self.0.connections.borrow().iter().for_each(|(_, waker)| waker.wake_by_ref());
+    }
+
+    /// Serves HTTP/1.1 or HTTP/2 on `socket` until it closes. Spawn it on the worker's `LocalSet`.
+    pub fn serve_connection(self, socket: TcpStream) -> impl Future<Output = ()> {
+        if let Err(error) = socket.set_nodelay(true) {
+            tracing::debug!(%error, "cannot set TCP_NODELAY on a client connection");
+        }
+        self.serve_socket(socket, false)
+    }
+
+    /// Like [`Self::serve_connection`], for a socket whose TLS handshake is complete.
+    pub fn serve_tls_connection(
+        self,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> impl Future<Output = ()> {
+        self.serve_socket(socket, true)
+    }
+
+    /// An idle HTTP/1.1 tail holds this future, so the connection is stored in it once, and closing is
+    /// boxed. Turns are bounded by themselves; tokio's budget would only fail their writes.
+    fn serve_socket(
+        self,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+        is_tls: bool,
+    ) -> impl Future<Output = ()> {
+        let mut connection = Connection::new(socket, self.0.dispatcher.clone(), is_tls);
+        async move {
+            let StreamService { config, metrics, .. } = self.get_service();
+            if self.0.connections.borrow().len() >= config.max_connection_count {
+                metrics.refused_connections.add(1);
+                let refusal = build_refusal(config.max_connection_count);
+                return Box::pin(close_socket(&mut connection.socket, &refusal)).await;
+            }
+            let _registration =
+                Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
+            let mut timer = pin!(tokio::time::sleep(self.get_tick_interval()));
+            let mut is_timer_registered = false;
+            let run_turn = |context: &mut Context<'_>| {
+                let options = self.prepare_turn(timer.as_mut(), &mut is_timer_registered, context);
+                connection.run_turn(context, &mut self.0.buffers.borrow_mut(), options)
+            };
+            match unconstrained(poll_fn(run_turn)).await {
+                Ok(()) => Box::pin(close_socket(&mut connection.socket, &[])).await,
+                Err(Disconnect::TimedOut) => metrics.timed_out_connections.add(1),
+                Err(Disconnect::Closed) => {}
+                Err(error) => tracing::debug!(%error, "client connection failed"),
+            }
+        }
+    }
+
+    /// A task's waker does not change, so the timer is polled only after it has been set.
+    fn prepare_turn(
+        &self,
+        mut timer: Pin<&mut Sleep>,
+        is_timer_registered: &mut bool,
+        context: &mut Context<'_>,
+    ) -> TurnOptions {
+        let mut idle_tick_limit = None;
+        if !std::mem::replace(is_timer_registered, true) || timer.is_elapsed() {
+            while timer.as_mut().poll(context).is_ready() {
+                let interval = self.get_tick_interval();
+                timer.as_mut().reset(Instant::now() + interval);
+                idle_tick_limit =
+                    Some(self.get_service().config.idle_timeout.div_duration_f64(interval).ceil() as u32);
+            }
+        }
+        TurnOptions { idle_tick_limit, is_draining: self.0.is_draining.get() }
+    }
+
+    fn get_tick_interval(&self) -> Duration {
+        self.get_service().config.client_timeout / TICKS_PER_TIMEOUT
+    }
+
+    fn get_service(&self) -> &StreamService {
+        &self.0.dispatcher.service
+    }
+}
+
+/// An entry of [`GatewayState::connections`], removed on drop.
+struct Registration<'a> {
+    gateway: &'a Gateway,
+    key: usize,
+}
+
+impl<'a> Registration<'a> {
+    fn new(gateway: &'a Gateway, waker: Waker) -> Self {
+        gateway.get_service().metrics.open_connections.add(1);
+        Self { gateway, key: gateway.0.connections.borrow_mut().insert(waker) }
+    }
+}
+
+impl Drop for Registration<'_> {
+    fn drop(&mut self) {
+        self.gateway.0.connections.borrow_mut().remove(self.key);
+        self.gateway.get_service().metrics.open_connections.subtract(1);
+    }
+}
+
+/// Returns a 503 in HTTP/1.1, for a request that is not parsed.
+fn build_refusal(max_connection_count: usize) -> Vec<u8> {
+    let detail = format!("the limit of {max_connection_count} connections per worker is reached");
+    let (_, body) = Problem::new(ErrorCode::Overloaded, detail).into_parts();
+    let head = format!(
+        "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: 1\r\n\
+         content-type: application/problem+json\r\ncontent-length: {}\r\n\r\n",
+        body.len()
+    );
+    [head.as_bytes(), &body].concat()
+}
+
+/// Sends `last_bytes` and the end of the output, then waits briefly for the client to close.
+async fn close_socket(socket: &mut (impl AsyncRead + AsyncWrite + Unpin), last_bytes: &[u8]) {
+    let close = async {
+        socket.write_all(last_bytes).await?;
+        socket.shutdown().await?;
+        while socket.read(&mut [0; 1024]).await? > 0 {}
+        std::io::Result::Ok(())
+    };
+    _ = tokio::time::timeout(LINGER_TIMEOUT, close).await;
+}
