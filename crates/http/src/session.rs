@@ -49,6 +49,17 @@ impl ServerSession {
         Ok(())
     }
 
+    /// Handles the end of the input. Returns whether a response is still due, which is the last.
+    ///
+    /// A client that only shuts down its sending side looks like one that has gone, so a `GET`, which
+    /// can wait indefinitely, is not answered.
+    pub fn end_input(&mut self, sink: &mut impl RequestSink) -> bool {
+        match &mut self.0 {
+            Version::Http1(session) => session.end_input(sink),
+            Version::Http2(_) => false,
+        }
+    }
+
     /// Returns false while a pipelined HTTP/1.1 request has to wait for the current response.
     pub fn is_accepting_input(&self) -> bool {
         match &self.0 {

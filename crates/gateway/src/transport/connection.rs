@@ -74,6 +74,7 @@ pub struct Connection<S> {
     unsent_bytes: usize,
     /// Whether `unparsed` was left because the session did not accept input, not as incomplete.
     is_input_deferred: bool,
+    is_input_closed: bool,
     /// Whether the socket may hold bytes of its own, as TLS does.
     needs_flush: bool,
     input_stall: StallCounter,
@@ -91,6 +92,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             unsent: VecDeque::new(),
             unsent_bytes: 0,
             is_input_deferred: false,
+            is_input_closed: false,
             needs_flush: false,
             input_stall: StallCounter::default(),
             output_stall: StallCounter::default(),
@@ -108,7 +110,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         buffers.output.clear();
         buffers.date.begin_turn();
         self.send_unsent(context)?;
-        let has_more_input = self.unsent_bytes < INPUT_PAUSE_BYTES && self.receive_input(context, buffers)?;
+        let has_more_input = !self.is_input_closed
+            && self.unsent_bytes < INPUT_PAUSE_BYTES
+            && self.receive_input(context, buffers)?;
         if let Some(idle_tick_limit) = options.idle_tick_limit {
             self.check_progress(idle_tick_limit, &mut buffers.output)?;
         }
@@ -185,7 +189,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             match Pin::new(&mut self.socket).poll_read(context, buffer)? {
                 Poll::Pending => return Ok(false),
                 Poll::Ready(()) if buffer.filled().len() > previous_length => {}
-                Poll::Ready(()) if previous_length == 0 => return Err(Disconnect::Closed),
+                Poll::Ready(()) if previous_length == 0 => {
+                    self.is_input_closed = true;
+                    return self
+                        .session
+                        .end_input(&mut self.exchanges)
+                        .then_some(false)
+                        .ok_or(Disconnect::Closed);
+                }
                 // The bytes before the end get their turn first.
                 Poll::Ready(()) => break,
             }

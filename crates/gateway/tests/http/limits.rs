@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::client::{TEXT, read_until_closed};
@@ -134,5 +134,67 @@ fn limit_connections_and_tails() {
         let refused = TcpStream::connect(server.address).await.unwrap();
         assert!(read_until_closed(refused).await.starts_with("HTTP/1.1 503"));
         client.append_bytes("s", &[TEXT], "x").await;
+    });
+}
+
+#[test]
+fn answer_writes_after_half_close() {
+    run_test(async |server| {
+        server.create_http1_client().create_stream("s", &[TEXT], "").await;
+        for (length, expected_start) in [(3, "HTTP/1.1 204"), (9, "HTTP/1.1 400")] {
+            let mut socket =
+                server.send_raw(format!("{APPEND_HEAD}content-length: {length}\r\n\r\nabc")).await;
+            socket.shutdown().await.unwrap();
+            assert!(read_until_closed(socket).await.starts_with(expected_start));
+        }
+    });
+}
+
+#[test]
+fn answer_pipelined_requests_in_order_to_late_reader() {
+    const REQUEST_COUNT: usize = 2000;
+    run_test(async |server| {
+        server.create_http1_client().create_stream("s", &[TEXT], "x".repeat(10_000)).await;
+        let build_request =
+            |offset| format!("GET /v1/stream/s?offset={offset} HTTP/1.1\r\nhost: test\r\n\r\n");
+        let requests: String = (0..REQUEST_COUNT).map(build_request).collect();
+        let (mut reader, mut writer) = server.send_raw("").await.into_split();
+        let input = format!("{requests}{APPEND_HEAD}content-length: 1\r\n\r\ny");
+        let sender = tokio::spawn(async move { writer.write_all(input.as_bytes()).await.map(|()| writer) });
+        wait_until(|| server.gateway.get_metrics().reads.get_value() > 100).await;
+
+        let mut output = String::new();
+        reader.read_to_string(&mut output).await.unwrap();
+        sender.await.unwrap().unwrap();
+        let bodies =
+            output.split("HTTP/1.1 ").skip(1).map(|response| response.split_once("\r\n\r\n").unwrap().1);
+        assert!(bodies.map(str::len).eq((0..REQUEST_COUNT).map(|offset| 10_000 - offset).chain([0])));
+    });
+}
+
+#[test]
+fn bound_memory_of_blocked_tails_and_serve_other_readers() {
+    const CAPACITY_BYTES: usize = 2 * MAX_APPEND_BYTES;
+    let config = GatewayConfig { max_buffered_body_bytes: CAPACITY_BYTES, ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        let socket = server.send_raw("").await;
+        let handshake = h2::client::Builder::new().initial_window_size(0).handshake::<_, &[u8]>(socket);
+        let (mut sender, connection) = handshake.await.unwrap();
+        tokio::spawn(connection);
+        let (body, mut blocked_bodies) = ("x".repeat(200_000), Vec::new());
+        for index in 0..120 {
+            client.create_stream(&format!("s{index}"), &[TEXT], &body).await;
+            let request = http::Request::get(format!("http://test/v1/stream/s{index}?offset=0&live=sse"));
+            let (response, _) = sender.send_request(request.body(()).unwrap(), true).unwrap();
+            blocked_bodies.push(response.await.unwrap().into_body());
+            assert!(metrics.backlog_bytes.get_value() <= CAPACITY_BYTES as u64);
+        }
+        assert!(blocked_bodies[0].data().await.unwrap().is_err(), "the oldest reader is evicted");
+        let mut tail = client.send_get("s0?offset=0&live=sse").await;
+        assert_eq!(tail.read_frame().await, (body, 200_000));
+
+        drop((sender, blocked_bodies));
+        wait_until(|| metrics.backlog_bytes.get_value() == 0).await;
     });
 }

@@ -6,7 +6,7 @@ mod head;
 pub use body::BodyDecoder;
 
 use crate::response::BodyFraming;
-use crate::{FieldList, HeadWriter, MAX_DISCARDED_BYTES, RequestKey, RequestSink};
+use crate::{FieldList, HeadWriter, MAX_DISCARDED_BYTES, Malformed, RequestKey, RequestSink};
 
 /// The key of every request.
 const KEY: RequestKey = 0;
@@ -19,6 +19,7 @@ pub struct Http1Session {
     is_response_open: bool,
     is_response_chunked: bool,
     is_head_request: bool,
+    is_get_request: bool,
     is_http10: bool,
     awaits_continue: bool,
     /// Whether the current request is the last.
@@ -62,6 +63,7 @@ impl Http1Session {
         };
         self.body = head.body;
         self.is_head_request = head.request.method == "HEAD";
+        self.is_get_request = head.request.method == "GET";
         self.is_http10 = head.is_http10;
         self.awaits_continue = head.request.expects_continue;
         self.is_closing = !head.is_persistent;
@@ -90,6 +92,14 @@ impl Http1Session {
         if self.is_response_open && self.body.is_none() {
             sink.end_body(KEY, result.map(drop));
         }
+    }
+
+    pub fn end_input(&mut self, sink: &mut impl RequestSink) -> bool {
+        self.is_closing = true;
+        if self.body.take().is_some() && self.is_response_open {
+            sink.end_body(KEY, Err(Malformed("the connection ended inside the body")));
+        }
+        self.is_response_open && !self.is_get_request
     }
 
     pub fn send_continue(&mut self, output: &mut Vec<u8>) {
