@@ -78,7 +78,7 @@ impl Reader {
         request.target += &match self.position {
             ReadStart::Beginning => "?offset=-1".to_owned(),
             ReadStart::Tail => "?offset=now".to_owned(),
-            ReadStart::At(token) => format!("?offset={token}"),
+            ReadStart::At(token) | ReadStart::Pinned(token) => format!("?offset={token}"),
         };
         if self.is_up_to_date {
             request.target += "&live=long-poll";

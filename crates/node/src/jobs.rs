@@ -48,6 +48,16 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
             Job::FindReceipt { group, query, ticket } => {
                 drop(shared.read_jobs.send(ReadJob::FindReceipt(group, query, ticket)));
             }
+            Job::RunQuery { group, query, ticket } => {
+                let (task_node, view) = (node.clone(), shared.store.open_view(group));
+                let run_query = move || {
+                    let answer = query.execute(&view, |segment_id| view.is_segment_local(segment_id));
+                    let answer =
+                        answer.inspect_err(|error| tracing::warn!(%group, %error, "query failed")).ok();
+                    task_node.notify_worker(worker, |context| context.shard.complete_query(ticket, answer));
+                };
+                node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
+            }
             Job::FetchSnapshot { group, source, .. } => {
                 drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot { group, source }));
             }

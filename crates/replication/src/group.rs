@@ -13,6 +13,7 @@ use tailwater_types::{
 use crate::checkpoint::Replacement;
 use crate::leadership::Timers;
 use crate::peers::PeerTable;
+use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
 use crate::repair::Repair;
 use crate::subscriptions::{SubscriberCounts, Subscriptions};
@@ -114,6 +115,7 @@ pub(crate) struct Group {
     /// Size of `proposals` and `parked_writes`.
     pub(crate) pending_bytes: usize,
     pub(crate) reads: VecDeque<PendingRead>,
+    pub(crate) queries: Vec<PendingQuery>,
     pub(crate) subscriptions: Subscriptions,
     pub(crate) timers: Timers,
     pub(crate) target: Target,
@@ -147,6 +149,7 @@ impl Group {
             parked_writes: Vec::new(),
             pending_bytes: 0,
             reads: VecDeque::new(),
+            queries: Vec::new(),
             subscriptions: Subscriptions::default(),
             timers: Timers::new(now),
             target: Target::default(),
@@ -175,6 +178,7 @@ impl Group {
             if std::mem::replace(&mut self.led_term, led_term).is_some() {
                 self.fail_writes(context);
                 self.fail_reads(context);
+                self.fail_queries(context);
                 self.subscriptions.drop_all(self.id, context);
             }
             self.handle_role_change(context);

@@ -29,6 +29,15 @@ pub enum Job {
         /// Passed back on completion.
         ticket: ReceiptTicket,
     },
+    /// Execute a query on the checkpointed rows, then call [`crate::Shard::complete_query`].
+    RunQuery {
+        /// The group.
+        group: GroupId,
+        /// What to execute.
+        query: Box<tailwater_streams::StoredQuery>,
+        /// Passed back on completion.
+        ticket: crate::QueryTicket,
+    },
     /// Fetch the last checkpoint of `group` from `source`, then call [`crate::Shard::complete_snapshot_fetch`].
     FetchSnapshot {
         /// The group.

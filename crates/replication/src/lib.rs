@@ -21,6 +21,7 @@ mod leadership;
 mod liveness;
 mod log_cache;
 mod peers;
+mod queries;
 mod reads;
 mod recovery;
 mod repair;
@@ -34,6 +35,7 @@ mod writes;
 pub use checkpoint::{CheckpointAction, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
+pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,
     encode_founder_state,

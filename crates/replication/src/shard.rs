@@ -63,7 +63,8 @@ impl Shard {
                 time: None,
                 random: SmallRng::seed_from_u64(config.seed),
                 peers: Default::default(),
-                machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes }),
+                machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes })
+                    .with_group_count(config.group_count),
                 subscriber_counts: Default::default(),
                 raft_messages: Vec::new(),
                 messages: Vec::new(),
@@ -146,6 +147,7 @@ impl Shard {
         group.add_load(&request);
         match request {
             Request::Write(command) => group.handle_write(requester, command, &mut self.context),
+            Request::Query(query) => group.handle_query(requester, query, &mut self.context),
             Request::Read(request) => group.handle_read(requester, request, &mut self.context),
         }
     }
@@ -251,6 +253,7 @@ impl Shard {
         if group.replacement.is_none() {
             has_more_work = group.apply_entries(max_entry_count, context);
             group.serve_reads(context);
+            group.serve_queries(context);
             group.compact_log(LogPressure::None, context);
         }
         group.account_log_bytes(&mut self.log_bytes);

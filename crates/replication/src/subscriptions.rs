@@ -78,6 +78,12 @@ impl Subscriptions {
         }
     }
 
+    /// Returns each subscribed node with its number of subscribed workers.
+    pub(crate) fn list_subscribers(&self, stream_id: StreamId) -> Vec<(NodeId, u32)> {
+        let subscribers = self.0.get(&stream_id).into_iter().flatten();
+        subscribers.map(|(node, workers)| (*node, workers.0.count_ones())).collect()
+    }
+
     pub(crate) fn push_event(
         &mut self,
         group: GroupId,

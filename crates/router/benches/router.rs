@@ -29,6 +29,8 @@ fn build_name(index: usize) -> StreamName {
 fn build_reply(request: Request) -> Reply {
     let Request::Read(read) = request else { return Reply::Applied { outcome: Outcome::Deleted, index: 1 } };
     let info = StreamInfo {
+        writer_timeout_seconds: None,
+        lineage: tailwater_types::Lineage::EMPTY,
         stream_id: StreamId(read.name.as_str().parse::<u64>().unwrap() + 1),
         content_type: "text/plain".into(),
         start_offset: 0,

@@ -6,8 +6,8 @@ use std::task::Waker;
 use std::time::Duration;
 
 use tailwater_types::{
-    GroupId, Message, NodeId, Operation, Outbox, Outcome, ReadRequest, ReadResult, ReadStart, Rejection,
-    Reply, StreamName,
+    Answer, GroupId, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest, ReadResult, ReadStart,
+    Rejection, Reply, StreamName,
 };
 
 use crate::futures::{JoinFuture, ReplyFuture};
@@ -117,6 +117,24 @@ impl RouterHandle {
         ReplyFuture::new(self.clone(), slot, |reply| match reply {
             Reply::Read(result) => result,
             other => unreachable!("a read finished with {other:?}"),
+        })
+    }
+
+    /// Returns the cluster's group count, or zero before the node has joined a cluster.
+    pub fn get_group_count(&self) -> u32 {
+        self.inspect_router(|router| router.tails.requests.config.group_count)
+    }
+
+    /// Asks the leader of `group`.
+    pub fn query(
+        &self,
+        group: GroupId,
+        query: Query,
+    ) -> impl Future<Output = Result<Answer, RouteError>> + Unpin + use<> {
+        let slot = self.update_router(|router| router.tails.requests.submit_query(group, query));
+        ReplyFuture::new(self.clone(), slot, |reply| match reply {
+            Reply::Answer(answer) => *answer,
+            other => unreachable!("a query finished with {other:?}"),
         })
     }
 

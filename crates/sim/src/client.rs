@@ -33,7 +33,13 @@ pub(crate) struct Client {
 
 pub(crate) fn build_create(stream: &Stream, data: Bytes) -> Operation {
     let content_type = "application/octet-stream".into();
-    Operation::Create(Create { content_type, expiry: stream.expiry, data, close: None })
+    Operation::Create(Create {
+        writer_timeout_seconds: None,
+        content_type,
+        expiry: stream.expiry,
+        data,
+        close: None,
+    })
 }
 
 pub(crate) fn build_append(

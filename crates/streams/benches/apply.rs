@@ -44,6 +44,7 @@ fn create_streams(stream_count: usize) -> StateMachines {
     (0..GROUP_COUNT).for_each(|group| machines.open_group(GroupId(group), None));
     for stream_index in 0..stream_count {
         let create = Create {
+            writer_timeout_seconds: None,
             content_type: "text/plain".into(),
             expiry: Expiry::Retention,
             data: Bytes::new(),

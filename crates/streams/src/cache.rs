@@ -11,7 +11,7 @@ use std::{io, mem};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tailwater_types::GroupId;
+use tailwater_types::{GroupId, Incarnation};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::RowWrites;
@@ -51,10 +51,14 @@ pub(crate) struct Owner {
 /// Stream rows are not boxed: that would add a CPU cache miss to each append.
 pub(crate) enum Row {
     Free,
-    Loading { ticket: u64 },
+    Loading {
+        ticket: u64,
+    },
     Stream(Option<StreamRow>),
     Producer(Option<Producer>),
     Sessions(SessionBucket),
+    /// The fork that pins a source.
+    Pin(Option<Incarnation>),
 }
 
 impl Row {
@@ -63,6 +67,7 @@ impl Row {
             keys::STREAM_TAG => Self::Stream(value.map(decode_value).transpose()?),
             keys::PRODUCER_TAG => Self::Producer(value.map(decode_value).transpose()?),
             keys::SESSION_TAG => Self::Sessions(value.map(decode_value).transpose()?.unwrap_or_default()),
+            keys::PIN_TAG => Self::Pin(value.map(decode_value).transpose()?),
             tag => unreachable!("rows with tag {tag} are never loaded"),
         })
     }
@@ -72,6 +77,7 @@ impl Row {
             Self::Stream(Some(stream)) => stream.get_heap_bytes(),
             Self::Producer(Some(producer)) => producer.get_heap_bytes(),
             Self::Sessions(bucket) => bucket.get_heap_bytes(),
+            Self::Pin(Some(fork)) => fork.name.as_str().len(),
             _ => 0,
         }
     }
@@ -252,6 +258,17 @@ impl RowCache {
         }
     }
 
+    pub fn get_pin(&mut self, slot: Slot) -> &mut Option<Incarnation> {
+        match &mut self.entries[slot as usize].row {
+            Row::Pin(pin) => pin,
+            _ => unreachable!("slot {slot} is not a loaded pin row"),
+        }
+    }
+
+    pub fn get_key(&self, slot: Slot) -> &[u8] {
+        &self.entries[slot as usize].key
+    }
+
     /// Returns a stream row and, given `producer_slot`, the row of one of its spilled producers.
     #[inline]
     pub fn get_stream_rows(
@@ -285,16 +302,22 @@ impl RowCache {
 
     /// Adds a dirty row to `writes` and marks it clean. It stays pinned.
     pub fn capture_row(&mut self, slot: Slot, writes: &mut RowWrites) {
-        let entry = &mut self.entries[slot as usize];
-        entry.is_dirty = false;
+        self.entries[slot as usize].is_dirty = false;
+        self.encode_row(slot, writes);
+        self.update_byte_count(slot);
+    }
+
+    /// Adds a loaded row to `writes`.
+    pub fn encode_row(&self, slot: Slot, writes: &mut RowWrites) {
+        let entry = &self.entries[slot as usize];
         match &entry.row {
             Row::Stream(Some(stream)) => writes.put_row(&entry.key, stream),
             Row::Producer(Some(producer)) => writes.put_row(&entry.key, producer),
             Row::Sessions(bucket) => writes.put_row(&entry.key, bucket),
-            Row::Stream(None) | Row::Producer(None) => writes.delete_row(&entry.key),
+            Row::Pin(Some(fork)) => writes.put_row(&entry.key, fork),
+            Row::Stream(None) | Row::Producer(None) | Row::Pin(None) => writes.delete_row(&entry.key),
             Row::Free | Row::Loading { .. } => unreachable!("dirty slot {slot} holds no row"),
         }
-        self.update_byte_count(slot);
     }
 
     pub fn unpin_row(&mut self, slot: Slot) {

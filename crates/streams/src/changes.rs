@@ -41,7 +41,7 @@ impl RowWrites {
     }
 
     /// Returns the last write of each key, in ascending key order.
-    fn into_sorted_rows(self) -> Vec<(Bytes, Option<Bytes>)> {
+    pub fn into_sorted_rows(self) -> Vec<(Bytes, Option<Bytes>)> {
         let buffer = Bytes::from(self.buffer);
         let mut rows: Vec<_> = (self.entries.into_iter().rev())
             .map(|(key, end)| {

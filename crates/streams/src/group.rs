@@ -1,10 +1,12 @@
 //! One group's state machine: finds the rows of an entry, applies it and tracks what changed.
 
+mod metadata;
+
 use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, ProducerTuple, QuorumTime, ReadRequest, Rejection, SegmentId, SessionTag, StreamCommand,
+    LogPosition, Operation, ProducerTuple, QuorumTime, ReadRequest, Rejection, SegmentId, SessionTag, StreamCommand,
     StreamName,
 };
 
@@ -39,6 +41,8 @@ struct Capture {
 pub(crate) struct Group {
     pub owner: Owner,
     pub header: GroupHeader,
+    /// The cluster's group count.
+    pub group_count: u32,
     buffers: GroupBuffers,
     writes: RowWrites,
     dirty_slots: Vec<Slot>,
@@ -57,6 +61,7 @@ impl Group {
         Self {
             owner,
             header,
+            group_count: 1,
             buffers: GroupBuffers::new(),
             writes: RowWrites::default(),
             dirty_slots: Vec::new(),
@@ -191,7 +196,11 @@ impl Group {
         command: &StreamCommand,
     ) -> Result<Applied, RowMiss> {
         let slots = self.find_command_slots(cache, command);
-        cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
+        let second_slot = match &command.operation {
+            Operation::Fork(step) => self.find_pin_slot(cache, step),
+            _ => slots.producer,
+        };
+        cache.require_loaded(&[Some(slots.stream), second_slot, slots.sessions])?;
         let session = get_session_tag(command).zip(slots.sessions);
         if let Some((tag, slot)) = session {
             self.mark_dirty(cache, slot);
@@ -200,9 +209,12 @@ impl Group {
                 return Ok(Applied { result: ApplyResult::Outcome(outcome), event: None });
             }
         }
-        let applied = self.change_stream(cache, &slots, &command.name, time, |change, row, producer| {
-            change.apply_operation(row, producer, &command.operation)
-        });
+        let applied = match &command.operation {
+            Operation::Fork(step) => self.apply_fork_step(cache, &slots, &command.name, time, step),
+            operation => self.change_stream(cache, &slots, &command.name, time, |change, row, producer| {
+                change.apply_operation(row, producer, operation)
+            }),
+        };
         if let (Some((tag, slot)), ApplyResult::Outcome(outcome)) = (session, &applied.result) {
             cache.get_sessions(slot).record_outcome(tag, outcome.clone());
         }
@@ -234,9 +246,19 @@ impl Group {
         time: QuorumTime,
         change: impl FnOnce(&mut Transition, &mut Option<StreamRow>, Option<&mut Option<Producer>>) -> ApplyResult,
     ) -> Applied {
+        let (group, group_count) = (self.owner.group, self.group_count);
         let Self { header, buffers, writes, .. } = self;
-        let mut transition =
-            Transition { header, buffers, writes, name, time, event: None, is_row_changed: false };
+        let mut transition = Transition {
+            group,
+            group_count,
+            header,
+            buffers,
+            writes,
+            name,
+            time,
+            event: None,
+            is_row_changed: false,
+        };
         let (row, producer) = cache.get_stream_rows(slots.stream, slots.producer);
         let result = change(&mut transition, row, producer);
         let Transition { event, is_row_changed, .. } = transition;

@@ -28,6 +28,10 @@ pub struct GroupHeader {
     pub fence: Option<ObjectKey>,
     /// The highest stream ID so far, or zero.
     pub last_stream_id: StreamId,
+    /// The indexes of the queued pin releases.
+    pub release_queue: std::ops::Range<u64>,
+    /// Number of rows in the timer index.
+    pub timer_count: u64,
     /// Number of existing streams.
     pub stream_count: u64,
     /// The encoded cluster map. Empty except in the metadata group.
@@ -56,6 +60,11 @@ impl GroupHeader {
         assert!(previous_id < MAX_TOKEN_NUMBER, "no stream ID is left above {previous_id}");
         self.last_stream_id = StreamId(previous_id + 1);
         self.last_stream_id
+    }
+
+    /// Returns whether the group has timers or queued pin releases.
+    pub fn has_duties(&self) -> bool {
+        self.timer_count > 0 || !self.release_queue.is_empty()
     }
 
     /// Ends the open segment if it is `segment_id` and not empty. Returns whether it did.

@@ -8,12 +8,15 @@ use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, StreamOffset, 
 
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
+pub(crate) const PIN_TAG: u8 = b'f';
 pub(crate) const SESSION_TAG: u8 = b'g';
 pub(crate) const MANIFEST_TAG: u8 = b'm';
 pub(crate) const REFERENCE_TAG: u8 = b'o';
 pub(crate) const PRODUCER_TAG: u8 = b'p';
 pub(crate) const SEQUENCE_PAGE_TAG: u8 = b'q';
 pub(crate) const RETENTION_TAG: u8 = b'r';
+pub(crate) const RELEASE_TAG: u8 = b'u';
+pub(crate) const TIMER_TAG: u8 = b'w';
 pub(crate) const STREAM_TAG: u8 = b's';
 pub(crate) const TOMBSTONE_TAG: u8 = b't';
 pub(crate) const DELETION_TAG: u8 = b'x';
@@ -65,6 +68,14 @@ pub(crate) fn build_producer_key(stream_id: StreamId, producer_id: &[u8]) -> Row
     RowKey::new(PRODUCER_TAG).add_number(stream_id.0).add_bytes(producer_id)
 }
 
+pub(crate) fn build_pin_prefix(source_id: StreamId) -> RowKey {
+    RowKey::new(PIN_TAG).add_number(source_id.0)
+}
+
+pub(crate) fn build_release_key(queue_index: u64) -> RowKey {
+    RowKey::new(RELEASE_TAG).add_number(queue_index)
+}
+
 pub(crate) fn build_extent_prefix(stream_id: StreamId) -> RowKey {
     RowKey::new(EXTENT_PAGE_TAG).add_number(stream_id.0)
 }
@@ -84,7 +95,7 @@ pub(crate) fn build_manifest_key(last_segment: SegmentId) -> RowKey {
     RowKey::new(MANIFEST_TAG).add_number(last_segment.0)
 }
 
-/// `tag` is [`DEADLINE_TAG`] or [`RETENTION_TAG`].
+/// `tag` is [`DEADLINE_TAG`], [`RETENTION_TAG`] or [`TIMER_TAG`].
 pub(crate) fn build_expiry_key(tag: u8, time: UnixMillis, stream_id: StreamId) -> RowKey {
     RowKey::new(tag).add_number(time).add_number(stream_id.0)
 }

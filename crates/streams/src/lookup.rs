@@ -126,7 +126,7 @@ fn locate_positions(
 }
 
 /// Visits the pages under `prefix` that end at or after `minimum_end`, while `visit` returns true.
-fn visit_pages(
+pub(crate) fn visit_pages(
     rows: &(impl RowSource + ?Sized),
     prefix: RowKey,
     minimum_end: u64,

@@ -1,7 +1,7 @@
 //! The state machines of all of one shard's groups.
 
 use bytes::Bytes;
-use tailwater_types::{GroupId, LogPosition, QuorumTime, ReadRequest};
+use tailwater_types::{GroupId, LogPosition, Query, QuorumTime, ReadRequest};
 
 use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
@@ -9,6 +9,7 @@ use crate::command::{Applied, Command, LogRecord};
 use crate::cpu_cache::prefetch_value;
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
+use crate::query::QueryPlan;
 use crate::read::ReadPlan;
 
 /// Local settings. None of them affects replicated state.
@@ -25,6 +26,7 @@ pub struct StateMachines {
     /// Indexed by group ID.
     groups: Vec<Option<Box<Group>>>,
     cache: RowCache,
+    group_count: u32,
     last_generation: u32,
     unsaved_bytes: usize,
 }
@@ -43,7 +45,13 @@ impl StateMachines {
     /// Creates a shard's state machines, with no open group.
     pub fn new(config: MachineConfig) -> Self {
         let cache = RowCache::new(config.cache_budget_bytes);
-        Self { groups: Vec::new(), cache, last_generation: 0, unsaved_bytes: 0 }
+        Self { groups: Vec::new(), cache, group_count: 1, last_generation: 0, unsaved_bytes: 0 }
+    }
+
+    /// Sets the cluster's group count, by default one. Each group then has its own stream IDs.
+    pub fn with_group_count(self, group_count: u32) -> Self {
+        assert!(self.groups.is_empty() && group_count > 0, "cannot set group_count to {group_count}");
+        Self { group_count, ..self }
     }
 
     /// Opens `group` at the checkpoint with `header`, or empty. If it is open, closes it first.
@@ -56,7 +64,8 @@ impl StateMachines {
             self.groups.resize_with(index + 1, || None);
         }
         let owner = Owner { group, generation: self.last_generation };
-        self.groups[index] = Some(Box::new(Group::new(owner, header.unwrap_or_default())));
+        let state = self.groups[index].insert(Box::new(Group::new(owner, header.unwrap_or_default())));
+        state.group_count = self.group_count;
     }
 
     /// Drops the cached rows, unsaved changes and pending loads of `group`, if it is open.
@@ -95,6 +104,16 @@ impl StateMachines {
         time: QuorumTime,
     ) -> Result<ReadPlan, RowMiss> {
         get_group(&mut self.groups, group).plan_read(&mut self.cache, request, time)
+    }
+
+    /// Plans `query` on the applied state.
+    pub fn plan_query(
+        &mut self,
+        group: GroupId,
+        query: &Query,
+        time: QuorumTime,
+    ) -> Result<QueryPlan, RowMiss> {
+        get_group(&mut self.groups, group).plan_query(&mut self.cache, query, time)
     }
 
     /// Returns the loads queued since the last call, at most one for each row.

@@ -46,6 +46,12 @@ pub(crate) fn plan_stream_read(
     if stream.is_expired(time, None) {
         return ReadPlan::Propose(Command::Expire { name: request.name.clone(), retention_ms: None });
     }
+    let is_pinned = matches!(request.start, ReadStart::Pinned(_));
+    match stream.check_visibility() {
+        Err(Rejection::SoftDeleted) if is_pinned => {}
+        Err(rejection) => return ReadPlan::Ready(Err(rejection)),
+        Ok(()) => {}
+    }
     let offset = match resolve_start(stream, request.start) {
         Ok(offset) => offset,
         Err(rejection) => return ReadPlan::Ready(Err(rejection)),
@@ -71,7 +77,7 @@ fn resolve_start(stream: &StreamRow, start: ReadStart) -> Result<StreamOffset, R
     match start {
         ReadStart::Beginning => Ok(start_offset),
         ReadStart::Tail => Ok(stream.tail_offset),
-        ReadStart::At(token) => match stream.resolve_token(token)? {
+        ReadStart::At(token) | ReadStart::Pinned(token) => match stream.resolve_token(token)? {
             offset if offset < start_offset => {
                 Err(Rejection::OffsetTrimmed(stream.build_token(start_offset)))
             }

@@ -14,6 +14,7 @@ use tailwater_types::{
 
 use crate::buffer::BufferId;
 use crate::descriptor::Lifecycle;
+use crate::extension::Extension;
 use crate::keys::{self, RowKey};
 use crate::segment_index::SegmentIndex;
 
@@ -117,6 +118,7 @@ pub(crate) struct StreamRow {
     pub extents: SegmentIndex,
     pub has_extent_pages: bool,
     pub producers: SmallVec<[Producer; 1]>,
+    pub extension: Option<Box<Extension>>,
     /// Where the newest run starts. Local to the replica.
     #[serde(skip)]
     pub last_run_offset: Option<StreamOffset>,
@@ -134,16 +136,18 @@ impl StreamRow {
             tail_offset: self.tail_offset,
             close_reason: self.lifecycle.close_reason,
             expiry: self.expiry,
+            writer_timeout_seconds: self.get_writer_timeout(),
+            lineage: self.get_lineage().clone(),
         }
     }
 
     pub fn build_token(&self, offset: StreamOffset) -> OffsetToken {
-        OffsetToken { stream_id: self.stream_id, offset }
+        self.get_lineage().build_token(self.stream_id, offset)
     }
 
     /// Returns the offset of `token` if it belongs to this incarnation and is not after the tail.
     pub fn resolve_token(&self, token: OffsetToken) -> Result<StreamOffset, Rejection> {
-        if token.stream_id != StreamId(0) && token.stream_id != self.stream_id {
+        if !self.get_lineage().accepts_token(self.stream_id, token) {
             Err(Rejection::IncarnationMismatch)
         } else if token.offset > self.tail_offset {
             Err(Rejection::OffsetBeyondTail(self.build_token(self.tail_offset)))
@@ -185,6 +189,7 @@ impl StreamRow {
     pub fn is_expired(&self, time: QuorumTime, retention_ms: Option<u64>) -> bool {
         let delay_ms = if matches!(self.expiry, Expiry::Retention) { retention_ms } else { Some(0) };
         delay_ms.is_some_and(|delay_ms| self.get_index_time().saturating_add(delay_ms) <= time.earliest)
+            && self.get_visibility() == tailwater_types::Visibility::Visible
     }
 
     /// Returns whether less than one `Stream-TTL` remains.
@@ -208,6 +213,7 @@ impl StreamRow {
         };
         let producer_count = if self.producers.spilled() { self.producers.capacity() } else { 0 };
         content_type_bytes
+            + self.extension.as_deref().map_or(0, Extension::get_heap_bytes)
             + self.stream_sequence.as_ref().map_or(0, Vec::capacity)
             + self.extents.get_heap_bytes()
             + producer_count * size_of::<Producer>()

@@ -2,14 +2,15 @@
 
 use smallvec::SmallVec;
 use tailwater_types::{
-    Create, MediaType, OffsetToken, Operation, Outcome, QuorumTime, Rejection, StreamId, StreamName,
-    TailEvent,
+    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, QuorumTime, Rejection,
+    StreamId, StreamName, TailEvent,
 };
 
 use crate::buffer::GroupBuffers;
 use crate::changes::RowWrites;
 use crate::command::ApplyResult;
 use crate::descriptor::{Lifecycle, StreamDescriptor};
+use crate::extension::Extension;
 use crate::header::GroupHeader;
 use crate::keys;
 use crate::rows::{ContentType, Producer, StreamRow, Tombstone, TombstoneKind};
@@ -23,6 +24,8 @@ const STREAM_OVERHEAD_BYTES: u64 = 64;
 
 /// The group state that an entry for the stream `name` changes, and the entry's effects so far.
 pub(crate) struct Transition<'a> {
+    pub group: GroupId,
+    pub group_count: u32,
     pub header: &'a mut GroupHeader,
     pub buffers: &'a mut GroupBuffers,
     /// Receives the rows that the state machine never reads back.
@@ -44,21 +47,36 @@ impl Transition<'_> {
     ) -> ApplyResult {
         self.remove_if_expired(row, None);
         let result = match (operation, row.as_mut()) {
+            (_, Some(stream)) if stream.extension.is_some() => {
+                return self.apply_to_extended_stream(row, spilled_producer, operation);
+            }
             (Operation::Append(append), Some(stream)) => {
                 return self.apply_append(stream, spilled_producer, append);
             }
+            _ => self.apply_lifecycle_operation(row, operation),
+        };
+        ApplyResult::Outcome(result.unwrap_or_else(Outcome::Rejected))
+    }
+
+    /// `row` is empty or visible.
+    pub fn apply_lifecycle_operation(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        operation: &Operation,
+    ) -> Result<Outcome, Rejection> {
+        match (operation, row.as_mut()) {
             (Operation::Create(create), None) => {
                 Ok(Outcome::Created(row.insert(self.create_stream(create)).get_info()))
             }
             (Operation::Create(create), Some(stream)) => confirm_configuration(stream, create),
             (Operation::Trim(token), Some(stream)) => self.trim_stream(stream, *token),
-            (Operation::Delete, Some(_)) => {
-                self.remove_stream(row);
-                Ok(Outcome::Deleted)
-            }
+            (Operation::Delete, Some(_)) => Ok(self.remove_stream(row)),
+            (Operation::CheckTimer, _) => Ok(Outcome::TimerChecked),
             (_, None) => Err(Rejection::NotFound),
-        };
-        ApplyResult::Outcome(result.unwrap_or_else(Outcome::Rejected))
+            (Operation::Append(_) | Operation::Fork(_), _) => {
+                unreachable!("the caller applies {operation:?}")
+            }
+        }
     }
 
     /// Returns whether the stream exists afterwards.
@@ -74,6 +92,7 @@ impl Transition<'_> {
     pub fn expire_stream(&mut self, row: &mut Option<StreamRow>, retention_ms: Option<u64>) -> bool {
         let is_removed = self.remove_if_expired(row, retention_ms);
         if let Some(stream) = row
+            && stream.check_visibility().is_ok()
             && stream.indexed_time != stream.get_index_time()
         {
             self.writes.delete_row(&stream.build_expiry_key());
@@ -110,15 +129,32 @@ impl Transition<'_> {
     }
 
     fn create_stream(&mut self, create: &Create) -> StreamRow {
-        let mut stream = StreamRow {
-            stream_id: self.header.allocate_stream_id(StreamId(0)),
-            content_type: ContentType::new(&create.content_type),
-            expiry: create.expiry,
-            lifecycle: Lifecycle {
-                start_offset: 0,
-                last_append_time: self.time.get_latest(),
-                close_reason: create.close,
-            },
+        let mut stream = self.build_row(&create.content_type, create.expiry, StreamId(0));
+        stream.extension = create.writer_timeout_seconds.map(|seconds| {
+            Box::new(Extension { writer_timeout_seconds: Some(seconds), ..Extension::default() })
+        });
+        self.publish_stream(&mut stream, &create.data, create.close);
+        stream
+    }
+
+    /// Returns a stream ID above `floor`. A fork accepts its ancestors' tokens, so no two groups share an
+    /// ID: those of a group are congruent to `group + 1` modulo the group count.
+    fn allocate_stream_id(&mut self, floor: StreamId) -> StreamId {
+        let (group, group_count) = (u64::from(self.group.0), u64::from(self.group_count));
+        let previous_id = self.header.allocate_stream_id(floor).0 - 1;
+        let skipped_count = (group + group_count - previous_id % group_count) % group_count;
+        self.header.last_stream_id.0 += skipped_count;
+        self.header.last_stream_id
+    }
+
+    /// Returns a new, empty incarnation whose ID is above `floor`.
+    pub fn build_row(&mut self, content_type: &str, expiry: Expiry, floor: StreamId) -> StreamRow {
+        self.header.stream_count += 1;
+        StreamRow {
+            stream_id: self.allocate_stream_id(floor),
+            content_type: ContentType::new(content_type),
+            expiry,
+            lifecycle: Lifecycle::default(),
             tail_offset: 0,
             idle_deadline: 0,
             indexed_time: 0,
@@ -126,14 +162,20 @@ impl Transition<'_> {
             extents: SegmentIndex::default(),
             has_extent_pages: false,
             producers: SmallVec::new(),
+            extension: None,
             last_run_offset: None,
             last_buffer: 0,
-        };
+        }
+    }
+
+    /// Starts the visible life of `stream` with its first own bytes.
+    pub fn publish_stream(&mut self, stream: &mut StreamRow, data: &[u8], close: Option<CloseReason>) {
+        stream.lifecycle.last_append_time = self.time.get_latest();
+        stream.lifecycle.close_reason = close;
         stream.renew_deadline(self.time);
-        self.header.stream_count += 1;
-        self.add_expiry_row(&mut stream);
-        self.record_change(&mut stream, &create.data);
-        stream
+        self.add_expiry_row(stream);
+        self.record_change(stream, data).is_deleted = false;
+        self.update_timer(stream);
     }
 
     fn trim_stream(&mut self, stream: &mut StreamRow, token: OffsetToken) -> Result<Outcome, Rejection> {
@@ -148,7 +190,7 @@ impl Transition<'_> {
     }
 
     #[inline]
-    fn remove_if_expired(&mut self, row: &mut Option<StreamRow>, retention_ms: Option<u64>) -> bool {
+    pub fn remove_if_expired(&mut self, row: &mut Option<StreamRow>, retention_ms: Option<u64>) -> bool {
         let is_expired = row.as_ref().is_some_and(|stream| stream.is_expired(self.time, retention_ms));
         if is_expired {
             self.remove_stream(row);
@@ -156,7 +198,11 @@ impl Transition<'_> {
         is_expired
     }
 
-    fn remove_stream(&mut self, row: &mut Option<StreamRow>) {
+    /// Removes the stream, or soft-deletes it if it has forks.
+    pub fn remove_stream(&mut self, row: &mut Option<StreamRow>) -> Outcome {
+        if row.as_mut().is_some_and(|stream| self.soft_delete_if_pinned(stream)) {
+            return Outcome::Deleted;
+        }
         let mut stream = row.take().expect("only an existing stream is removed");
         self.record_change(&mut stream, &[]).is_deleted = true;
         self.header.written_bytes += STREAM_OVERHEAD_BYTES;
@@ -166,6 +212,7 @@ impl Transition<'_> {
         self.writes.delete_row(&stream.build_expiry_key());
         self.header.stream_count -= 1;
         self.event = Some((stream.stream_id, TailEvent::Deleted));
+        self.release_extension(stream)
     }
 
     fn add_expiry_row(&mut self, stream: &mut StreamRow) {
@@ -187,6 +234,8 @@ impl Transition<'_> {
 fn confirm_configuration(stream: &StreamRow, create: &Create) -> Result<Outcome, Rejection> {
     let is_equal = stream.content_type.has_media_type(&MediaType::parse(&create.content_type))
         && stream.expiry == create.expiry
+        && stream.get_writer_timeout() == create.writer_timeout_seconds
+        && stream.get_origin().is_none()
         && stream.lifecycle.close_reason.is_some() == create.close.is_some();
     if is_equal { Ok(Outcome::Exists(stream.get_info())) } else { Err(Rejection::ConfigurationMismatch) }
 }

@@ -35,7 +35,7 @@ define_id!(
     GroupId(u32), "{}"
 );
 define_id!(
-    /// One incarnation of a stream name. Unique and increasing within a group; never zero.
+    /// One incarnation of a stream name. Unique in a cluster, increasing within a group, never zero.
     StreamId(u64), "{}"
 );
 define_id!(

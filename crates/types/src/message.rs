@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, LogIndex, NodeId, NodeList, Outcome, RaftMessage, ReadRequest, ReadResult, RunId, StreamCommand,
-    StreamId, TailEvent, Term, UnixMillis, WorkerIndex, WorkerSet,
+    Answer, GroupId, LogIndex, NodeId, NodeList, Outcome, Query, RaftMessage, ReadRequest, ReadResult, RunId,
+    StreamCommand, StreamId, TailEvent, Term, UnixMillis, WorkerIndex, WorkerSet,
 };
 
 /// A router's request to a group's leader.
@@ -18,6 +18,8 @@ pub enum Request {
     Write(StreamCommand),
     /// Reads a stream.
     Read(ReadRequest),
+    /// Reads the group's metadata.
+    Query(Box<Query>),
 }
 
 /// Why a leader did not execute an attempt. The attempt has had no effect and never will.
@@ -58,6 +60,8 @@ pub enum Reply {
     Unknown,
     /// See [`Refusal`].
     Refused(Refusal),
+    /// The query's result.
+    Answer(Box<Answer>),
 }
 
 /// A shard's periodic report to each node that it shares a group with.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, Expiry, LogIndex, MediaType, OffsetToken, StreamName, UnixMillis};
+use crate::{CloseReason, Expiry, ForkStep, LogIndex, MediaType, OffsetToken, StreamName, UnixMillis};
 
 /// An idempotent producer's identity for one append.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,8 @@ pub struct Create {
     pub data: Bytes,
     /// Creates the stream closed.
     pub close: Option<CloseReason>,
+    /// Closes the stream as failed after this long without an append (`Stream-Writer-Timeout`).
+    pub writer_timeout_seconds: Option<u32>,
 }
 
 /// Appends bytes, closes the stream, or does both atomically.
@@ -56,6 +58,10 @@ pub enum Operation {
     Delete,
     /// Discards the bytes before this position.
     Trim(OffsetToken),
+    /// See [`ForkStep`].
+    Fork(Box<ForkStep>),
+    /// Enforces the stream's writer timeout or copy timeout, if that has passed.
+    CheckTimer,
 }
 
 impl Operation {
@@ -64,7 +70,11 @@ impl Operation {
         match self {
             Self::Create(create) => create.data.len(),
             Self::Append(append) => append.data.len(),
-            Self::Delete | Self::Trim(_) => 0,
+            Self::Fork(step) => match &**step {
+                ForkStep::Copy { data, .. } | ForkStep::Complete { data, .. } => data.len(),
+                _ => 0,
+            },
+            Self::Delete | Self::Trim(_) | Self::CheckTimer => 0,
         }
     }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, OffsetToken, StreamInfo};
+use crate::{CloseReason, ForkOutcome, OffsetToken, StreamInfo};
 
 /// A producer's state after an accepted or duplicate append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +41,10 @@ pub enum Outcome {
     Trimmed(StreamInfo),
     /// Nothing changed.
     Rejected(Rejection),
+    /// See [`ForkOutcome`].
+    Fork(ForkOutcome),
+    /// The stream's timer, if any, was enforced or moved.
+    TimerChecked,
 }
 
 /// Why an operation or a read was refused, decided on up-to-date state.
@@ -83,4 +87,12 @@ pub enum Rejection {
     StreamFull,
     /// This attempt was not executed, and the group cannot tell whether an earlier one was.
     SessionExpired,
+    /// The stream was deleted or has expired, and forks of it still exist.
+    SoftDeleted,
+    /// The name of a soft-deleted stream cannot be created or forked.
+    HeldByForks,
+    /// Another fork is being copied to this name.
+    ForkInProgress,
+    /// The offset is inside a message of a JSON stream.
+    OffsetInsideMessage,
 }

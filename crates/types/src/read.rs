@@ -14,6 +14,8 @@ pub enum ReadStart {
     Tail,
     /// At a position. Incarnation zero means the current one.
     At(OffsetToken),
+    /// Like [`Self::At`], for the copy of a fork: a soft-deleted stream is readable too.
+    Pinned(OffsetToken),
 }
 
 /// A linearizable read of a stream's metadata and one page of its bytes.

@@ -6,7 +6,10 @@ use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_NAME_BYTES;
-use crate::{GroupId, StreamId, StreamOffset, UnixMillis};
+use crate::{GroupId, Lineage, StreamId, StreamOffset, UnixMillis};
+
+/// Precedes each stored message of a JSON stream: the ASCII record separator, as in RFC 7464.
+pub const JSON_SEPARATOR: u8 = 0x1e;
 
 /// A percent-decoded stream name: 1 to [`MAX_NAME_BYTES`] bytes of UTF-8 without control characters.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -134,6 +137,22 @@ pub struct StreamInfo {
     pub close_reason: Option<CloseReason>,
     /// When the stream expires.
     pub expiry: Expiry,
+    /// See [`crate::Create::writer_timeout_seconds`].
+    pub writer_timeout_seconds: Option<u32>,
+    /// Empty unless the stream is a fork.
+    pub lineage: Lineage,
+}
+
+impl StreamInfo {
+    /// Returns the token that clients get for the position `offset`.
+    pub fn build_token(&self, offset: StreamOffset) -> OffsetToken {
+        self.lineage.build_token(self.stream_id, offset)
+    }
+
+    /// Returns whether `token` belongs to this incarnation, or to the part that it inherited.
+    pub fn accepts_token(&self, token: OffsetToken) -> bool {
+        self.lineage.accepts_token(self.stream_id, token)
+    }
 }
 
 /// A position as clients see it: `<16-digit incarnation>_<16-digit byte position>`.

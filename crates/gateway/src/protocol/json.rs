@@ -10,10 +10,10 @@ use bytes::Bytes;
 use serde::de::{Deserializer as _, SeqAccess, Visitor};
 use serde_json::value::RawValue;
 
+pub use tailwater_types::JSON_SEPARATOR as SEPARATOR;
+
 use super::problem::{ErrorCode, Problem};
 
-/// ASCII record separator, as in RFC 7464.
-pub const SEPARATOR: u8 = 0x1e;
 /// Deepest nesting of arrays and objects in a request body.
 const MAX_DEPTH: usize = 256;
 
@@ -87,7 +87,7 @@ fn exceeds_max_depth(text: &[u8]) -> bool {
 pub fn check_message_start(stored: &[u8]) -> Result<(), Problem> {
     match stored.first() {
         None | Some(&SEPARATOR) => Ok(()),
-        Some(_) => Err(Problem::new(ErrorCode::OffsetInsideMessage, "offset is inside a JSON message")),
+        Some(_) => Err(tailwater_types::Rejection::OffsetInsideMessage.into()),
     }
 }
 

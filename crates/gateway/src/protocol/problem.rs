@@ -51,6 +51,8 @@ define_error_codes! {
     StreamClosed = 409 "stream_closed",
     StreamSequenceRegression = 409 "stream_seq_regression",
     SequenceGap = 409 "producer_seq_gap",
+    HeldByForks = 409 "held_by_forks",
+    SoftDeleted = 410 "stream_soft_deleted",
     StreamRecreated = 410 "stream_recreated",
     OffsetTrimmed = 410 "offset_trimmed",
     BodyTooLarge = 413 "body_too_large",
@@ -63,6 +65,7 @@ define_error_codes! {
     HotBudgetExhausted = 503 "hot_budget_exhausted",
     Overloaded = 503 "overloaded",
     StorageUnavailable = 503 "storage_unavailable",
+    ForkInProgress = 503 "fork_in_progress",
     ShuttingDown = 503 "shutting_down",
     OutcomeUnknown = 504 "outcome_unknown",
 }
@@ -127,7 +130,7 @@ impl From<Rejection> for Problem {
             Rejection::NotFound => Self::new(Code::StreamNotFound, "the stream does not exist"),
             Rejection::ConfigurationMismatch => Self::new(
                 Code::ConfigurationMismatch,
-                "the stream exists with another Content-Type, expiry or Stream-Closed value",
+                "the stream exists with another Content-Type, expiry, writer timeout, source or closure",
             ),
             Rejection::MediaTypeMismatch => {
                 Self::new(Code::ContentTypeMismatch, "Content-Type differs from the stream's content type")
@@ -161,6 +164,17 @@ impl From<Rejection> for Problem {
             }
             Rejection::StreamFull => {
                 Self::new(Code::StreamFull, "the stream's byte positions would exceed 16 digits")
+            }
+            Rejection::SoftDeleted => Self::new(Code::SoftDeleted, "the stream was deleted, and has forks"),
+            Rejection::HeldByForks => Self::new(
+                Code::HeldByForks,
+                "the name belongs to a deleted stream that has forks; delete them or use purge=true",
+            ),
+            Rejection::ForkInProgress => {
+                Self::new(Code::ForkInProgress, "another fork is being created with this name")
+            }
+            Rejection::OffsetInsideMessage => {
+                Self::new(Code::OffsetInsideMessage, "offset is inside a JSON message")
             }
             Rejection::SessionExpired => RouteError::Unknown.into(),
         }

@@ -154,6 +154,7 @@ fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
         expiry: headers.parse_expiry()?,
         data: Bytes::new(),
         close: headers.parse_close()?,
+        writer_timeout_seconds: None,
     };
     let is_https = headers.forwarded_protocol.is_some_and(|value| value.eq_ignore_ascii_case(b"https"));
     let scheme = if is_https { "https://" } else { "http://" };

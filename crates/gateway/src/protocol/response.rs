@@ -191,7 +191,7 @@ fn write_number(sink: &mut impl HeaderSink, header: Header, number: Option<u64>)
 
 /// Returns the token of byte position `offset` in the stream that `info` describes.
 pub fn build_token(info: &StreamInfo, offset: StreamOffset) -> OffsetToken {
-    OffsetToken { stream_id: info.stream_id, offset }
+    info.build_token(offset)
 }
 
 /// Returns the value of `Stream-Close-Reason`.

@@ -110,6 +110,7 @@ impl Leader {
                 let reply = match (self.refusal.get(), request) {
                     (Some(refusal), _) => Reply::Refused(refusal),
                     (None, Request::Read(request)) => Reply::Read(self.read_page(&request)),
+                    (None, Request::Query(query)) => unreachable!("the tests sent {query:?}"),
                     (None, Request::Write(command)) => self.apply_command(command),
                 };
                 self.output.push(Message::Reply { worker, request_id, reply });

@@ -19,8 +19,13 @@ async fn create_streams(process: &Process, indexes: std::ops::Range<usize>) {
     let router = process.wait_for_router().await;
     for name in indexes.map(build_name) {
         let data = Bytes::from(name.to_string());
-        let create =
-            Create { content_type: "text/plain".into(), expiry: Expiry::Retention, data, close: None };
+        let create = Create {
+            writer_timeout_seconds: None,
+            content_type: "text/plain".into(),
+            expiry: Expiry::Retention,
+            data,
+            close: None,
+        };
         let result = router.write(name, Operation::Create(create)).await;
         assert!(matches!(result, Ok(Outcome::Created(_))), "{result:?}");
     }

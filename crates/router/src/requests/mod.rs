@@ -13,8 +13,8 @@ use rand::{Rng, SeedableRng};
 use slab::Slab;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    GroupId, Message, NodeId, Operation, ReadRequest, ReadResult, Reply, Request, SessionTag, StreamCommand,
-    StreamName,
+    GroupId, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Reply, Request, SessionTag,
+    StreamCommand, StreamName,
 };
 
 use self::peers::Peers;
@@ -100,10 +100,12 @@ pub(crate) struct Requests {
     next_timeout_check: Millis,
 }
 
-fn get_stream_name(request: &Request) -> &StreamName {
+/// Returns the name that a leader search reads on behalf of `request`. Any name finds the leader.
+fn get_probe_name(request: &Request) -> StreamName {
     match request {
-        Request::Write(command) => &command.name,
-        Request::Read(read) => &read.name,
+        Request::Write(command) => command.name.clone(),
+        Request::Read(read) => read.name.clone(),
+        Request::Query(_) => StreamName::parse("probe").expect("the name is valid"),
     }
 }
 
@@ -210,6 +212,18 @@ impl Requests {
         let byte_count = REQUEST_OVERHEAD_BYTES + read.max_bytes as usize;
         self.check_admission(byte_count)?;
         let slot = self.insert_entry(group, Request::Read(read), owner, byte_count);
+        self.dispatch_request(slot);
+        Ok(slot)
+    }
+
+    /// Returns the request's slot.
+    pub fn submit_query(&mut self, group: GroupId, query: Query) -> Result<usize, RouteError> {
+        if group.0 >= self.config.group_count {
+            return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
+        }
+        let byte_count = REQUEST_OVERHEAD_BYTES + query.estimate_answer_bytes();
+        self.check_admission(byte_count)?;
+        let slot = self.insert_entry(group, Request::Query(Box::new(query)), Owner::Client(None), byte_count);
         self.dispatch_request(slot);
         Ok(slot)
     }

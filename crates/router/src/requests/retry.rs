@@ -45,6 +45,10 @@ impl Requests {
             return;
         }
         let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
+        let answers_read = matches!(
+            (&entry.request, &reply),
+            (Request::Read(_), Reply::Read(_)) | (Request::Query(_), Reply::Answer(_))
+        );
         match reply {
             Reply::Applied { index, .. } if is_write => {
                 self.routes[group.0 as usize].known_index = index;
@@ -52,7 +56,7 @@ impl Requests {
                 self.confirm_leader(group, sender);
                 self.receive_outcome(slot, reply, attempt);
             }
-            Reply::Read(_) if !is_write => {
+            Reply::Read(_) | Reply::Answer(_) if answers_read => {
                 self.end_attempt(slot);
                 self.finish_request(slot, Ok((reply, attempt)));
                 self.confirm_leader(group, sender);
@@ -66,7 +70,9 @@ impl Requests {
                 self.apply_hint(group, sender, leader, term, voters);
                 self.retry_request(slot);
             }
-            Reply::Unknown | Reply::Applied { .. } | Reply::Read(_) => self.retry_lost_attempt(slot),
+            Reply::Unknown | Reply::Applied { .. } | Reply::Read(_) | Reply::Answer(_) => {
+                self.retry_lost_attempt(slot)
+            }
         }
     }
 

@@ -108,7 +108,7 @@ impl Tails {
                 }
                 TailItem::Chunk(chunk)
             }
-            Ok(Err(Rejection::NotFound | Rejection::IncarnationMismatch)) => {
+            Ok(Err(Rejection::NotFound | Rejection::SoftDeleted | Rejection::IncarnationMismatch)) => {
                 self.mark_deleted(slot);
                 TailItem::Deleted
             }

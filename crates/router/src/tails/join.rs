@@ -9,8 +9,7 @@ use std::task::{Context, Poll, Waker};
 
 use smallvec::{SmallVec, smallvec};
 use tailwater_types::{
-    Bytes, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamId, StreamInfo, StreamName,
-    StreamOffset,
+    Bytes, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamInfo, StreamName, StreamOffset,
 };
 
 use super::window::MAX_CHUNK_BYTES;
@@ -50,8 +49,8 @@ fn resolve_start(start: ReadStart, info: &StreamInfo) -> Option<StreamOffset> {
     match start {
         ReadStart::Beginning => Some(info.start_offset),
         ReadStart::Tail => Some(info.tail_offset),
-        ReadStart::At(token) => {
-            let is_same_stream = [StreamId(0), info.stream_id].contains(&token.stream_id);
+        ReadStart::At(token) | ReadStart::Pinned(token) => {
+            let is_same_stream = info.accepts_token(token);
             let is_readable = (info.start_offset..=info.tail_offset).contains(&token.offset);
             (is_same_stream && is_readable).then_some(token.offset)
         }

@@ -70,7 +70,9 @@ impl Tails {
                 self.attach_subscription(slot, attempt);
                 self.schedule_renewal(slot);
             }
-            Ok((Err(Rejection::NotFound | Rejection::IncarnationMismatch), _)) => self.mark_deleted(slot),
+            Ok((Err(Rejection::NotFound | Rejection::SoftDeleted | Rejection::IncarnationMismatch), _)) => {
+                self.mark_deleted(slot)
+            }
             Ok((Err(Rejection::OffsetTrimmed(start)), _)) => {
                 self.advance_start(slot, start.offset);
                 self.schedule_refresh(slot, 0);

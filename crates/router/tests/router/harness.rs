@@ -213,6 +213,8 @@ pub fn build_acknowledgement(end_offset: StreamOffset) -> Acknowledgement {
 
 pub fn build_info(stream_id: u64, tail_offset: StreamOffset) -> StreamInfo {
     StreamInfo {
+        writer_timeout_seconds: None,
+        lineage: tailwater_types::Lineage::EMPTY,
         stream_id: StreamId(stream_id),
         content_type: "text/plain".into(),
         start_offset: 0,

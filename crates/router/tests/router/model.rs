@@ -95,6 +95,7 @@ impl Cluster {
                     _ if random.random_bool(0.02) => Reply::Refused(Refusal::Overloaded),
                     Request::Write(command) => self.apply_write(command, random),
                     Request::Read(read) => self.execute_read(&read, random),
+                    Request::Query(query) => unreachable!("the workload sent {query:?}"),
                 };
                 let is_delayed = matches!(reply, Reply::Read(_)) && random.random_bool(0.3);
                 let message = Message::Reply { worker, request_id, reply };
@@ -137,7 +138,7 @@ impl Cluster {
         let offset = match read.start {
             ReadStart::Beginning => 0,
             ReadStart::Tail => bytes.len(),
-            ReadStart::At(token) => token.offset as usize,
+            ReadStart::At(token) | ReadStart::Pinned(token) => token.offset as usize,
         };
         let byte_count =
             (bytes.len() - offset).min(read.max_bytes as usize).min(random.random_range(1..20_000));

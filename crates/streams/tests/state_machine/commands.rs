@@ -12,7 +12,13 @@ pub fn build_command(name: &str, session: Option<SessionTag>, operation: Operati
 }
 
 pub fn build_create(name: &str, expiry: Expiry) -> Command {
-    let create = Create { content_type: "text/plain".into(), expiry, data: Bytes::new(), close: None };
+    let create = Create {
+        writer_timeout_seconds: None,
+        content_type: "text/plain".into(),
+        expiry,
+        data: Bytes::new(),
+        close: None,
+    };
     build_command(name, None, Operation::Create(create))
 }
 

@@ -151,7 +151,7 @@ impl Model {
         let offset = match request.start {
             ReadStart::Beginning => Ok(stream.info.start_offset),
             ReadStart::Tail => Ok(stream.info.tail_offset),
-            ReadStart::At(token) => stream.check_token(token),
+            ReadStart::At(token) | ReadStart::Pinned(token) => stream.check_token(token),
         };
         ReadPlan::Ready(offset.and_then(|offset| {
             if offset < stream.info.start_offset {
@@ -212,6 +212,7 @@ impl Model {
                 stream.info.start_offset = stream.info.start_offset.max(stream.check_token(*token)?);
                 Ok(Outcome::Trimmed(stream.info.clone()))
             }
+            Operation::Fork(_) | Operation::CheckTimer => unreachable!("the model has no forks or timers"),
             Operation::Delete => {
                 *event = Some((stream.info.stream_id, TailEvent::Deleted));
                 self.streams.remove(&command.name);
@@ -223,6 +224,8 @@ impl Model {
     fn create_stream(&mut self, name: &StreamName, create: &Create, time: QuorumTime) -> StreamInfo {
         self.last_stream_id += 1;
         let info = StreamInfo {
+            writer_timeout_seconds: None,
+            lineage: tailwater_types::Lineage::EMPTY,
             stream_id: StreamId(self.last_stream_id),
             content_type: create.content_type.clone(),
             start_offset: 0,

@@ -84,6 +84,7 @@ impl Generator {
         let expiries = [Expiry::Retention, Expiry::IdleSeconds(1), Expiry::At(self.time.earliest + 9000)];
         match self.random.random_range(0..100) {
             0..8 => Operation::Create(Create {
+                writer_timeout_seconds: None,
                 content_type: (*CONTENT_TYPES.choose(&mut self.random).unwrap()).into(),
                 expiry: *expiries.choose(&mut self.random).unwrap(),
                 data: self.generate_data(0).into(),

@@ -166,6 +166,7 @@ impl TestNode {
         for group in shard.list_groups() {
             shard.machines.borrow_mut().open_group(group, None);
             let create = Create {
+                writer_timeout_seconds: None,
                 content_type: "text/plain".into(),
                 expiry: Expiry::Retention,
                 data: Bytes::new(),

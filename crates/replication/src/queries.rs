@@ -1,0 +1,102 @@
+//! Queries of a group's metadata. Like a read, each waits for a quorum round that began after it arrived.
+
+use tailwater_streams::{QueryPlan, RowMiss};
+use tailwater_types::{Answer, GroupId, LogIndex, Query, Refusal, Reply, Term};
+
+use crate::group::{Context, Group, Requester};
+use crate::{Job, Shard};
+
+const MAX_PENDING_QUERY_COUNT: usize = 4096;
+
+#[derive(Debug)]
+pub(crate) struct PendingQuery {
+    requester: Requester,
+    query: Box<Query>,
+    round: u64,
+    index: LogIndex,
+}
+
+/// Identifies a stored query in progress.
+#[derive(Debug)]
+pub struct QueryTicket {
+    group: GroupId,
+    led_term: Option<Term>,
+    requester: Requester,
+    reserved_bytes: usize,
+}
+
+impl Group {
+    pub(crate) fn handle_query(&mut self, requester: Requester, query: Box<Query>, context: &mut Context) {
+        if self.queries.len() >= MAX_PENDING_QUERY_COUNT {
+            return context.send_reply(requester, Reply::Refused(Refusal::Overloaded));
+        }
+        match self.replica.request_read() {
+            Some((round, index)) => self.queries.push(PendingQuery { requester, query, round, index }),
+            None => context.send_reply(requester, self.build_not_leader_reply()),
+        }
+    }
+
+    #[inline]
+    pub(crate) fn serve_queries(&mut self, context: &mut Context) {
+        if self.queries.is_empty() {
+            return;
+        }
+        let confirmed_round = self.replica.get_confirmed_round();
+        for pending in std::mem::take(&mut self.queries) {
+            let is_due = pending.round <= confirmed_round && pending.index <= self.applied_index;
+            if !is_due || self.serve_query(&pending, context).is_err() {
+                self.queries.push(pending);
+            }
+        }
+    }
+
+    fn serve_query(&self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
+        let (requester, reserved_bytes) = (pending.requester, pending.query.estimate_answer_bytes());
+        match context.machines.plan_query(self.id, &pending.query, context.get_time())? {
+            QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
+            QueryPlan::Stored(query) if context.reserve_read_bytes(reserved_bytes) => {
+                let ticket =
+                    QueryTicket { group: self.id, led_term: self.led_term, requester, reserved_bytes };
+                context.jobs.push(Job::RunQuery { group: self.id, query, ticket });
+            }
+            QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Refusal::Overloaded)),
+        }
+        Ok(())
+    }
+
+    /// Answers every waiting query after the loss of leadership.
+    pub(crate) fn fail_queries(&mut self, context: &mut Context) {
+        for pending in std::mem::take(&mut self.queries) {
+            context.send_reply(pending.requester, self.build_not_leader_reply());
+        }
+    }
+}
+
+impl Shard {
+    /// Completes a [`Job::RunQuery`]. `answer` is absent if the rows could not be read.
+    pub fn complete_query(&mut self, ticket: QueryTicket, answer: Option<Answer>) {
+        let context = &mut self.context;
+        context.stored_read_bytes -= ticket.reserved_bytes;
+        let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
+        let reply = match answer {
+            // The rows of a former leader may have been replaced or removed before the view was opened.
+            _ if group.led_term != ticket.led_term => group.build_not_leader_reply(),
+            Some(mut answer) => {
+                if let Answer::Report(Some(report)) = &mut answer {
+                    (report.group, report.leader) = (group.id, context.config.node_id);
+                    report.voters = group.replica.get_log().get_membership().voters.clone();
+                    report.subscribers = group.subscriptions.list_subscribers(report.info.stream_id);
+                }
+                Reply::Answer(Box::new(answer))
+            }
+            None => Reply::Refused(Refusal::StorageUnavailable),
+        };
+        context.send_reply(ticket.requester, reply);
+    }
+
+    /// Returns the led groups that have timers or queued pin releases.
+    pub fn list_groups_with_duties(&self) -> Vec<GroupId> {
+        let led_groups = self.groups.iter().filter(|group| group.led_term.is_some()).map(|group| group.id);
+        led_groups.filter(|&group| self.context.machines.get_header(group).has_duties()).collect()
+    }
+}

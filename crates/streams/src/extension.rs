@@ -1,0 +1,166 @@
+//! The state that only forks, their sources and streams with a writer timeout have, and their timers.
+//!
+//! A stream has at most one row in the timer index. Appends do not move it: when it is due,
+//! [`Operation::CheckTimer`] either acts or moves it to the current deadline.
+
+use serde::{Deserialize, Serialize};
+use tailwater_types::{
+    Append, Bytes, CloseReason, Incarnation, Lineage, Operation, Outcome, Rejection, StreamOffset, TailEvent,
+    UnixMillis, Visibility,
+};
+
+use crate::command::ApplyResult;
+use crate::keys;
+use crate::rows::{Producer, StreamRow};
+use crate::transition::Transition;
+
+/// Where a fork came from.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Origin {
+    pub source: Incarnation,
+    pub fork_offset: StreamOffset,
+    pub copy_timeout_seconds: u32,
+    /// Whether the request asked for a closed fork.
+    pub is_created_closed: bool,
+    /// Whether a second request has joined the copy. Its pin can be in flight after completion.
+    pub is_joined: bool,
+}
+
+/// Boxed in the stream row, so that other streams pay one pointer and one branch for it.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    pub visibility: Visibility,
+    pub origin: Option<Origin>,
+    pub lineage: Lineage,
+    /// Number of pin rows. Invariant: positive while the stream is soft-deleted.
+    pub pin_count: u64,
+    pub pin_fence: u64,
+    pub writer_timeout_seconds: Option<u32>,
+    /// The time in the key of the stream's timer index row. At most the timer's deadline.
+    pub indexed_timer: Option<UnixMillis>,
+}
+
+impl Extension {
+    pub fn get_heap_bytes(&self) -> usize {
+        let name_bytes = self.origin.as_ref().map_or(0, |origin| origin.source.name.as_str().len());
+        size_of::<Self>() + name_bytes + size_of_val(self.lineage.get_ancestors())
+    }
+}
+
+impl StreamRow {
+    #[inline]
+    pub fn get_visibility(&self) -> Visibility {
+        self.extension.as_ref().map_or(Visibility::Visible, |extension| extension.visibility)
+    }
+
+    #[inline]
+    pub fn get_lineage(&self) -> &Lineage {
+        static EMPTY: Lineage = Lineage::EMPTY;
+        self.extension.as_ref().map_or(&EMPTY, |extension| &extension.lineage)
+    }
+
+    pub fn get_origin(&self) -> Option<&Origin> {
+        self.extension.as_ref()?.origin.as_ref()
+    }
+
+    pub fn get_writer_timeout(&self) -> Option<u32> {
+        self.extension.as_ref()?.writer_timeout_seconds
+    }
+
+    /// Fails with the answer to a client that addresses a hidden stream.
+    pub fn check_visibility(&self) -> Result<(), Rejection> {
+        match self.get_visibility() {
+            Visibility::Visible => Ok(()),
+            Visibility::Copying => Err(Rejection::NotFound),
+            Visibility::SoftDeleted => Err(Rejection::SoftDeleted),
+        }
+    }
+
+    /// Returns when a stalled copy is aborted, or a stream without appends is closed.
+    fn get_timer_deadline(&self) -> Option<UnixMillis> {
+        let timeout_seconds = match self.get_visibility() {
+            Visibility::Copying => self.get_origin()?.copy_timeout_seconds,
+            Visibility::Visible if self.lifecycle.close_reason.is_none() => self.get_writer_timeout()?,
+            Visibility::Visible | Visibility::SoftDeleted => return None,
+        };
+        Some(self.lifecycle.last_append_time.saturating_add(u64::from(timeout_seconds) * 1000))
+    }
+}
+
+impl Transition<'_> {
+    /// Applies a client's `operation` to a stream that has an [`Extension`].
+    pub fn apply_to_extended_stream(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        spilled_producer: Option<&mut Option<Producer>>,
+        operation: &Operation,
+    ) -> ApplyResult {
+        let stream = row.as_mut().expect("the stream exists");
+        let result = match (operation, stream.get_visibility()) {
+            (Operation::Append(append), Visibility::Visible) => {
+                return self.append_with_timer(stream, spilled_producer, append);
+            }
+            (Operation::CheckTimer, _) => Ok(self.check_timer(row)),
+            (Operation::Create(_), Visibility::SoftDeleted) => Err(Rejection::HeldByForks),
+            (Operation::Create(_), Visibility::Copying) => {
+                // The fork does not exist yet, so the creation comes first.
+                self.remove_stream(row);
+                self.apply_lifecycle_operation(row, operation)
+            }
+            _ => stream.check_visibility().and_then(|()| self.apply_lifecycle_operation(row, operation)),
+        };
+        ApplyResult::Outcome(result.unwrap_or_else(Outcome::Rejected))
+    }
+
+    fn append_with_timer(
+        &mut self,
+        stream: &mut StreamRow,
+        spilled_producer: Option<&mut Option<Producer>>,
+        append: &Append,
+    ) -> ApplyResult {
+        let result = self.apply_append(stream, spilled_producer, append);
+        if append.close.is_some() {
+            self.update_timer(stream);
+        }
+        result
+    }
+
+    /// Acts if the deadline has passed on every clock that the entry's time covers.
+    fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
+        let stream = row.as_mut().expect("the stream exists");
+        if stream.get_timer_deadline().is_some_and(|deadline| deadline <= self.time.earliest) {
+            if stream.get_visibility() == Visibility::Copying {
+                self.remove_stream(row);
+                return Outcome::TimerChecked;
+            }
+            let close_reason = Some(CloseReason::Failed);
+            stream.lifecycle.close_reason = close_reason;
+            self.record_change(stream, &[]);
+            let event = TailEvent::Appended { offset: stream.tail_offset, data: Bytes::new(), close_reason };
+            self.event = Some((stream.stream_id, event));
+        }
+        self.update_timer(stream);
+        Outcome::TimerChecked
+    }
+
+    /// Brings the timer index row of `stream` up to date.
+    pub fn update_timer(&mut self, stream: &mut StreamRow) {
+        let deadline = stream.get_timer_deadline();
+        self.set_timer(stream, deadline);
+    }
+
+    pub fn set_timer(&mut self, stream: &mut StreamRow, time: Option<UnixMillis>) {
+        let extension = stream.extension.as_mut();
+        let Some(extension) = extension.filter(|extension| extension.indexed_timer != time) else { return };
+        let build_key = |time| keys::build_expiry_key(keys::TIMER_TAG, time, stream.stream_id);
+        if let Some(previous_time) = std::mem::replace(&mut extension.indexed_timer, time) {
+            self.writes.delete_row(&build_key(previous_time));
+            self.header.timer_count -= 1;
+        }
+        if let Some(time) = time {
+            self.writes.put_row(&build_key(time), &(time, self.name));
+            self.header.timer_count += 1;
+        }
+        self.is_row_changed = true;
+    }
+}

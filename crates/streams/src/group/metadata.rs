@@ -1,0 +1,66 @@
+//! Finds the cached rows of fork steps and queries.
+
+use tailwater_types::{ForkStep, Outcome, Query, QuorumTime, StreamName};
+
+use super::{CommandSlots, Group};
+use crate::cache::{Row, RowCache, RowMiss, Slot};
+use crate::command::{Applied, ApplyResult};
+use crate::fork::find_pin_key;
+use crate::query::{QueryPlan, plan_query};
+
+impl Group {
+    pub(super) fn find_pin_slot(&self, cache: &mut RowCache, step: &ForkStep) -> Option<Slot> {
+        find_pin_key(step).map(|key| cache.find_or_load(self.owner, key[0], &key[1..]))
+    }
+
+    /// The rows in `slots` and the step's pin row are loaded.
+    pub(super) fn apply_fork_step(
+        &mut self,
+        cache: &mut RowCache,
+        slots: &CommandSlots,
+        name: &StreamName,
+        time: QuorumTime,
+        step: &ForkStep,
+    ) -> Applied {
+        let pin_slot = self.find_pin_slot(cache, step);
+        let mut pin = pin_slot.and_then(|slot| cache.get_pin(slot).clone());
+        let applied = self.change_stream(cache, slots, name, time, |change, row, _| {
+            ApplyResult::Outcome(
+                change.apply_fork_step(row, &mut pin, step).unwrap_or_else(Outcome::Rejected),
+            )
+        });
+        if let Some(slot) = pin_slot.filter(|&slot| *cache.get_pin(slot) != pin) {
+            *cache.get_pin(slot) = pin;
+            self.mark_dirty(cache, slot);
+        }
+        self.is_header_changed = true;
+        applied
+    }
+
+    pub fn plan_query(
+        &self,
+        cache: &mut RowCache,
+        query: &Query,
+        time: QuorumTime,
+    ) -> Result<QueryPlan, RowMiss> {
+        let slot = match query {
+            Query::DescribeSource(name) | Query::Inspect(name) => Some(self.find_stream_slot(cache, name)),
+            _ => None,
+        };
+        let stream = match slot.map(|slot| cache.get_row(slot)) {
+            Some(Row::Stream(stream)) => stream.as_ref(),
+            Some(_) => return Err(RowMiss),
+            None => None,
+        };
+        let mut plan = plan_query(query, stream, &self.header, time);
+        if let QueryPlan::Stored(stored) = &mut plan {
+            let captured_slots = self.capture.iter().flat_map(|capture| &capture.slots);
+            for &slot in captured_slots.chain(&self.dirty_slots) {
+                if stored.covers_key(cache.get_key(slot)) {
+                    cache.encode_row(slot, &mut stored.unsaved_rows);
+                }
+            }
+        }
+        Ok(plan)
+    }
+}

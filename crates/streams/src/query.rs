@@ -1,0 +1,226 @@
+//! Answers to queries. A range of rows is the checkpointed rows, overlaid with the unsaved ones.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use tailwater_types::{
+    Answer, Duties, GroupId, Incarnation, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList, ProducerTuple, Query,
+    QuorumTime, SegmentId, SourceState, StreamName, StreamOffset, StreamReport, Visibility,
+};
+
+use crate::changes::RowWrites;
+use crate::header::GroupHeader;
+use crate::keys::{self, RowKey};
+use crate::lookup::{RowSource, visit_pages};
+use crate::rows::{Producer, StreamRow, decode_value};
+use crate::segment_index::SegmentIndex;
+
+/// Most releases, and most timers, in one [`Duties`].
+const MAX_DUTY_COUNT: usize = 256;
+
+/// How to answer a [`Query`].
+#[derive(Debug)]
+pub enum QueryPlan {
+    /// The answer, entirely from memory.
+    Ready(Answer),
+    /// The answer needs checkpointed rows.
+    Stored(Box<StoredQuery>),
+}
+
+/// A query that must be finished off the shard, on a view that is opened after it was planned.
+#[derive(Debug)]
+pub struct StoredQuery {
+    query: Query,
+    time: QuorumTime,
+    first_uncommitted_segment: SegmentId,
+    release_queue: Range<u64>,
+    /// The keys that the query scans.
+    key_range: Range<RowKey>,
+    /// The rows in `key_range` that were in no finished checkpoint.
+    pub(crate) unsaved_rows: RowWrites,
+    /// The inspected stream, with its inline extents.
+    inspection: Option<(StreamReport, SegmentIndex)>,
+}
+
+/// Returns the range of the keys that start with `prefix`, whose next byte is below 255.
+fn build_prefix_range(prefix: RowKey) -> Range<RowKey> {
+    let end = prefix.build_upper_bound();
+    prefix..end
+}
+
+/// `stream` is the row of the name in `query`, if it has one.
+pub(crate) fn plan_query(
+    query: &Query,
+    stream: Option<&StreamRow>,
+    header: &GroupHeader,
+    time: QuorumTime,
+) -> QueryPlan {
+    let key_range = match (query, stream) {
+        (Query::DescribeSource(_), _) => {
+            return QueryPlan::Ready(Answer::Source(stream.and_then(describe_source)));
+        }
+        (Query::Inspect(_), None) => return QueryPlan::Ready(Answer::Report(None)),
+        (Query::Inspect(_), Some(stream)) => {
+            build_prefix_range(keys::build_producer_key(stream.stream_id, &[]))
+        }
+        (Query::ListStreams { .. }, _) if header.stream_count == 0 => {
+            return QueryPlan::Ready(Answer::Streams { streams: Vec::new(), last_visited: None });
+        }
+        (Query::ListStreams { prefix, after, .. }, _) => {
+            let range = build_prefix_range(RowKey::new(keys::STREAM_TAG).add_bytes(prefix.as_bytes()));
+            let successor = after.as_ref().map(|name| keys::build_stream_key(name).add_bytes(&[0]));
+            successor.filter(|key| key[..] > range.start[..]).unwrap_or(range.start)..range.end
+        }
+        (Query::ListPins { source_id, .. }, _) => build_prefix_range(keys::build_pin_prefix(*source_id)),
+        (Query::ListDuties { lookback_ms }, _) => {
+            let build_bound = |time| RowKey::new(keys::TIMER_TAG).add_number(time);
+            build_bound(time.earliest.saturating_sub(*lookback_ms))..build_bound(time.earliest + 1)
+        }
+    };
+    QueryPlan::Stored(Box::new(StoredQuery {
+        query: query.clone(),
+        time,
+        first_uncommitted_segment: header.first_uncommitted_segment,
+        release_queue: header.release_queue.clone(),
+        key_range,
+        unsaved_rows: RowWrites::default(),
+        inspection: stream.map(|stream| (start_report(stream), stream.extents.clone())),
+    }))
+}
+
+fn describe_source(stream: &StreamRow) -> Option<SourceState> {
+    (stream.get_visibility() != Visibility::Copying).then(|| SourceState {
+        info: stream.get_info(),
+        is_soft_deleted: stream.get_visibility() == Visibility::SoftDeleted,
+        pin_fence: stream.extension.as_ref().map_or(0, |extension| extension.pin_fence),
+    })
+}
+
+fn describe_producer(producer: &Producer) -> ProducerTuple {
+    let id = String::from_utf8_lossy(&producer.id).into_owned().into();
+    ProducerTuple { id, epoch: producer.epoch, sequence: producer.sequence }
+}
+
+/// The ranges and spilled producers are added off the shard; the replicas and subscribers by the shard.
+fn start_report(stream: &StreamRow) -> StreamReport {
+    StreamReport {
+        info: stream.get_info(),
+        visibility: stream.get_visibility(),
+        last_append_time: stream.lifecycle.last_append_time,
+        origin: stream.get_origin().map(|origin| (origin.source.name.clone(), origin.fork_offset)),
+        fork_count: stream.extension.as_ref().map_or(0, |extension| extension.pin_count),
+        hot_range: 0..0,
+        cold_range: 0..0,
+        producers: stream.producers.iter().map(describe_producer).collect(),
+        group: GroupId::default(),
+        leader: NodeId::default(),
+        voters: NodeList::new(),
+        subscribers: Vec::new(),
+    }
+}
+
+fn decode_name(key: &[u8]) -> io::Result<StreamName> {
+    let name = str::from_utf8(&key[1..]).ok().and_then(|name| StreamName::parse(name).ok());
+    name.ok_or_else(|| io::Error::new(io::ErrorKind::InvalidData, format!("row key {key:?} has no name")))
+}
+
+fn decode_values<T: DeserializeOwned>(rows: &[(Bytes, Bytes)]) -> io::Result<Vec<T>> {
+    rows.iter().map(|(_, value)| decode_value(value)).collect()
+}
+
+impl StoredQuery {
+    pub(crate) fn covers_key(&self, key: &[u8]) -> bool {
+        (&self.key_range.start[..]..&self.key_range.end[..]).contains(&key)
+    }
+
+    /// Returns the answer. `is_segment_local` tells whether the replica still holds an uploaded segment.
+    pub fn execute(
+        mut self,
+        rows: &(impl RowSource + ?Sized),
+        is_segment_local: impl Fn(SegmentId) -> bool,
+    ) -> io::Result<Answer> {
+        match self.query {
+            Query::DescribeSource(_) => unreachable!("a source is described from memory"),
+            Query::Inspect(_) => self.finish_report(rows, is_segment_local).map(Some).map(Answer::Report),
+            Query::ListStreams { limit, .. } => self.list_streams(rows, limit.into()),
+            Query::ListPins { limit, .. } => {
+                decode_values::<Incarnation>(&self.scan_rows(rows, limit.into())?).map(Answer::Pins)
+            }
+            Query::ListDuties { .. } => {
+                let [start, end] =
+                    [self.release_queue.start, self.release_queue.end].map(keys::build_release_key);
+                let releases =
+                    if start == end { Vec::new() } else { rows.scan(&start..&end, MAX_DUTY_COUNT)? };
+                let timers = decode_values(&self.scan_rows(rows, MAX_DUTY_COUNT)?)?;
+                Ok(Answer::Duties(Duties { releases: decode_values(&releases)?, timers }))
+            }
+        }
+    }
+
+    /// Returns the first `limit` rows of `key_range`.
+    fn scan_rows(
+        &mut self,
+        rows: &(impl RowSource + ?Sized),
+        limit: usize,
+    ) -> io::Result<Vec<(Bytes, Bytes)>> {
+        let (limit, Range { start, end }) = (limit.min(MAX_QUERY_ENTRY_COUNT), &self.key_range);
+        if start[..] >= end[..] {
+            return Ok(Vec::new());
+        }
+        let unsaved_rows = std::mem::take(&mut self.unsaved_rows).into_sorted_rows();
+        // At least `limit` of the scanned rows survive the overlay, so no skipped row precedes the result.
+        let deletion_count = unsaved_rows.iter().filter(|(_, value)| value.is_none()).count();
+        let mut merged_rows = BTreeMap::from_iter(rows.scan(start..end, limit + deletion_count)?);
+        for (key, value) in unsaved_rows {
+            match value {
+                Some(value) => merged_rows.insert(key, value),
+                None => merged_rows.remove(&key),
+            };
+        }
+        Ok(merged_rows.into_iter().take(limit).collect())
+    }
+
+    fn list_streams(&mut self, rows: &(impl RowSource + ?Sized), limit: usize) -> io::Result<Answer> {
+        let visited_rows = self.scan_rows(rows, limit)?;
+        let mut streams = Vec::new();
+        for (key, value) in &visited_rows {
+            let stream: StreamRow = decode_value(value)?;
+            if stream.get_visibility() == Visibility::Visible && !stream.is_expired(self.time, None) {
+                streams.push((decode_name(key)?, stream.get_info()));
+            }
+        }
+        let last_row = visited_rows.last().filter(|_| visited_rows.len() >= limit.min(MAX_QUERY_ENTRY_COUNT));
+        Ok(Answer::Streams { streams, last_visited: last_row.map(|(key, _)| decode_name(key)).transpose()? })
+    }
+
+    fn finish_report(
+        &mut self,
+        rows: &(impl RowSource + ?Sized),
+        is_segment_local: impl Fn(SegmentId) -> bool,
+    ) -> io::Result<StreamReport> {
+        let (mut report, extents) = self.inspection.take().expect("an inspected stream has a report");
+        let producer_rows = self.scan_rows(rows, MAX_QUERY_ENTRY_COUNT - report.producers.len())?;
+        report.producers.extend(decode_values(&producer_rows)?.iter().map(describe_producer));
+
+        let Range { start, end } = report.info.start_offset..report.info.tail_offset;
+        let (mut hot_start, mut cold_end): (StreamOffset, StreamOffset) = (start, start);
+        let mut add_extents = |index: &SegmentIndex, index_end| {
+            for (segment_id, range) in index.iter_ranges(index_end) {
+                if segment_id < self.first_uncommitted_segment {
+                    cold_end = cold_end.max(range.end.min(end));
+                    hot_start = if is_segment_local(segment_id) { hot_start } else { cold_end };
+                }
+            }
+        };
+        visit_pages(rows, keys::build_extent_prefix(report.info.stream_id), start, |page| {
+            add_extents(&page.entries, page.end);
+            true
+        })?;
+        add_extents(&extents, end);
+        (report.hot_range, report.cold_range) = (hot_start..end, start..cold_end);
+        Ok(report)
+    }
+}

@@ -1,0 +1,136 @@
+//! Reads of a group's metadata. A query sees every write that was acknowledged before it started,
+//! unless its description says otherwise.
+
+use std::ops::Range;
+
+use bytestring::ByteString;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    GroupId, Incarnation, NodeId, NodeList, PinRelease, ProducerTuple, StreamId, StreamInfo, StreamName,
+    StreamOffset, UnixMillis,
+};
+
+/// Most entries in the answer to a [`Query`].
+pub const MAX_QUERY_ENTRY_COUNT: usize = 1024;
+
+/// A question to a group's leader.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Query {
+    /// Answered by [`Answer::Source`].
+    DescribeSource(StreamName),
+    /// Answered by [`Answer::Report`].
+    Inspect(StreamName),
+    /// Answered by [`Answer::Streams`].
+    ListStreams {
+        /// The start of every listed name.
+        prefix: ByteString,
+        /// Lists only names above this one.
+        after: Option<StreamName>,
+        /// Most rows to visit.
+        limit: u16,
+    },
+    /// Answered by [`Answer::Pins`].
+    ListPins {
+        /// The pinned stream.
+        source_id: StreamId,
+        /// Most rows to visit.
+        limit: u16,
+    },
+    /// Answered by [`Answer::Duties`], from the last checkpoint.
+    ListDuties {
+        /// Skips the timers that have been due for longer, and the row store's records of their deletion.
+        lookback_ms: u64,
+    },
+}
+
+impl Query {
+    /// Returns an estimate of the answer's size, for memory budgets.
+    pub fn estimate_answer_bytes(&self) -> usize {
+        match self {
+            Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
+            Self::DescribeSource(_) | Self::Inspect(_) | Self::ListDuties { .. } => 4096,
+        }
+    }
+}
+
+/// The result of a [`Query`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Answer {
+    /// Absent if the stream is neither visible nor soft-deleted.
+    Source(Option<SourceState>),
+    /// Absent if the name is free.
+    Report(Option<StreamReport>),
+    /// Visible streams in bytewise order of their names.
+    Streams {
+        /// The streams.
+        streams: Vec<(StreamName, StreamInfo)>,
+        /// Present if the limit was reached: nothing is known about the names above this one.
+        last_visited: Option<StreamName>,
+    },
+    /// Some of the forks that pin a stream. Empty only if there is none.
+    Pins(Vec<Incarnation>),
+    /// See [`Duties`].
+    Duties(Duties),
+}
+
+/// Whether clients can access a stream.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Visibility {
+    /// They can.
+    #[default]
+    Visible,
+    /// The stream is an incomplete fork, which does not exist for clients.
+    Copying,
+    /// The stream was deleted or has expired while it had forks.
+    SoftDeleted,
+}
+
+/// What the creation of a fork needs to know about its source.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState {
+    /// The metadata.
+    pub info: StreamInfo,
+    /// See [`Visibility::SoftDeleted`].
+    pub is_soft_deleted: bool,
+    /// See [`crate::ForkStep::Pin`].
+    pub pin_fence: u64,
+}
+
+/// The work that a group's leader must do although no client asks for it.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    /// The first entries of the release queue, with their indexes.
+    pub releases: Vec<(u64, PinRelease)>,
+    /// The timers that are due, with their indexed times.
+    pub timers: Vec<(UnixMillis, StreamName)>,
+}
+
+/// Where a stream is stored, and who uses it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamReport {
+    /// The metadata.
+    pub info: StreamInfo,
+    /// Whether clients can access the stream.
+    pub visibility: Visibility,
+    /// Upper bound of the time of the creation, the last append or the close.
+    pub last_append_time: UnixMillis,
+    /// The source of a fork, and the fork offset.
+    pub origin: Option<(StreamName, StreamOffset)>,
+    /// Number of forks of this stream.
+    pub fork_count: u64,
+    /// The bytes in the leader's memory or on its disk.
+    pub hot_range: Range<StreamOffset>,
+    /// The bytes in the object store.
+    pub cold_range: Range<StreamOffset>,
+    /// The last accepted tuple of each producer, for at most [`MAX_QUERY_ENTRY_COUNT`] producers.
+    pub producers: Vec<ProducerTuple>,
+    /// The stream's group.
+    pub group: GroupId,
+    /// The node that answered.
+    pub leader: NodeId,
+    /// The group's voters.
+    pub voters: NodeList,
+    /// The nodes that have live readers, each with its number of subscribed workers.
+    pub subscribers: Vec<(NodeId, u32)>,
+}
