@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::poll_fn;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
-use tailwater_router::{RouterConfig, RouterHandle};
+use tailwater_router::{DutyRunner, RouterConfig, RouterHandle};
 use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
@@ -87,6 +87,7 @@ pub struct Worker {
     index: WorkerIndex,
     context: ShardContext,
     wal: WorkerWal,
+    duties: DutyRunner,
     start_time: Instant,
 }
 
@@ -127,7 +128,7 @@ impl Worker {
             context.set_placement(group, placement, group.get_worker(worker_count) == index);
         }
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
-        Self { node, shared, index, context, wal, start_time: Instant::now() }
+        Self { node, shared, index, context, wal, duties: DutyRunner::default(), start_time: Instant::now() }
     }
 
     /// Returns the router, through which this thread's clients reach all streams.
@@ -173,6 +174,7 @@ impl Worker {
         });
         self.context.shard.tick(now, self.node.get_wall_time());
         self.context.router.tick(now);
+        self.duties.tick(now, &self.context.router, || self.context.shard.list_groups_with_duties());
     }
 
     fn flush(&mut self, now: Duration, events: &mut Vec<Event>, outbox: &mut WorkerOutbox<impl PeerSender>) {

@@ -5,13 +5,15 @@
 //! futures and poll its [`Tail`]s.
 //!
 //! There are two layers. `requests` finds leaders, retries and detects silent nodes. `tails` uses it
-//! for the reads that open, refresh and catch up tails.
+//! for the reads that open, refresh and catch up tails. `procedures` builds forks, purges and listings
+//! from several requests.
 
 mod chunk;
 mod config;
 mod error;
 mod futures;
 mod handle;
+mod procedures;
 mod requests;
 mod router;
 mod tail;
@@ -21,5 +23,6 @@ pub use chunk::{Chunk, TailItem};
 pub use config::{RouterConfig, TICK_INTERVAL};
 pub use error::{RouteError, UnavailableCause};
 pub use handle::RouterHandle;
+pub use procedures::{DutyRunner, ForkRequest, Listing, MAX_LISTING_COUNT, ProcedureError};
 pub use router::RouterStats;
 pub use tail::Tail;

@@ -6,8 +6,8 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, Operation, ProducerTuple, QuorumTime, ReadRequest, Rejection, SegmentId, SessionTag, StreamCommand,
-    StreamName,
+    LogPosition, Operation, ProducerTuple, QuorumTime, ReadRequest, Rejection, SegmentId, SessionTag,
+    StreamCommand, StreamName,
 };
 
 use crate::buffer::GroupBuffers;

@@ -7,8 +7,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailwater_types::{
-    Answer, Duties, GroupId, Incarnation, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList, ProducerTuple, Query,
-    QuorumTime, SegmentId, SourceState, StreamName, StreamOffset, StreamReport, Visibility,
+    Answer, Duties, GroupId, Incarnation, MAX_DUTY_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
+    ProducerTuple, Query, QuorumTime, SegmentId, SourceState, StreamName, StreamOffset, StreamReport,
+    Visibility,
 };
 
 use crate::changes::RowWrites;
@@ -17,9 +18,6 @@ use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, visit_pages};
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::segment_index::SegmentIndex;
-
-/// Most releases, and most timers, in one [`Duties`].
-const MAX_DUTY_COUNT: usize = 256;
 
 /// How to answer a [`Query`].
 #[derive(Debug)]

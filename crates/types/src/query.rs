@@ -13,6 +13,8 @@ use crate::{
 
 /// Most entries in the answer to a [`Query`].
 pub const MAX_QUERY_ENTRY_COUNT: usize = 1024;
+/// Most releases, and most timers, in one [`Duties`].
+pub const MAX_DUTY_COUNT: usize = 256;
 
 /// A question to a group's leader.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

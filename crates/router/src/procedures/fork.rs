@@ -1,0 +1,196 @@
+//! Creates a fork: reserve its name, pin the source, copy one page at a time, and publish it.
+//!
+//! Until the last step the fork is invisible. If this procedure stops, an equal request continues the
+//! copy; otherwise the fork's leader aborts it after the copy timeout and releases the pin.
+
+use tailwater_types::{
+    BeginFork, ByteString, Bytes, CloseReason, Expiry, ForkOutcome, ForkStep, Incarnation, MediaType,
+    OffsetToken, Outcome, Rejection, SourceState, StreamId, StreamName, StreamOffset,
+};
+
+use super::messages::resolve_token;
+use super::{ProcedureError, Result};
+use crate::{RouteError, RouterHandle, UnavailableCause};
+
+/// A request starts again this often if concurrent requests abort its copy or fence its pin.
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// A request to create a fork, or to confirm that it exists with this configuration.
+#[derive(Debug, Clone)]
+pub struct ForkRequest {
+    /// The fork's name.
+    pub name: StreamName,
+    /// The forked stream.
+    pub source: StreamName,
+    /// The position that `sub_offset` counts from; by default the source's tail.
+    pub offset: Option<OffsetToken>,
+    /// Further messages of a JSON stream, or bytes of another, that the fork inherits.
+    pub sub_offset: u64,
+    /// Must match the source's; by default the source's.
+    pub content_type: Option<ByteString>,
+    /// By default the source's.
+    pub expiry: Option<Expiry>,
+    /// Creates the fork closed.
+    pub close: Option<CloseReason>,
+    /// See [`tailwater_types::Create::writer_timeout_seconds`]. Not inherited.
+    pub writer_timeout_seconds: Option<u32>,
+    /// See [`BeginFork::copy_timeout_seconds`].
+    pub copy_timeout_seconds: u32,
+}
+
+impl ForkRequest {
+    /// Longer than the 20 s for which one request is retried.
+    pub const DEFAULT_COPY_TIMEOUT_SECONDS: u32 = 30;
+
+    /// Returns a request for a fork of all of `source`, with its configuration.
+    pub fn new(name: StreamName, source: StreamName) -> Self {
+        Self {
+            name,
+            source,
+            offset: None,
+            sub_offset: 0,
+            content_type: None,
+            expiry: None,
+            close: None,
+            writer_timeout_seconds: None,
+            copy_timeout_seconds: Self::DEFAULT_COPY_TIMEOUT_SECONDS,
+        }
+    }
+}
+
+/// One attempt to create a fork.
+struct Attempt<'a> {
+    router: &'a RouterHandle,
+    request: &'a ForkRequest,
+    source: SourceState,
+    /// The fork's first own bytes.
+    data: Bytes,
+}
+
+/// Steps before the last have no visible effect, so the request is "not stored" whatever their outcome.
+fn clear_ambiguity(error: ProcedureError) -> ProcedureError {
+    match error {
+        ProcedureError::Route(RouteError::Unknown) => {
+            RouteError::Unavailable(UnavailableCause::NoLeader).into()
+        }
+        error => error,
+    }
+}
+
+/// Maps the loss of an incarnation to `None`, after which the request starts again.
+fn detect_removal(result: Result<Outcome>) -> Result<Option<Outcome>> {
+    match result {
+        Err(ProcedureError::Rejected(Rejection::NotFound | Rejection::IncarnationMismatch)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+impl RouterHandle {
+    /// Returns [`Outcome::Created`] or [`Outcome::Exists`]. `encode_data` returns the stored form of the
+    /// fork's first own bytes, given the media type.
+    pub async fn fork_stream<E: From<ProcedureError>>(
+        &self,
+        request: &ForkRequest,
+        encode_data: impl Fn(&MediaType) -> std::result::Result<Bytes, E>,
+    ) -> std::result::Result<Outcome, E> {
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let source = self.describe_source(&request.source).await?;
+            let media_type = MediaType::parse(&source.info.content_type);
+            if request.content_type.as_ref().is_some_and(|text| !media_type.matches_content_type(text)) {
+                return Err(ProcedureError::from(Rejection::MediaTypeMismatch).into());
+            }
+            let attempt = Attempt { router: self, request, source, data: encode_data(&media_type)? };
+            if let Some(outcome) = attempt.create_fork().await? {
+                return Ok(outcome);
+            }
+        }
+        Err(ProcedureError::from(Rejection::ForkInProgress).into())
+    }
+}
+
+impl Attempt<'_> {
+    /// Returns `None` if the request must start again.
+    async fn create_fork(&self) -> Result<Option<Outcome>> {
+        let outcome = self.begin_fork().await?;
+        let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { return Ok(Some(outcome)) };
+        let result = self.pin_and_copy(fork_id, outcome).await;
+        // A group without a leader would delay the answer again. The copy timeout covers that case.
+        let is_unreachable = matches!(
+            result,
+            Err(ProcedureError::Route(
+                RouteError::Unknown | RouteError::Unavailable(UnavailableCause::NoLeader)
+            ))
+        );
+        if !is_unreachable
+            && !matches!(result, Ok(Some(_)))
+            && let Ok(Outcome::Fork(ForkOutcome::Removed(release))) =
+                self.execute_step(ForkStep::Abort(fork_id)).await
+        {
+            // The release is also queued in the fork's group.
+            self.router.release_pin(*release).await.ok();
+        }
+        result
+    }
+
+    async fn begin_fork(&self) -> Result<Outcome> {
+        let (request, info) = (self.request, &self.source.info);
+        let anchor = request.offset.map_or(Ok(info.tail_offset), |token| resolve_token(info, token))?;
+        let is_trimmed = anchor < info.start_offset;
+        // A retry of a request that has succeeded is confirmed even if it could not succeed now.
+        let refusal = (self.source.is_soft_deleted.then_some(Rejection::HeldByForks))
+            .or_else(|| is_trimmed.then(|| Rejection::OffsetTrimmed(info.build_token(info.start_offset))));
+        let fork_offset = if is_trimmed && request.sub_offset == 0 {
+            anchor
+        } else {
+            self.router.advance_position(&request.source, info, anchor, request.sub_offset).await?
+        };
+        let begin = BeginFork {
+            source: Incarnation { name: request.source.clone(), stream_id: info.stream_id },
+            lineage: info.lineage.derive_fork(info.stream_id, fork_offset),
+            range: info.start_offset..fork_offset,
+            is_offset_explicit: request.offset.is_some(),
+            content_type: request.content_type.clone().unwrap_or_else(|| info.content_type.clone()),
+            expiry: request.expiry.unwrap_or(info.expiry),
+            is_closed: request.close.is_some(),
+            writer_timeout_seconds: request.writer_timeout_seconds,
+            copy_timeout_seconds: request.copy_timeout_seconds,
+            may_create: refusal.is_none(),
+        };
+        match (self.execute_step(ForkStep::Begin(begin)).await, refusal) {
+            (Err(ProcedureError::Rejected(Rejection::NotFound)), Some(refusal)) => Err(refusal.into()),
+            (result, _) => result.map_err(clear_ambiguity),
+        }
+    }
+
+    async fn pin_and_copy(&self, fork_id: StreamId, mut outcome: Outcome) -> Result<Option<Outcome>> {
+        let fork = Incarnation { name: self.request.name.clone(), stream_id: fork_id };
+        let pin = ForkStep::Pin { source_id: self.source.info.stream_id, fork, fence: self.source.pin_fence };
+        match detect_removal(self.router.execute_step(&self.request.source, pin).await) {
+            Ok(Some(Outcome::Fork(ForkOutcome::Done))) => {}
+            Ok(_) | Err(ProcedureError::Rejected(Rejection::SoftDeleted)) => return Ok(None),
+            Err(error) => return Err(clear_ambiguity(error)),
+        }
+        while let Outcome::Fork(ForkOutcome::Copying { remaining, .. }) = outcome {
+            let result = if remaining.is_empty() {
+                let (data, close) = (self.data.clone(), self.request.close);
+                self.execute_step(ForkStep::Complete { fork_id, data, close }).await
+            } else {
+                self.copy_page(fork_id, remaining.start, remaining.end).await.map_err(clear_ambiguity)
+            };
+            let Some(next_outcome) = detect_removal(result)? else { return Ok(None) };
+            outcome = next_outcome;
+        }
+        Ok(Some(outcome))
+    }
+
+    async fn copy_page(&self, fork_id: StreamId, offset: StreamOffset, end: StreamOffset) -> Result<Outcome> {
+        let source_id = self.source.info.stream_id;
+        let data =
+            self.router.read_pinned_page(&self.request.source, source_id, offset, end - offset).await?;
+        self.execute_step(ForkStep::Copy { fork_id, offset, data }).await
+    }
+
+    async fn execute_step(&self, step: ForkStep) -> Result<Outcome> {
+        self.router.execute_step(&self.request.name, step).await
+    }
+}

@@ -1,0 +1,85 @@
+//! Lists streams by prefix. Names are hashed, so a page merges a few names from every group.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, stream};
+use tailwater_types::{Answer, ByteString, GroupId, MAX_QUERY_ENTRY_COUNT, Query, StreamInfo, StreamName};
+
+use crate::{RouteError, RouterHandle, UnavailableCause};
+
+/// Most streams in a page.
+pub const MAX_LISTING_COUNT: usize = 1000;
+/// Most groups that one page waits for at a time.
+const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
+/// Each group is asked for twice its expected share of a page, plus this many names. Among 3,072 groups,
+/// one then has more names in the page about once in 10^5 pages, which only makes that page shorter.
+const SPARE_NAME_COUNT: usize = 7;
+
+/// One page of streams.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Listing {
+    /// In bytewise order of the names. May be shorter than the limit, or empty, before the end.
+    pub streams: Vec<(StreamName, StreamInfo)>,
+    /// The `after` of the next page. Absent at the end.
+    pub next_after: Option<StreamName>,
+}
+
+/// The lowest names of the groups that have answered.
+struct Merge {
+    limit: usize,
+    streams: BTreeMap<StreamName, StreamInfo>,
+    /// Names above this one may be missing.
+    bound: Option<StreamName>,
+}
+
+impl Merge {
+    fn add_group(&mut self, streams: Vec<(StreamName, StreamInfo)>, last_visited: Option<StreamName>) {
+        self.streams.extend(streams);
+        self.lower_bound(last_visited);
+        if self.streams.len() > self.limit {
+            while self.streams.len() > self.limit {
+                self.streams.pop_last();
+            }
+            self.lower_bound(self.streams.keys().next_back().cloned());
+        }
+    }
+
+    fn lower_bound(&mut self, name: Option<StreamName>) {
+        self.bound = self.bound.take().into_iter().chain(name).min();
+    }
+
+    fn into_listing(self) -> Listing {
+        let Self { streams, bound, .. } = self;
+        let is_known = |(name, _): &(StreamName, _)| bound.as_ref().is_none_or(|bound| name <= bound);
+        Listing { streams: streams.into_iter().take_while(is_known).collect(), next_after: bound }
+    }
+}
+
+impl RouterHandle {
+    /// Returns up to `limit` streams whose names start with `prefix` and are above `after`.
+    ///
+    /// Each group is read linearizably at its own moment. The page fails if any group is unavailable.
+    pub async fn list_streams(
+        &self,
+        prefix: ByteString,
+        after: Option<StreamName>,
+        limit: usize,
+    ) -> Result<Listing, RouteError> {
+        let (group_count, limit) = (self.get_group_count(), limit.clamp(1, MAX_LISTING_COUNT));
+        if group_count == 0 {
+            return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
+        }
+        let share = (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT;
+        let query = Query::ListStreams { prefix, after, limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16 };
+        let queries = (0..group_count).map(|group| self.query(GroupId(group), query.clone()));
+        let mut answers = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
+        let mut merge = Merge { limit, streams: BTreeMap::new(), bound: None };
+        while let Some(answer) = answers.next().await {
+            match answer? {
+                Answer::Streams { streams, last_visited } => merge.add_group(streams, last_visited),
+                other => unreachable!("a listing had the answer {other:?}"),
+            }
+        }
+        Ok(merge.into_listing())
+    }
+}

@@ -1,0 +1,107 @@
+//! Positions that must respect the message boundaries of JSON streams.
+
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{
+    Bytes, JSON_SEPARATOR, MediaType, OffsetToken, Operation, Outcome, ReadRequest, ReadStart, Rejection,
+    StreamId, StreamInfo, StreamName, StreamOffset,
+};
+
+use super::Result;
+use crate::RouterHandle;
+
+/// Page size of a search for the end of a message.
+const SCAN_PAGE_BYTES: u64 = 64 << 10;
+
+impl RouterHandle {
+    /// Discards the bytes before `end`, which is a position or the tail. Returns the new metadata.
+    pub async fn trim_stream(&self, name: &StreamName, end: ReadStart) -> Result<StreamInfo> {
+        let source = self.describe_source(name).await?;
+        let info = &source.info;
+        if source.is_soft_deleted {
+            return Err(Rejection::SoftDeleted.into());
+        }
+        let offset = match end {
+            ReadStart::Beginning => info.start_offset,
+            ReadStart::Tail => info.tail_offset,
+            ReadStart::At(token) | ReadStart::Pinned(token) => resolve_token(info, token)?,
+        };
+        if offset > info.start_offset {
+            match self.advance_position(name, info, offset, 0).await {
+                // A concurrent trim went further, so this one changes nothing.
+                Ok(_) | Err(super::ProcedureError::Rejected(Rejection::OffsetTrimmed(_))) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let token = OffsetToken { stream_id: info.stream_id, offset };
+        match self.execute_operation(name, Operation::Trim(token)).await? {
+            Outcome::Trimmed(info) => Ok(info),
+            other => unreachable!("a trim had the outcome {other:?}"),
+        }
+    }
+
+    /// Returns the position `unit_count` messages after `start` in a JSON stream, and that many bytes
+    /// after it in any other. `start` must be a message boundary, at or before the tail.
+    pub(super) async fn advance_position(
+        &self,
+        name: &StreamName,
+        info: &StreamInfo,
+        start: StreamOffset,
+        unit_count: u64,
+    ) -> Result<StreamOffset> {
+        let beyond_tail = Rejection::OffsetBeyondTail(info.build_token(info.tail_offset));
+        if unit_count > info.tail_offset - start {
+            return Err(beyond_tail.into());
+        } else if !MediaType::Json.matches_content_type(&info.content_type) {
+            return Ok(start + unit_count);
+        }
+        // The result is the separator with the index `unit_count`, or the tail in its stead.
+        let (mut offset, mut remaining_count) = (start, unit_count);
+        while offset < info.tail_offset {
+            let max_bytes = if unit_count == 0 { 1 } else { SCAN_PAGE_BYTES.min(info.tail_offset - offset) };
+            let data = self.read_pinned_page(name, info.stream_id, offset, max_bytes).await?;
+            if offset == start && data[0] != JSON_SEPARATOR {
+                return Err(Rejection::OffsetInsideMessage.into());
+            }
+            for (index, _) in data.iter().enumerate().filter(|&(_, &byte)| byte == JSON_SEPARATOR) {
+                let Some(count) = remaining_count.checked_sub(1) else { return Ok(offset + index as u64) };
+                remaining_count = count;
+            }
+            offset += data.len() as u64;
+        }
+        if remaining_count == 0 { Ok(offset) } else { Err(beyond_tail.into()) }
+    }
+
+    /// Returns between one and `max_bytes` bytes from `offset`, which is before the tail.
+    pub(super) async fn read_pinned_page(
+        &self,
+        name: &StreamName,
+        stream_id: StreamId,
+        offset: StreamOffset,
+        max_bytes: u64,
+    ) -> Result<Bytes> {
+        let request = ReadRequest {
+            name: name.clone(),
+            start: ReadStart::Pinned(OffsetToken { stream_id, offset }),
+            max_bytes: max_bytes.min(MAX_READ_PAGE_BYTES as u64) as u32,
+            renews_ttl: false,
+            subscribes: false,
+        };
+        let page = self.read(request).await??;
+        // A stream that was created again as a fork accepts the tokens of its ancestors.
+        if page.info.stream_id != stream_id || page.data.is_empty() {
+            return Err(Rejection::IncarnationMismatch.into());
+        }
+        Ok(page.data)
+    }
+}
+
+/// Returns the offset of `token`. The official suite expects "beyond the tail" for any incarnation.
+pub(super) fn resolve_token(info: &StreamInfo, token: OffsetToken) -> Result<StreamOffset> {
+    if token.offset > info.tail_offset {
+        Err(Rejection::OffsetBeyondTail(info.build_token(info.tail_offset)).into())
+    } else if info.accepts_token(token) {
+        Ok(token.offset)
+    } else {
+        Err(Rejection::IncarnationMismatch.into())
+    }
+}

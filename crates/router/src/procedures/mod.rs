@@ -1,0 +1,69 @@
+//! Operations that take several requests. Each may be dropped, or its node may crash, at any step.
+
+mod duties;
+mod fork;
+mod listing;
+mod messages;
+mod removal;
+
+use tailwater_types::{
+    Answer, ForkStep, Operation, Outcome, Query, Rejection, SourceState, StreamName, StreamReport,
+};
+
+pub use self::duties::DutyRunner;
+pub use self::fork::ForkRequest;
+pub use self::listing::{Listing, MAX_LISTING_COUNT};
+use crate::{RouteError, RouterHandle};
+
+/// Why a procedure did not finish.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProcedureError {
+    /// A group refused it, on up-to-date state.
+    #[error("rejected: {0:?}")]
+    Rejected(Rejection),
+    /// A request had no result.
+    #[error(transparent)]
+    Route(#[from] RouteError),
+}
+
+impl From<Rejection> for ProcedureError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Rejected(rejection)
+    }
+}
+
+type Result<T> = std::result::Result<T, ProcedureError>;
+
+impl RouterHandle {
+    /// Describes the row of `name`, also if it is a soft-deleted stream or an incomplete fork.
+    pub async fn inspect_stream(&self, name: &StreamName) -> Result<StreamReport> {
+        match self.query_stream(name, Query::Inspect(name.clone())).await? {
+            Answer::Report(report) => Ok(report.ok_or(Rejection::NotFound)?),
+            other => unreachable!("an inspection had the answer {other:?}"),
+        }
+    }
+
+    async fn describe_source(&self, name: &StreamName) -> Result<SourceState> {
+        match self.query_stream(name, Query::DescribeSource(name.clone())).await? {
+            Answer::Source(source) => Ok(source.ok_or(Rejection::NotFound)?),
+            other => unreachable!("a source query had the answer {other:?}"),
+        }
+    }
+
+    async fn query_stream(&self, name: &StreamName, query: Query) -> Result<Answer> {
+        let group = self.inspect_router(|router| router.tails.requests.get_group(name))?;
+        Ok(self.query(group, query).await?)
+    }
+
+    /// Like [`Self::write`], but a rejection is an error.
+    async fn execute_operation(&self, name: &StreamName, operation: Operation) -> Result<Outcome> {
+        match self.write(name.clone(), operation).await? {
+            Outcome::Rejected(rejection) => Err(rejection.into()),
+            outcome => Ok(outcome),
+        }
+    }
+
+    async fn execute_step(&self, name: &StreamName, step: ForkStep) -> Result<Outcome> {
+        self.execute_operation(name, Operation::Fork(Box::new(step))).await
+    }
+}
