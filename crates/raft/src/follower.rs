@@ -56,6 +56,14 @@ impl Replica {
         self.send(leader, body, environment);
     }
 
+    /// Acknowledges the committed entries unasked, so that the leader continues at once after a snapshot.
+    pub fn acknowledge_commit_index(&self, environment: &mut impl Environment) {
+        if let Role::Follower { leader: Some(leader) } = self.role {
+            let (index, rejoin) = (self.commit_index, self.get_rejoin());
+            self.send(leader, RaftBody::AppendResponse { index, rejected_index: None, round: 0, rejoin }, environment);
+        }
+    }
+
     /// Moves to another replica's applied state, unless this replica has committed as much.
     ///
     /// If it returns true, the owner must durably replace its state machine and [`Replica::save`]

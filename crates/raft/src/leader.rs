@@ -43,6 +43,8 @@ pub struct FollowerStatus {
     pub match_index: LogIndex,
     /// Whether the follower is verified and accepts new entries.
     pub is_replicating: bool,
+    /// Whether the follower's last response asked to rejoin.
+    pub is_rejoining: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -300,6 +302,7 @@ impl Replica {
             is_replicating: !follower.is_probing
                 && follower.verification.is_none()
                 && follower.verified_index > 0,
+            is_rejoining: follower.verification.is_some(),
         })
     }
 

@@ -119,6 +119,7 @@ impl Shard {
     pub fn finish_checkpoint(&mut self) {
         for captured in std::mem::take(&mut self.checkpoint.captured_groups) {
             let group = self.groups.get_mut(captured.group).expect("groups are never dropped");
+            group.previous_checkpointed_index = group.checkpointed_index.min(captured.applied_index);
             group.checkpointed_index = captured.applied_index;
             if captured.has_changes {
                 self.context.machines.finish_checkpoint(group.id);
@@ -130,6 +131,7 @@ impl Shard {
                 };
                 self.context.machines.open_group(group.id, header);
                 group.timers = Timers::new(self.context.now + crate::config::GROUP_TIMEOUT / 2);
+                group.call_replica(&mut self.context, |replica, environment| replica.acknowledge_commit_index(environment));
                 self.groups.get_ready(captured.group);
             }
         }

@@ -17,6 +17,8 @@ pub(crate) const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500)
 pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);
 /// A WAL sync that takes this long marks the disk as stalled, and leadership moves away.
 pub(crate) const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
+/// After a WAL sync has taken this long, leaders that could not transfer step down.
+pub(crate) const DISK_HANG_TIMEOUT: Duration = Duration::from_millis(2000);
 
 const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() * 5 <= NODE_TIMEOUT.as_millis());
 const _: () = assert!(GROUP_HEARTBEAT_INTERVAL.as_millis() * 5 <= GROUP_TIMEOUT.as_millis());

@@ -34,6 +34,7 @@ pub(crate) struct Context {
     pub(crate) config: ShardConfig,
     pub(crate) condition: NodeCondition,
     pub(crate) is_disk_stalled: bool,
+    pub(crate) is_disk_hung: bool,
     /// Whether a memory budget is exhausted, so that writes are refused.
     pub(crate) is_overloaded: bool,
     /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
@@ -105,6 +106,8 @@ pub(crate) struct Group {
     pub(crate) applied_index: LogIndex,
     /// The applied index in the last finished checkpoint.
     pub(crate) checkpointed_index: LogIndex,
+    /// The applied index in the checkpoint before that, which a follower may still be fetching.
+    pub(crate) previous_checkpointed_index: LogIndex,
     /// The shard's last WAL batch with a record of this group.
     pub(crate) wal_batch: u64,
     /// The term in which the requests and subscriptions below were accepted.
@@ -143,6 +146,7 @@ impl Group {
             replica,
             applied_index,
             checkpointed_index: applied_index,
+            previous_checkpointed_index: applied_index,
             wal_batch: 0,
             led_term: None,
             proposals: VecDeque::new(),

@@ -258,7 +258,7 @@ impl Group {
         // A connection that closed may be open again at once, so only silence counts here.
         let is_heard =
             |node| node == own_node || context.peers.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
-        if !has_quorum(self.replica.get_log().get_membership(), is_heard) {
+        if !has_quorum(self.replica.get_log().get_membership(), is_heard) || self.must_yield_to_followers(context) {
             return self.call_replica(context, |replica, environment| replica.resign(environment));
         }
         if now >= self.timers.last_contact_at + GROUP_TIMEOUT {
@@ -274,6 +274,16 @@ impl Group {
             self.timers.transfer_deadline = Some(now + TRANSFER_TIMEOUT);
             context.stats.transfer_count += 1;
         }
+    }
+
+    /// A transfer waits for a commit, which a leader with a hung disk reaches only if no follower lags.
+    /// It cannot serve a snapshot either, so the followers must elect one of themselves.
+    fn must_yield_to_followers(&self, context: &Context) -> bool {
+        let is_healthy_follower = |node| {
+            context.peers.can_lead(node, Duration::ZERO, context.now)
+                && self.replica.iter_followers().any(|follower| follower.node == node && !follower.is_rejoining)
+        };
+        context.is_disk_hung && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
     }
 
     fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {

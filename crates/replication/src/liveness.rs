@@ -8,8 +8,7 @@ use tailwater_raft::get_members;
 use tailwater_types::{GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
-use crate::config::{DISK_STALL_TIMEOUT, NODE_HEARTBEAT_INTERVAL};
-use crate::log_cache::LogPressure;
+use crate::config::{DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, NODE_HEARTBEAT_INTERVAL};
 use crate::peers::get_local_time;
 use crate::target::Target;
 
@@ -55,10 +54,9 @@ impl Shard {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.liveness.last_tick_at, now));
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
-        self.context.is_disk_stalled = self
-            .wal
-            .get_oldest_submit_time()
-            .is_some_and(|submitted_at| now >= submitted_at + DISK_STALL_TIMEOUT);
+        let sync_time = now.saturating_sub(self.wal.get_oldest_submit_time().unwrap_or(now));
+        self.context.is_disk_stalled = sync_time >= DISK_STALL_TIMEOUT;
+        self.context.is_disk_hung = sync_time >= DISK_HANG_TIMEOUT;
         for node in self.context.peers.tick(now, elapsed) {
             self.handle_node_failure(node);
         }
@@ -144,23 +142,6 @@ impl Shard {
         context
             .messages
             .extend(liveness.replication_peers.iter().map(|&node| (node, Message::Heartbeat(heartbeat))));
-    }
-
-    fn relieve_log_pressure(&mut self) {
-        let budget_bytes = self.context.config.log_cache_bytes;
-        for pressure in [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted] {
-            if LogPressure::measure(self.log_bytes, budget_bytes) < pressure {
-                return;
-            }
-            if pressure == LogPressure::High {
-                self.context.request_checkpoint();
-            }
-            self.groups.visit_all(|group| {
-                group.compact_log(pressure, &self.context);
-                group.account_log_bytes(&mut self.log_bytes);
-                false
-            });
-        }
     }
 
     fn check_subscribers(&mut self) {

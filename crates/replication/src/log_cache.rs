@@ -5,6 +5,7 @@
 
 use tailwater_types::LogIndex;
 
+use crate::Shard;
 use crate::group::{Context, Group};
 
 /// How full the shard's log memory is.
@@ -14,7 +15,7 @@ pub(crate) enum LogPressure {
     None,
     /// Keep only what a leader's live followers lack.
     Moderate,
-    /// Keep for live followers only what a snapshot would not cover.
+    /// Keep for live followers only what a snapshot in transit would not cover.
     High,
     /// Keep only unapplied entries.
     Exhausted,
@@ -45,7 +46,7 @@ impl Group {
         let index = match pressure {
             LogPressure::None => self.replica.get_replicated_index(),
             LogPressure::Moderate => get_live_match_index(),
-            LogPressure::High => get_live_match_index().max(self.checkpointed_index),
+            LogPressure::High => get_live_match_index().max(self.previous_checkpointed_index),
             LogPressure::Exhausted => LogIndex::MAX,
         };
         self.replica.compact_through(index.min(self.applied_index));
@@ -56,5 +57,30 @@ impl Group {
         let byte_count = self.replica.get_log().get_byte_count();
         *total_bytes =
             *total_bytes + byte_count - std::mem::replace(&mut self.accounted_log_bytes, byte_count);
+    }
+}
+
+impl Shard {
+    pub(crate) fn relieve_log_pressure(&mut self) {
+        let budget_bytes = self.context.config.log_cache_bytes;
+        for pressure in [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted] {
+            if LogPressure::measure(self.log_bytes, budget_bytes) < pressure {
+                return;
+            }
+            if pressure == LogPressure::High {
+                self.context.request_checkpoint();
+            }
+            // A follower catches up only if the log survives its whole snapshot transfer. Groups
+            // therefore give up their logs in a fixed order, and only as many as necessary.
+            self.groups.visit_all(|group| {
+                if pressure < LogPressure::Exhausted
+                    || LogPressure::measure(self.log_bytes, budget_bytes) >= LogPressure::High
+                {
+                    group.compact_log(pressure, &self.context);
+                    group.account_log_bytes(&mut self.log_bytes);
+                }
+                false
+            });
+        }
     }
 }

@@ -57,6 +57,7 @@ impl Shard {
             context: Context {
                 condition: NodeCondition::default(),
                 is_disk_stalled: false,
+                is_disk_hung: false,
                 is_overloaded: false,
                 is_backlogged: false,
                 now,

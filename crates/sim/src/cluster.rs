@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use tailwater_types::NodeId;
 use tokio::task::{JoinSet, spawn_local};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::environment::{Bucket, Network};
-use crate::host::{count_product_paths, supervise_machine};
+use crate::host::{count_product_paths, is_verified, supervise_machine};
 use crate::invariants::Invariants;
 use crate::machine::Machine;
 use crate::model::Stream;
@@ -34,6 +34,8 @@ pub(crate) struct Cluster {
     pub faults_ended: Flag,
     /// Raised when clients must finish.
     pub clients_ended: Flag,
+    /// While this is set, clients start no further request.
+    pub are_clients_paused: Cell<bool>,
     is_founded: Cell<bool>,
     /// Indexed by node ID minus one.
     machines: RefCell<Vec<Rc<Machine>>>,
@@ -52,6 +54,7 @@ impl Cluster {
             streams: RefCell::default(),
             faults_ended: Flag::default(),
             clients_ended: Flag::default(),
+            are_clients_paused: Cell::new(false),
             is_founded: Cell::new(false),
             machines: RefCell::default(),
             fault_tasks: RefCell::default(),
@@ -83,6 +86,15 @@ impl Cluster {
             self.list_machines().into_iter().try_for_each(check_machine)
         })
         .await;
+    }
+
+    /// Waits until every node reports that all its replicas are verified.
+    pub async fn wait_for_rejoin(&self) {
+        let start_time = Instant::now();
+        let has_rejoined = |process: &Process| {
+            process.get_sample().is_some_and(|sample| sample.time > start_time && is_verified(&sample.stats))
+        };
+        self.wait_for_processes("rejoin", has_rejoined).await;
     }
 
     /// Starts an empty node with the next ID.

@@ -94,6 +94,11 @@ fn drain_after_store_stall() {
 }
 
 #[test]
+fn catch_up_under_load() {
+    assert_seeds_pass("catch-up", 0..1);
+}
+
+#[test]
 fn wake_fifty_thousand_readers() {
     assert_seeds_pass("fan-out", 0..1);
 }

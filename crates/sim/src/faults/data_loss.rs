@@ -49,6 +49,9 @@ async fn restore_copy_after(cluster: &Cluster, machine: &Machine, delay: impl Fu
         machine.cut_power();
     } else if machine.marker.load_position() != copied_position {
         machine.require_distrust();
+    } else {
+        // The copy is current, so it also undoes an overlapping rollback to an older one.
+        machine.distrust_count.set(process.distrust_count);
     }
     true
 }
