@@ -23,6 +23,8 @@ const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// Uploads wait for a checkpoint for at most `flush_interval` divided by this. Sealing never stops
 /// on a busy node, and each checkpoint rewrites the rows of all active streams.
 const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
+/// Each checkpoint trims and purges a bounded amount, so a backlog of that work shortens the interval.
+const BACKLOG_CHECKPOINTS_PER_INTERVAL: u32 = 5;
 /// Groups captured in one turn of a worker, which bounds the delay to its requests.
 const GROUPS_PER_CAPTURE: usize = 64;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -64,6 +66,9 @@ pub(crate) async fn run_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result
         if is_requested || is_upload_waiting || Instant::now() >= deadline {
             deadline = Instant::now() + interval;
             write_checkpoint(node, shared).await?;
+            if shared.store.is_maintenance_due(node.get_wall_time()) {
+                deadline = deadline.min(Instant::now() + interval / BACKLOG_CHECKPOINTS_PER_INTERVAL);
+            }
             sleep(MIN_INTERVAL).await;
         }
     }

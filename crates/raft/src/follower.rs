@@ -60,7 +60,11 @@ impl Replica {
     pub fn acknowledge_commit_index(&self, environment: &mut impl Environment) {
         if let Role::Follower { leader: Some(leader) } = self.role {
             let (index, rejoin) = (self.commit_index, self.get_rejoin());
-            self.send(leader, RaftBody::AppendResponse { index, rejected_index: None, round: 0, rejoin }, environment);
+            self.send(
+                leader,
+                RaftBody::AppendResponse { index, rejected_index: None, round: 0, rejoin },
+                environment,
+            );
         }
     }
 

@@ -131,7 +131,9 @@ impl Shard {
                 };
                 self.context.machines.open_group(group.id, header);
                 group.timers = Timers::new(self.context.now + crate::config::GROUP_TIMEOUT / 2);
-                group.call_replica(&mut self.context, |replica, environment| replica.acknowledge_commit_index(environment));
+                group.call_replica(&mut self.context, |replica, environment| {
+                    replica.acknowledge_commit_index(environment)
+                });
                 self.groups.get_ready(captured.group);
             }
         }

@@ -15,9 +15,9 @@ pub(crate) const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500)
 /// A follower campaigns, and a leader steps down, after this long without contact in the group,
 /// even if the other nodes are up.
 pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);
-/// A WAL sync that takes this long marks the disk as stalled, and leadership moves away.
+/// A WAL sync or a row load that takes this long marks the disk as stalled, and leadership moves away.
 pub(crate) const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
-/// After a WAL sync has taken this long, leaders that could not transfer step down.
+/// After the disk has been stalled for this long, leaders that could not transfer step down.
 pub(crate) const DISK_HANG_TIMEOUT: Duration = Duration::from_millis(2000);
 
 const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() * 5 <= NODE_TIMEOUT.as_millis());

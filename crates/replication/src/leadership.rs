@@ -258,7 +258,9 @@ impl Group {
         // A connection that closed may be open again at once, so only silence counts here.
         let is_heard =
             |node| node == own_node || context.peers.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
-        if !has_quorum(self.replica.get_log().get_membership(), is_heard) || self.must_yield_to_followers(context) {
+        if !has_quorum(self.replica.get_log().get_membership(), is_heard)
+            || self.must_yield_to_followers(context)
+        {
             return self.call_replica(context, |replica, environment| replica.resign(environment));
         }
         if now >= self.timers.last_contact_at + GROUP_TIMEOUT {
@@ -281,7 +283,10 @@ impl Group {
     fn must_yield_to_followers(&self, context: &Context) -> bool {
         let is_healthy_follower = |node| {
             context.peers.can_lead(node, Duration::ZERO, context.now)
-                && self.replica.iter_followers().any(|follower| follower.node == node && !follower.is_rejoining)
+                && self
+                    .replica
+                    .iter_followers()
+                    .any(|follower| follower.node == node && !follower.is_rejoining)
         };
         context.is_disk_hung && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
     }

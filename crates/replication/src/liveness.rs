@@ -20,8 +20,35 @@ const SUBSCRIBER_PROBE_DELAY: Duration = Duration::from_secs(8);
 /// A node loses its subscriptions after this much silence.
 const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// Detects a stalled disk without a WAL sync. A router sends no write while its search for the
+/// leader, which is a read, waits for a row.
+#[derive(Debug, Default)]
+pub(crate) struct RowLoadProgress {
+    pending_count: usize,
+    last_progress_at: Duration,
+}
+
+impl RowLoadProgress {
+    pub(crate) fn start_loads(&mut self, count: usize, now: Duration) {
+        if self.pending_count == 0 {
+            self.last_progress_at = now;
+        }
+        self.pending_count += count;
+    }
+
+    pub(crate) fn finish_load(&mut self, now: Duration) {
+        self.pending_count -= 1;
+        self.last_progress_at = now;
+    }
+
+    fn get_wait_start(&self) -> Option<Duration> {
+        (self.pending_count > 0).then_some(self.last_progress_at)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Liveness {
+    pub(crate) row_loads: RowLoadProgress,
     last_tick_at: Duration,
     next_heartbeat_at: Duration,
     next_subscriber_check_at: Duration,
@@ -37,6 +64,7 @@ pub(crate) struct Liveness {
 impl Liveness {
     pub(crate) fn new(now: Duration) -> Self {
         Self {
+            row_loads: RowLoadProgress::default(),
             last_tick_at: now,
             next_heartbeat_at: now,
             next_subscriber_check_at: now,
@@ -54,9 +82,10 @@ impl Shard {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.liveness.last_tick_at, now));
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
-        let sync_time = now.saturating_sub(self.wal.get_oldest_submit_time().unwrap_or(now));
-        self.context.is_disk_stalled = sync_time >= DISK_STALL_TIMEOUT;
-        self.context.is_disk_hung = sync_time >= DISK_HANG_TIMEOUT;
+        let wait_starts = [self.wal.get_oldest_submit_time(), self.liveness.row_loads.get_wait_start()];
+        let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
+        self.context.is_disk_stalled = disk_wait >= DISK_STALL_TIMEOUT;
+        self.context.is_disk_hung = disk_wait >= DISK_HANG_TIMEOUT;
         for node in self.context.peers.tick(now, elapsed) {
             self.handle_node_failure(node);
         }

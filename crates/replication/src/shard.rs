@@ -176,6 +176,7 @@ impl Shard {
     /// Completes a [`Job::LoadRows`].
     pub fn complete_row_loads(&mut self, rows: impl IntoIterator<Item = (RowLoad, Option<Bytes>)>) {
         for (load, value) in rows {
+            self.liveness.row_loads.finish_load(self.context.now);
             self.groups.get_ready(load.group);
             self.context.machines.complete_row_load(load, value);
         }
@@ -194,6 +195,7 @@ impl Shard {
         self.flushed_groups = ids;
         let row_loads = self.context.machines.take_row_loads();
         if !row_loads.is_empty() {
+            self.liveness.row_loads.start_loads(row_loads.len(), now);
             self.context.jobs.push(Job::LoadRows(row_loads));
         }
         self.context.messages.drain(..).for_each(|(destination, message)| outbox.send(destination, message));
@@ -272,6 +274,10 @@ impl Shard {
     }
 
     fn check_memory(&mut self) {
+        // Entries that only a lagging follower needs must go before any write is refused.
+        if self.log_bytes > self.context.config.log_cache_bytes && !self.context.is_overloaded {
+            self.relieve_log_pressure();
+        }
         let context = &mut self.context;
         let unsaved_bytes = context.machines.get_unsaved_bytes();
         context.is_overloaded = unsaved_bytes > context.config.unsaved_budget_bytes

@@ -179,10 +179,16 @@ impl Host {
         self.process.sample.replace(Some(sample.clone()));
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
         // A replica that was verified only in memory would be lost again after a crash.
-        if self.machine.is_damaged.get() && is_verified(&sample.stats) {
+        if self.machine.is_damaged.get()
+            && is_verified(&sample.stats)
+            && !self.process.drive.has_damaged_file()
+        {
             let sync_count = wal.get_next_sync_count(&sample.stats);
             let stats = node.get_stats().await;
-            if is_verified(&stats) && stats.wal_sync_count >= sync_count {
+            if is_verified(&stats)
+                && !self.process.drive.has_damaged_file()
+                && stats.wal_sync_count >= sync_count
+            {
                 tracing::info!("node is restored");
                 count_path("damaged node restored");
                 self.machine.is_damaged.set(false);

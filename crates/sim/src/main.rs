@@ -56,7 +56,11 @@ fn main() -> ExitCode {
     if let Some(filter) = &args.log {
         let timer: fn(&mut Writer<'_>) -> fmt::Result = write_simulated_time;
         let logger = tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer);
-        logger.log_internal_errors(false).with_target(false).with_ansi(std::io::stdout().is_terminal()).init();
+        logger
+            .log_internal_errors(false)
+            .with_target(false)
+            .with_ansi(std::io::stdout().is_terminal())
+            .init();
     }
     let scenario = find_scenario(&args.scenario).expect("the parser accepts only known scenarios");
     let thread_count = args.threads.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use tailwater_storage::{
     Disk, DiskOperation, FreshnessMarker, MemoryDisk, MemoryMarker, MemoryRowStore, RowChange, RowSnapshot,
     RowStore, WalPosition,
@@ -13,6 +14,8 @@ use tailwater_storage::{
 pub(crate) struct Drive {
     pub files: Arc<MemoryDisk>,
     rows: MemoryRowStore,
+    /// Hot files with damage, which the node notices only when it reads the damaged bytes.
+    pub damaged_paths: Mutex<Vec<String>>,
     /// The process crashes when the files' count of injected errors reaches this. Zero: never.
     crash_error_count: AtomicU64,
 }
@@ -22,7 +25,22 @@ impl Drive {
     pub fn copy_contents(&self) -> Self {
         let files = Arc::new(self.files.copy_contents());
         files.set_capacity(u64::MAX);
-        Self { files, rows: self.rows.copy_contents(), ..Self::default() }
+        let damaged_paths = Mutex::new(self.damaged_paths.lock().clone());
+        Self { files, rows: self.rows.copy_contents(), damaged_paths, ..Self::default() }
+    }
+
+    /// Returns what remains after the server has quarantined a damaged row store.
+    pub fn copy_identity(&self) -> Self {
+        let (source, copy) = (self.files.copy_contents(), Self::default());
+        for path in source.list_files("").expect("no error is injected") {
+            let content = source.read_file(&path).expect("no error is injected").unwrap_or_default();
+            copy.files.replace_file(&path, &content).expect("no error is injected");
+        }
+        copy
+    }
+
+    pub fn has_damaged_file(&self) -> bool {
+        self.damaged_paths.lock().iter().any(|path| self.files.open_file(path).is_ok())
     }
 
     /// Lets `operation_count` more operations succeed. The next one has no effect and kills the process.

@@ -11,6 +11,8 @@ use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_magnitude, draw_range};
 use crate::run_state::count_path;
 
+const HOT_DIRECTORY: &str = "hot";
+
 /// Returns whether the fault model allows `machine` to lose synced data now.
 fn can_damage(cluster: &Cluster, machine: &Machine) -> bool {
     let machines = cluster.list_machines();
@@ -26,7 +28,11 @@ pub(super) async fn wipe_disk(cluster: Rc<Cluster>) {
     }
     count_path("disk wiped");
     let _hold = machine.hold_down();
-    machine.replace_drive(Drive::default());
+    machine.replace_drive(if draw_chance(0.3) {
+        machine.get_drive().copy_identity()
+    } else {
+        Drive::default()
+    });
     machine.require_distrust();
     if draw_chance(0.5) {
         machine.cut_power();
@@ -80,35 +86,48 @@ pub(super) async fn roll_back_during_partition(cluster: Rc<Cluster>) {
     }
 }
 
-/// Inverts one bit, or truncates one file, while the node is down.
-pub(super) async fn flip_bit(cluster: Rc<Cluster>) {
+/// Inverts one bit in a file of one of `directories`, or truncates the file.
+fn damage_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
+    let list_paths = |directory: &&str| {
+        let names = drive.files.list_files(directory).unwrap_or_default().into_iter();
+        names.map(|name| format!("{directory}/{name}").trim_start_matches('/').to_owned()).collect::<Vec<_>>()
+    };
+    let Some(path) = draw_element(directories.iter().flat_map(list_paths)) else { return };
+    let file = drive.files.open_file(&path).expect("the file is listed");
+    let Some(last_offset) = file.get_length().expect("the file is open").checked_sub(1) else { return };
+    // Most of a block is padding.
+    let block_offset = draw_range(0..=last_offset) & !4095;
+    let offset = last_offset.min(block_offset + draw_magnitude(0, 4095));
+    tracing::info!(path, offset, "damaging");
+    count_path("file damaged");
+    let result = if may_truncate && draw_chance(0.2) {
+        file.set_length(offset).and_then(|()| file.sync())
+    } else {
+        drive.files.flip_bit(&path, 8 * offset + draw_range(0..8))
+    };
+    result.expect("no error is injected");
+    drive.damaged_paths.lock().extend(path.starts_with(HOT_DIRECTORY).then_some(path));
+}
+
+pub(super) async fn damage_file_of_stopped_node(cluster: Rc<Cluster>) {
     let machine = draw_victim(&cluster);
     if !can_damage(&cluster, &machine) {
         return;
     }
     let _hold = machine.hold_down();
     let drive = machine.get_drive().copy_contents();
-    let list_paths = |prefix: &'static str| {
-        let names = drive.files.list_files(prefix.trim_end_matches('/')).unwrap_or_default();
-        names.into_iter().map(move |name| format!("{prefix}{name}"))
-    };
-    let Some(path) = draw_element(["", "wal/"].into_iter().flat_map(list_paths)) else { return };
-    let file = drive.files.open_file(&path).expect("the file is listed");
-    let Some(last_offset) = file.get_length().expect("no error is injected").checked_sub(1) else { return };
-    // Most of a WAL block is padding.
-    let block_offset = draw_range(0..=last_offset) & !4095;
-    let offset = last_offset.min(block_offset + draw_magnitude(0, 4095));
-    tracing::info!(path, offset, "damaging");
-    count_path("file damaged");
-    let result = if draw_chance(0.2) {
-        file.set_length(offset).and_then(|()| file.sync())
-    } else {
-        drive.files.flip_bit(&path, 8 * offset + draw_range(0..8))
-    };
-    result.expect("no error is injected");
+    damage_file(&drive, &["", "wal", HOT_DIRECTORY], true);
     machine.replace_drive(drive);
     if draw_chance(0.5) {
         machine.cut_power();
     }
     hold_fault(&cluster).await;
+}
+
+pub(super) async fn damage_hot_files(cluster: Rc<Cluster>) {
+    let machine = draw_victim(&cluster);
+    if can_damage(&cluster, &machine) {
+        machine.is_damaged.set(true);
+        (0..draw_range(1..8)).for_each(|_| damage_file(&machine.get_drive(), &[HOT_DIRECTORY], false));
+    }
 }

@@ -43,7 +43,8 @@ macro_rules! list_faults {
 
 const FAULTS: &[Fault] = list_faults![
     clock::shift_clock,
-    data_loss::flip_bit,
+    data_loss::damage_file_of_stopped_node,
+    data_loss::damage_hot_files,
     data_loss::roll_back_disk,
     data_loss::roll_back_during_partition,
     data_loss::wipe_disk,

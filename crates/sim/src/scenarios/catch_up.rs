@@ -21,12 +21,13 @@ pub(super) async fn run_catch_up() {
         max_network_delay: Duration::from_millis(10),
         ..Settings::create_production_like()
     };
-    settings.node.tuning.budgets = Some(Budgets { log_bytes: 100 << 10, ..settings.node.get_budgets() });
+    settings.node.tuning.budgets = Some(Budgets { log_bytes: 40 << 10, ..settings.node.get_budgets() });
+    settings.node.flush_interval = Duration::from_secs(30);
     settings.node.tuning.snapshots.page_bytes = 512;
     let cluster = Cluster::found(settings).await;
     (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
     (0..CLIENT_COUNT).for_each(|_| cluster.spawn_client(run_appender(Client::new(&cluster))));
-    sleep(Duration::from_secs(10)).await;
+    sleep(Duration::from_secs(20)).await;
     let machine = cluster.draw_machine();
     machine.replace_drive(Default::default());
     machine.require_distrust();
