@@ -70,7 +70,7 @@ pub(crate) fn is_token_byte(byte: u8) -> bool {
 }
 
 /// Returns whether `value` has no control character other than a tab.
-pub(crate) fn is_valid_value(value: &[u8]) -> bool {
+pub fn is_valid_value(value: &[u8]) -> bool {
     // Without an early exit, the compiler vectorizes the loop.
     !value.iter().fold(false, |is_invalid, &byte| is_invalid | (byte.is_ascii_control() & (byte != b'\t')))
 }

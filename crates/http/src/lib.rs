@@ -14,7 +14,7 @@ mod request;
 mod response;
 mod session;
 
-pub use fields::FieldList;
+pub use fields::{FieldList, is_valid_value};
 pub use http1::BodyDecoder;
 pub use request::{RequestHead, RequestKey, RequestSink};
 pub use response::HeadWriter;

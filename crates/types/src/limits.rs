@@ -16,3 +16,5 @@ pub const MAX_READ_PAGE_BYTES: usize = 1 << 20;
 pub const MAX_MESSAGE_BYTES: usize = MAX_APPEND_BYTES + (2 << 20);
 /// Most worker threads in one node: a [`crate::WorkerSet`] has one bit for each.
 pub const MAX_WORKER_COUNT: usize = 64;
+/// Most appends in one `POST /v1/batch`.
+pub const MAX_BATCH_ITEM_COUNT: usize = 1000;

@@ -1,5 +1,6 @@
 //! Request parsing, response heads and body framing: no I/O and no types of an HTTP library.
 
+pub mod batch;
 pub mod cursor;
 pub mod json;
 pub mod problem;

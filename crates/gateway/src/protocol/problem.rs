@@ -36,6 +36,7 @@ define_error_codes! {
     InvalidQuery = 400 "invalid_query",
     InvalidOffset = 400 "invalid_offset",
     InvalidJson = 400 "invalid_json",
+    InvalidBatch = 400 "invalid_batch",
     EmptyAppend = 400 "empty_append",
     IncompleteBody = 400 "incomplete_body",
     OffsetBeyondTail = 400 "offset_beyond_tail",
@@ -102,6 +103,10 @@ impl Problem {
             head.received_sequence = sequence;
         }
         problem
+    }
+
+    pub fn get_status(&self) -> u16 {
+        self.0.head.status
     }
 
     #[cfg(test)]

@@ -68,7 +68,9 @@ pub struct ReadQuery {
 impl StreamRequest {
     pub fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
         match head.method {
-            "POST" => AppendHead::parse(head).map(Self::Append),
+            "POST" => {
+                AppendHead::from_headers(&head.headers, || parse_name(head.encoded_name)).map(Self::Append)
+            }
             "GET" => ReadQuery::parse(head).map(Self::Read),
             "PUT" => parse_create(head),
             "HEAD" => parse_name(head.encoded_name).map(Self::Head),
@@ -87,8 +89,10 @@ impl StreamRequest {
 }
 
 impl AppendHead {
-    fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
-        let headers = &head.headers;
+    pub fn from_headers(
+        headers: &RequestHeaders<'_>,
+        parse_name: impl FnOnce() -> Result<StreamName, Problem>,
+    ) -> Result<Self, Problem> {
         let (media_type, content_type_problem) = match headers.parse_content_type() {
             Ok(content_type) => (content_type.map(MediaType::parse), None),
             Err(problem) => (None, Some(problem)),
@@ -100,7 +104,7 @@ impl AppendHead {
             stream_sequence: headers.parse_stream_sequence()?.map(Bytes::copy_from_slice),
             close: headers.parse_close()?,
         };
-        Ok(Self { name: parse_name(head.encoded_name)?, append, content_type_problem })
+        Ok(Self { name: parse_name()?, append, content_type_problem })
     }
 
     /// Completes the append with the request's `body`.
@@ -172,11 +176,16 @@ fn parse_name(encoded_name: &str) -> Result<StreamName, Problem> {
     } else {
         Cow::Borrowed(encoded_name)
     };
+    validate_name(&name)
+}
+
+/// Checks a name that is not percent-encoded.
+pub fn validate_name(name: &str) -> Result<StreamName, Problem> {
     if name.strip_prefix(RESERVED_SEGMENT).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
         let detail = "names under __ds are reserved for the subscription API, which is not supported";
         return Err(Problem::new(ErrorCode::NotImplemented, detail));
     }
-    StreamName::parse(&name).map_err(|error| Problem::new(ErrorCode::InvalidName, error.to_string()))
+    StreamName::parse(name).map_err(|error| Problem::new(ErrorCode::InvalidName, error.to_string()))
 }
 
 impl ReadQuery {

@@ -1,10 +1,13 @@
 //! The interface between `transport` and the protocol: a raw head and a body in, a response out.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use super::{Response, ResponseBody, StreamService};
+use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{RequestHead, STREAM_PATH_PREFIX, StreamRequest};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -32,6 +35,7 @@ pub struct ParsedRequest {
 
 enum Route {
     Stream(StreamRequest),
+    Batch,
     Admin(Box<AdminRequest>),
 }
 
@@ -40,6 +44,7 @@ impl ParsedRequest {
     pub fn get_body_limit(&self) -> Option<usize> {
         match self.route.as_ref().ok()? {
             Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
+            Route::Batch => Some(MAX_APPEND_BYTES),
             Route::Admin(_) => Some(MAX_ADMIN_BODY_BYTES),
         }
     }
@@ -69,21 +74,32 @@ impl Dispatcher {
     }
 
     /// Answers `request`. `body` is the complete body, or why it was not received.
-    pub async fn execute_request(&self, request: ParsedRequest, body: Result<Bytes, Problem>) -> Response {
+    pub async fn execute_request(
+        self: &Rc<Self>,
+        request: ParsedRequest,
+        body: Result<Bytes, Problem>,
+    ) -> Response {
         let result = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => Err(problem),
             (Ok(Route::Stream(request)), Ok(body)) => self.service.execute_request(request, body).await,
+            (Ok(Route::Batch), Ok(body)) => {
+                Box::pin(async { self.execute_batch(parse_batch(&body)?).await }).await
+            }
             (Ok(Route::Admin(request)), Ok(body)) => {
                 Box::pin(self.execute_admin_request(request, body)).await
             }
         };
         let response = result.unwrap_or_else(Response::from);
-        match response.head.status {
+        self.count_errors(response.head.status);
+        response
+    }
+
+    pub(super) fn count_errors(&self, status: u16) {
+        match status {
             400..500 => self.service.metrics.client_errors.add(1),
             500.. => self.service.metrics.server_errors.add(1),
             _ => {}
         }
-        response
     }
 
     async fn execute_admin_request(
@@ -111,6 +127,9 @@ fn parse_route<'a>(
 ) -> Result<Route, Problem> {
     let RawHead { method, path, query, .. } = raw;
     let Some(encoded_name) = path.strip_prefix(STREAM_PATH_PREFIX) else {
+        if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
+            return Ok(Route::Batch);
+        }
         let method = method
             .parse()
             .map_err(|_| Problem::new(ErrorCode::MethodNotAllowed, "the method is not a token"))?;

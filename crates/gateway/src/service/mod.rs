@@ -1,5 +1,6 @@
 //! Executes valid requests through the router. Independent of the HTTP library.
 
+mod batch;
 mod catch_up;
 pub mod dispatch;
 mod event_stream;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use tailwater_router::RouterHandle;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
+use self::batch::BatchResults;
 use self::event_stream::EventStream;
 use self::page_stream::PageStream;
 use crate::budget::Budget;
@@ -50,7 +52,7 @@ impl StreamService {
     pub async fn execute_request(&self, request: StreamRequest, body: Bytes) -> Result<Response, Problem> {
         // Reads are boxed: every append, and every HTTP/1.1 connection, holds a future of this size.
         match request {
-            StreamRequest::Append(head) => self.append_bytes(head, body).await,
+            StreamRequest::Append(head) => self.submit_append(head, body)?.await.map(Response::from),
             StreamRequest::Create { name, create, location } => {
                 self.create_stream(name, create, location, body).await
             }
@@ -92,6 +94,7 @@ pub enum ResponseBody {
     Complete(Bytes),
     Pages(PageStream),
     Events(Box<EventStream>),
+    Results(Box<BatchResults>),
 }
 
 /// The body cannot be completed. The transport must abort the response, not end it cleanly.
@@ -105,7 +108,7 @@ impl ResponseBody {
         match self {
             Self::Complete(bytes) => Some(bytes.len() as u64),
             Self::Pages(pages) => Some(pages.get_remaining_length()),
-            Self::Events(_) => None,
+            Self::Events(_) | Self::Results(_) => None,
         }
     }
 
@@ -113,6 +116,7 @@ impl ResponseBody {
         match self {
             Self::Complete(bytes) => Poll::Ready((!bytes.is_empty()).then(|| Ok(std::mem::take(bytes)))),
             Self::Pages(pages) => pages.poll_next(context),
+            Self::Results(results) => results.poll_next(context).map(|lines| lines.map(Ok)),
             Self::Events(events) => events.poll_next(context).map(|frame| frame.map(Ok)),
         }
     }

@@ -1,6 +1,7 @@
 //! Create, append, close and delete.
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tailwater_types::{Create, MediaType, Operation, Outcome, StreamName};
 
 use super::{Response, StreamService};
@@ -9,11 +10,26 @@ use crate::protocol::request::{AppendHead, convert_to_stored_form};
 use crate::protocol::response::ResponseHead;
 
 impl StreamService {
-    pub(super) async fn append_bytes(&self, head: AppendHead, body: Bytes) -> Result<Response, Problem> {
+    /// Submits an append at once, so that a caller's appends keep their order.
+    pub(super) fn submit_append(
+        &self,
+        head: AppendHead,
+        body: Bytes,
+    ) -> Result<impl Future<Output = Result<ResponseHead, Problem>>, Problem> {
         let (name, append) = head.attach_body(body)?;
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);
-        let (status, acknowledgement) = match self.router.write(name, Operation::Append(append)).await? {
+        let outcome = self.router.write(name, Operation::Append(append));
+        Ok(outcome.map(move |outcome| self.describe_append(outcome?, byte_count, sequence)))
+    }
+
+    fn describe_append(
+        &self,
+        outcome: Outcome,
+        byte_count: usize,
+        sequence: Option<u64>,
+    ) -> Result<ResponseHead, Problem> {
+        let (status, acknowledgement) = match outcome {
             Outcome::Appended(acknowledgement) => {
                 self.metrics.appends.add(1);
                 self.metrics.appended_bytes.add(byte_count);
@@ -27,14 +43,13 @@ impl StreamService {
             Outcome::Rejected(rejection) => return Err(Problem::from_append_rejection(rejection, sequence)),
             outcome => unreachable!("an append had outcome {outcome:?}"),
         };
-        let head = ResponseHead {
+        Ok(ResponseHead {
             next_offset: Some(acknowledgement.end),
             close_reason: acknowledgement.close_reason,
             producer_epoch: acknowledgement.producer.map(|producer| producer.epoch),
             producer_sequence: acknowledgement.producer.map(|producer| producer.sequence),
             ..ResponseHead::new(status)
-        };
-        Ok(head.into())
+        })
     }
 
     pub(super) async fn create_stream(

@@ -1,5 +1,6 @@
 //! The gateway over loopback sockets, with the real router and state machine and no replication.
 
+mod batch;
 mod client;
 mod limits;
 mod live;

@@ -1,0 +1,88 @@
+//! Executes a batch of appends.
+//!
+//! Results are sent in their order of completion, so that a group without a leader delays only its own
+//! items. A task collects them, which releases the router's budget also if the client does not read.
+
+use std::rc::Rc;
+use std::task::{Context, Poll};
+
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tailwater_types::ByteString;
+use tokio::sync::mpsc;
+
+use super::dispatch::Dispatcher;
+use super::{Response, ResponseBody};
+use crate::budget::Permit;
+use crate::protocol::batch::{BatchItem, write_result};
+use crate::protocol::problem::{ErrorCode, Problem};
+use crate::protocol::response::{CachePolicy, ResponseHead};
+
+/// Reserved for each item's future and result line. The router accounts for its bytes.
+const ITEM_OVERHEAD_BYTES: usize = 1024;
+
+/// The body of the response to a batch.
+pub struct BatchResults {
+    first_lines: Option<Bytes>,
+    lines: mpsc::UnboundedReceiver<Bytes>,
+    _permit: Rc<Permit>,
+}
+
+impl BatchResults {
+    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+        self.first_lines
+            .take()
+            .map_or_else(|| self.lines.poll_recv(context), |lines| Poll::Ready(Some(lines)))
+    }
+}
+
+impl Dispatcher {
+    /// Submits `items` in order. The head waits for the first results, so that they share a packet.
+    pub(super) async fn execute_batch(self: &Rc<Self>, items: Vec<BatchItem>) -> Result<Response, Problem> {
+        let permit = self.service.request_budget.try_reserve(items.len() * ITEM_OVERHEAD_BYTES);
+        let permit =
+            permit.ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
+        let (permit, (sender, mut lines)) = (Rc::new(permit), mpsc::unbounded_channel());
+        tokio::task::spawn_local(self.clone().collect_results(items, sender, permit.clone()));
+        let head = ResponseHead {
+            content_type: Some(ByteString::from_static("application/x-ndjson")),
+            cache_policy: Some(CachePolicy::NoStore),
+            ..ResponseHead::new(200)
+        };
+        let results = BatchResults { first_lines: lines.recv().await, lines, _permit: permit };
+        Ok(Response { head, body: ResponseBody::Results(Box::new(results)) })
+    }
+
+    async fn collect_results(
+        self: Rc<Self>,
+        items: Vec<BatchItem>,
+        sender: mpsc::UnboundedSender<Bytes>,
+        _permit: Rc<Permit>,
+    ) {
+        let mut appends = FuturesUnordered::new();
+        let mut lines = Vec::new();
+        for (index, item) in items.into_iter().enumerate() {
+            match item.and_then(|(head, body)| self.service.submit_append(head, body)) {
+                Ok(append) => appends.push(append.map(move |result| (index, result))),
+                Err(problem) => self.record_result(index, Err(problem), &mut lines),
+            }
+        }
+        std::future::poll_fn(|context| {
+            while let Poll::Ready(Some((index, result))) = appends.poll_next_unpin(context) {
+                self.record_result(index, result, &mut lines);
+            }
+            let is_cancelled = !lines.is_empty() && sender.send(Bytes::copy_from_slice(&lines)).is_err();
+            lines.clear();
+            if appends.is_empty() || is_cancelled { Poll::Ready(()) } else { Poll::Pending }
+        })
+        .await;
+    }
+
+    fn record_result(&self, index: usize, result: Result<ResponseHead, Problem>, lines: &mut Vec<u8>) {
+        if let Err(problem) = &result {
+            self.count_errors(problem.get_status());
+        }
+        write_result(index, result, lines);
+    }
+}

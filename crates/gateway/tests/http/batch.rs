@@ -1,0 +1,93 @@
+//! `POST /v1/batch`.
+
+use serde_json::{Value, json};
+use tailwater_types::Refusal;
+use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
+
+use crate::client::{Client, JSON, TEXT};
+use crate::server::run_test;
+
+fn encode_item(stream: &str, sequence: u64, data: &str, extra_fields: Value) -> String {
+    let mut line = json!({
+        "stream": stream, "length": data.len(), "content-type": "text/plain",
+        "producer-id": "p", "producer-epoch": 0, "producer-seq": sequence,
+    });
+    line.as_object_mut().unwrap().extend(extra_fields.as_object().cloned().unwrap_or_default());
+    format!("{line}\n{data}")
+}
+
+/// Returns the results by index.
+async fn send_batch(client: &Client, items: &[String]) -> Vec<Value> {
+    let reply = client.send("POST", "/v1/batch", &[], items.join("\r\n")).await;
+    assert_eq!((reply.get_status(), reply.get_header("content-type")), (200, Some("application/x-ndjson")));
+    let body = reply.read_body().await;
+    let mut results: Vec<Value> =
+        str::from_utf8(&body).unwrap().lines().map(|line| line.parse().unwrap()).collect();
+    results.sort_by_key(|result| result["index"].as_u64());
+    assert!(results.iter().map(|result| result["index"].as_u64().unwrap()).eq(0..items.len() as u64));
+    results
+}
+
+fn summarize_result(result: &Value) -> String {
+    let offset = result["stream-next-offset"].as_str().map(|token| token[17..].trim_start_matches('0'));
+    format!("{} {}", result["status"], result["problem"]["code"].as_str().or(offset).unwrap())
+}
+
+#[test]
+fn give_each_item_its_own_result() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("a%20%25", &[TEXT], "").await;
+        client.create_stream("json", &[JSON], "").await;
+        let items = [
+            encode_item("a %", 0, " x\n", Value::Null),
+            encode_item("missing", 0, "x", Value::Null),
+            encode_item("a %", 1, "yz", json!({"producer-seq": "1", "stream-closed": true})),
+            encode_item("json", 0, "[1,2]", json!({"content-type": "application/json"})),
+            encode_item("json", 1, "x", json!({"producer-id": "a\nb"})),
+            encode_item("json", 1, "x", json!({"producer-seq": -1})),
+            encode_item("", 0, "x", Value::Null),
+            encode_item("a %", 2, "late", Value::Null),
+        ];
+        let errors = ["404 stream_not_found", "400 invalid_header", "400 invalid_name", "409 stream_closed"];
+        // The second round is a retry, over HTTP/1.1.
+        for (client, status) in [(&client, 200), (&server.create_http1_client(), 204)] {
+            let results = send_batch(client, &items).await;
+            let [first, second, third] = [3, 5, 4].map(|offset| format!("{status} {offset}"));
+            let expected = [&first, errors[0], &second, &third, errors[1], errors[1], errors[2], errors[3]];
+            assert_eq!(results.iter().map(summarize_result).collect::<Vec<_>>(), expected);
+            assert_eq!(results[2]["stream-closed"], "true");
+        }
+        assert_eq!(client.send_get("a%20%25").await.read_body().await, " x\nyz");
+        assert_eq!(client.send_get("json").await.read_body().await, "[1,2]");
+
+        server.refusal.set(Some(Refusal::HotBudgetExhausted));
+        let results = send_batch(&client, &items[..1]).await;
+        assert_eq!((&results[0]["status"], &results[0]["retry-after"]), (&json!(503), &json!("1")));
+    });
+}
+
+#[test]
+fn store_nothing_from_malformed_batch() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "").await;
+        let valid = encode_item("s", 0, "x", Value::Null);
+        for suffix in [
+            "surplus".to_owned(),
+            encode_item("s", 1, "x", json!({"length": 2})),
+            encode_item("s", 1, "x", json!({"producer_id": "q"})),
+        ] {
+            let reply = client.send("POST", "/v1/batch", &[], format!("{valid}{suffix}")).await;
+            reply.assert_problem(400, "invalid_batch").await;
+        }
+        client.send("POST", "/v1/batch", &[], "").await.assert_problem(400, "invalid_batch").await;
+        let too_many = valid.repeat(MAX_BATCH_ITEM_COUNT + 1);
+        client.send("POST", "/v1/batch", &[], too_many).await.assert_problem(413, "body_too_large").await;
+        assert_eq!(client.send_get("s").await.get_next_offset(), 0);
+
+        let items: Vec<_> =
+            (0..MAX_BATCH_ITEM_COUNT as u64).map(|index| encode_item("s", index, "x", Value::Null)).collect();
+        assert_eq!(summarize_result(send_batch(&client, &items).await.last().unwrap()), "200 1000");
+    });
+}
