@@ -12,6 +12,7 @@ use tailwater_replication::{
 use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
 use tailwater_types::Trust;
 
+use crate::cluster::RejoinProgress;
 use crate::identity::Identity;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
@@ -119,6 +120,9 @@ impl Node {
         replay_result?;
 
         let trust = self.decide_trust(identity, &outcome);
+        if trust != Trust::Verified {
+            *self.cluster.rejoin_progress.lock() = RejoinProgress::AwaitingCoordinator;
+        }
         let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
         tracing::info!(
             ?trust,

@@ -30,11 +30,13 @@ pub struct PlannerConfig {
     pub repair_timeout: Duration,
     /// Most moves in which one node sends or receives a replica. Repairs may use twice as many.
     pub move_concurrency: usize,
+    /// Whether preferred leaders follow the measured load.
+    pub balances_leaders: bool,
 }
 
 impl Default for PlannerConfig {
     fn default() -> Self {
-        Self { repair_timeout: Duration::from_secs(300), move_concurrency: 32 }
+        Self { repair_timeout: Duration::from_secs(300), move_concurrency: 32, balances_leaders: true }
     }
 }
 
@@ -109,7 +111,7 @@ impl Planner {
         } else {
             self.pending_group_count = None;
         }
-        if now >= self.next_balance_at {
+        if self.config.balances_leaders && now >= self.next_balance_at {
             self.next_balance_at = now + LEADER_BALANCE_INTERVAL;
             self.balancer.plan_transfers(map, &self.observations, now, &mut changes);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tailwater_raft::get_members;
+use tailwater_raft::{get_members, is_voter};
 use tailwater_types::{GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
@@ -17,8 +17,10 @@ const TRANSFERS_PER_TICK: usize = 8;
 const SUBSCRIBER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node with subscriptions is probed after this much silence.
 const SUBSCRIBER_PROBE_DELAY: Duration = Duration::from_secs(8);
-/// A node loses its subscriptions after this much silence.
-const SUBSCRIBER_TIMEOUT: Duration = Duration::from_secs(15);
+/// With many subscribed nodes, the delay is this long for each, which bounds the rate of probes.
+const SUBSCRIBER_PROBE_SPACING: Duration = Duration::from_millis(20);
+/// A node loses its subscriptions once it has been probed for this long.
+const SUBSCRIBER_PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// Detects a stalled disk without a WAL sync. A router sends no write while its search for the
 /// leader, which is a read, waits for a row.
@@ -54,6 +56,8 @@ pub(crate) struct Liveness {
     next_subscriber_check_at: Duration,
     /// The other members and the leaders of all groups.
     replication_peers: BTreeSet<NodeId>,
+    /// Whether any of them votes. A learner may not know this node yet, and then sends it no heartbeat.
+    has_voting_peer: bool,
     pub(crate) are_peers_outdated: bool,
     /// Whether the node declined leadership in the previous tick.
     declined_leadership: bool,
@@ -69,6 +73,7 @@ impl Liveness {
             next_heartbeat_at: now,
             next_subscriber_check_at: now,
             replication_peers: BTreeSet::new(),
+            has_voting_peer: false,
             are_peers_outdated: true,
             declined_leadership: false,
             pending_targets: FxHashMap::default(),
@@ -100,7 +105,7 @@ impl Shard {
             self.send_heartbeats(wall_time);
             self.relieve_log_pressure();
         }
-        let local_time = self.liveness.replication_peers.is_empty().then(|| get_local_time(wall_time));
+        let local_time = (!self.liveness.has_voting_peer).then(|| get_local_time(wall_time));
         self.context.time =
             self.context.peers.estimate_time(now, wall_time).or(local_time).or(self.context.time);
         if now >= self.liveness.next_subscriber_check_at {
@@ -153,8 +158,15 @@ impl Shard {
         liveness.next_heartbeat_at = context.now + NODE_HEARTBEAT_INTERVAL - crate::TICK_INTERVAL / 2;
         if std::mem::take(&mut liveness.are_peers_outdated) {
             liveness.replication_peers.clear();
+            liveness.has_voting_peer = false;
             for replica in self.groups.iter().map(|group| &group.replica) {
-                let members = get_members(replica.get_log().get_membership());
+                let membership = replica.get_log().get_membership();
+                let members = get_members(membership);
+                let is_voting_peer =
+                    |&node: &NodeId| node != context.config.node_id && is_voter(membership, node);
+                liveness.has_voting_peer |=
+                    replica.get_leader().iter().any(|&node| node != context.config.node_id)
+                        || members.iter().any(is_voting_peer);
                 liveness.replication_peers.extend(members.into_iter().chain(replica.get_leader()));
             }
             liveness.replication_peers.remove(&context.config.node_id);
@@ -176,13 +188,14 @@ impl Shard {
     fn check_subscribers(&mut self) {
         let (now, own_node) = (self.context.now, self.context.config.node_id);
         self.liveness.next_subscriber_check_at = now + SUBSCRIBER_CHECK_INTERVAL;
-        for node in
-            self.context.subscriber_counts.iter_nodes().filter(|&node| node != own_node).collect::<Vec<_>>()
-        {
+        let nodes: Vec<_> =
+            self.context.subscriber_counts.iter_nodes().filter(|&node| node != own_node).collect();
+        let probe_delay = SUBSCRIBER_PROBE_DELAY.max(SUBSCRIBER_PROBE_SPACING * nodes.len() as u32);
+        for node in nodes {
             let silence = self.context.peers.get_silence(node, now);
-            if silence > SUBSCRIBER_TIMEOUT {
+            if silence > probe_delay + SUBSCRIBER_PROBE_TIMEOUT {
                 self.drop_subscriber(node);
-            } else if silence > SUBSCRIBER_PROBE_DELAY {
+            } else if silence > probe_delay {
                 self.context.messages.push((node, Message::Ping { worker: self.context.config.worker }));
             }
         }

@@ -50,7 +50,7 @@ impl Router {
     pub fn receive(&mut self, sender: NodeId, message: Message, now: Duration) {
         self.advance_clock(now);
         let requests = &mut self.tails.requests;
-        requests.peers.record_message(sender, requests.now);
+        requests.peers.record_message(sender, matches!(message, Message::Pong { .. }), requests.now);
         match message {
             Message::Reply { request_id, reply, .. } => requests.receive_reply(sender, request_id, reply),
             Message::Push { group, stream_id, event, .. } => {

@@ -127,6 +127,7 @@ impl Settings {
                 move_concurrency: values
                     .take("cluster.move_concurrency")?
                     .unwrap_or(planner.move_concurrency),
+                ..planner
             },
             hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
             flush_interval: values.take_duration("tiering.flush_interval", 60)?,

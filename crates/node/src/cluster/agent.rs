@@ -80,6 +80,9 @@ impl Node {
             self.install_map(CachedMap::new(map));
         }
         let is_from_coordinator = coordinator.is_some() && coordinator == source;
+        if is_from_coordinator && !has_gap {
+            self.confirm_map();
+        }
         if is_from_coordinator || (coordinator.is_some() && known_coordinator.is_none()) {
             let mut hint = self.cluster.hint.lock();
             let is_new = std::mem::replace(&mut hint.node, coordinator) != coordinator;

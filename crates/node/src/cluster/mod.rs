@@ -22,6 +22,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::Instant;
 
 pub(crate) use self::map_cache::CachedMap;
+pub(crate) use self::report::RejoinProgress;
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};
 use crate::dispatch::SERVICE_WORKER;
 use crate::mailbox::Event;
@@ -64,6 +65,7 @@ pub(crate) struct ClusterState {
     map_changed: Notify,
     hint: Mutex<CoordinatorHint>,
     report_requested: Notify,
+    pub rejoin_progress: Mutex<RejoinProgress>,
     load_meter: Mutex<report::LoadMeter>,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,

@@ -1,9 +1,9 @@
 //! Describes this node and the groups that it leads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tailwater_placement::{ClusterMap, GroupReport, MemberState, NodeReport, NodeUsage};
+use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
 use tailwater_replication::GroupStatus;
 use tailwater_types::{GroupId, NodeId, Trust};
 use tokio::time::Instant;
@@ -40,6 +40,16 @@ impl LoadMeter {
     fn get_load(&self, group: GroupId) -> u32 {
         self.groups.get(&group).map_or(0, |&(_, rate)| rate)
     }
+}
+
+/// How far a node that started with an untrusted disk has come. Its cached map may be as old as the disk.
+#[derive(Default)]
+pub(crate) enum RejoinProgress {
+    #[default]
+    Finished,
+    AwaitingCoordinator,
+    /// The groups, moving or not, in which the node may be a voter that has lost its data.
+    Verifying(BTreeSet<GroupId>),
 }
 
 /// One shard's share of a report.
@@ -80,12 +90,39 @@ fn describe_group(leader: NodeId, status: GroupStatus, load: u32) -> GroupReport
 }
 
 impl Node {
-    /// Replicas that a move adds or removes do not count, so rebalancing leaves a node ready.
+    /// Records that the current map is as new as the coordinator's.
+    pub(super) fn confirm_map(&self) {
+        let mut progress = self.cluster.rejoin_progress.lock();
+        if matches!(*progress, RejoinProgress::AwaitingCoordinator) {
+            let map = self.get_map();
+            let groups = map
+                .iter_groups()
+                .filter(|(_, placement)| placement.list_nodes().contains(&self.config.node_id));
+            *progress = RejoinProgress::Verifying(groups.map(|(group, _)| group).collect());
+        }
+    }
+
+    /// Replicas that a later move adds or removes do not count, so rebalancing leaves a node ready.
     fn count_missing_voters(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> usize {
-        let is_expected = |group: &GroupId| map.get_group(*group).is_lasting_voter(self.config.node_id);
-        let verified_groups = summaries.iter().flat_map(|summary| summary.verified_groups.iter().copied());
-        map.iter_groups().map(|(group, _)| group).filter(is_expected).count()
-            - verified_groups.filter(is_expected).count()
+        let node_id = self.config.node_id;
+        let mut is_verified = vec![false; map.groups.len()];
+        for group in summaries.iter().flat_map(|summary| &summary.verified_groups) {
+            is_verified[group.0 as usize] = true;
+        }
+        let is_missing = |(group, placement): &(GroupId, &GroupPlacement)| {
+            !is_verified[group.0 as usize] && placement.is_lasting_voter(node_id)
+        };
+        let missing_count = map.iter_groups().filter(is_missing).count();
+        match &mut *self.cluster.rejoin_progress.lock() {
+            RejoinProgress::Finished => missing_count,
+            RejoinProgress::AwaitingCoordinator => missing_count.max(1),
+            RejoinProgress::Verifying(groups) => {
+                groups.retain(|&group| {
+                    !is_verified[group.0 as usize] && map.get_group(group).list_nodes().contains(&node_id)
+                });
+                missing_count.max(groups.len())
+            }
+        }
     }
 
     /// Returns the number of groups in which this recovered node should be a verified voter, and is not.

@@ -9,6 +9,10 @@ use crate::config::Millis;
 const PING_INTERVAL: Millis = 200;
 /// A node in use that has sent nothing for this long is treated as failed.
 const SILENCE_TIMEOUT: Millis = 700;
+/// A node that only holds subscriptions is idle once it has sent nothing but pongs for this long.
+const IDLE_DELAY: Millis = 2_000;
+/// All idle nodes together get one ping in this time, so the cost does not grow with the cluster.
+const IDLE_PING_SPACING: Millis = 10;
 /// A node with subscriptions is pinged at this interval even while it sends messages.
 const KEEPALIVE_INTERVAL: Millis = 4_000;
 
@@ -19,6 +23,10 @@ struct Peer {
     /// The node's last message or the start of its current use, whichever is later.
     quiet_since: Millis,
     last_ping_time: Millis,
+    /// The first ping since `quiet_since`.
+    unanswered_since: Option<Millis>,
+    /// The node's last reply or push.
+    last_activity_time: Millis,
     run_id: Option<RunId>,
     /// Whether the node has failed and sent nothing since.
     is_suspect: bool,
@@ -27,6 +35,14 @@ struct Peer {
 impl Peer {
     fn is_in_use(&self) -> bool {
         self.attempt_count + self.subscription_count > 0
+    }
+
+    fn is_idle(&self, now: Millis) -> bool {
+        self.attempt_count == 0 && self.subscription_count > 0 && now - self.last_activity_time >= IDLE_DELAY
+    }
+
+    fn restart_silence(&mut self, now: Millis) {
+        (self.quiet_since, self.unanswered_since) = (now, None);
     }
 }
 
@@ -46,7 +62,7 @@ impl Peers {
     fn begin_use(&mut self, node: NodeId, now: Millis) -> &mut Peer {
         let peer = self.peers.entry(node).or_default();
         if !peer.is_in_use() {
-            peer.quiet_since = now;
+            peer.restart_silence(now);
         }
         peer
     }
@@ -71,9 +87,12 @@ impl Peers {
         self.get_used_peer(node).subscription_count -= count;
     }
 
-    pub fn record_message(&mut self, node: NodeId, now: Millis) {
+    pub fn record_message(&mut self, node: NodeId, is_pong: bool, now: Millis) {
         let peer = self.peers.entry(node).or_default();
-        peer.quiet_since = now;
+        if !is_pong {
+            peer.last_activity_time = now;
+        }
+        peer.restart_silence(now);
         peer.is_suspect = false;
     }
 
@@ -84,7 +103,7 @@ impl Peers {
 
     pub fn record_failure(&mut self, node: NodeId, now: Millis) {
         let peer = self.peers.entry(node).or_default();
-        peer.quiet_since = now;
+        peer.restart_silence(now);
         peer.is_suspect = true;
         peer.run_id = None;
     }
@@ -100,17 +119,49 @@ impl Peers {
     /// `local_node` gets keepalives, but is never silent.
     pub fn check_liveness(&mut self, local_node: NodeId, now: Millis) -> LivenessCheck {
         let mut check = LivenessCheck::default();
+        let idle_count = self.peers.values().filter(|peer| peer.is_idle(now)).count() as Millis;
+        let idle_interval = PING_INTERVAL.max(idle_count * IDLE_PING_SPACING);
         for (&node, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_in_use()) {
             let quiet_time = if node == local_node { 0 } else { now - peer.quiet_since };
             let time_since_ping = now - peer.last_ping_time;
-            let needs_keepalive = peer.subscription_count > 0 && time_since_ping >= KEEPALIVE_INTERVAL;
-            if quiet_time >= SILENCE_TIMEOUT {
+            let interval = if peer.is_idle(now) { idle_interval } else { PING_INTERVAL };
+            let needs_keepalive =
+                peer.subscription_count > 0 && time_since_ping >= KEEPALIVE_INTERVAL.max(interval);
+            let is_unanswered =
+                peer.unanswered_since.is_some_and(|time| now - time >= SILENCE_TIMEOUT - PING_INTERVAL);
+            if quiet_time >= SILENCE_TIMEOUT && is_unanswered {
                 check.silent_nodes.push(node);
-            } else if needs_keepalive || quiet_time.min(time_since_ping) >= PING_INTERVAL {
+            } else if needs_keepalive || quiet_time.min(time_since_ping) >= interval {
                 peer.last_ping_time = now;
+                peer.unanswered_since.get_or_insert(now);
                 check.nodes_to_ping.push(node);
             }
         }
         check
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bound_pings_to_idle_nodes_and_still_detect_silence() {
+        let (mut peers, local_node, silent_node) = (Peers::default(), NodeId(0), NodeId(7));
+        (1..=1000).for_each(|id| peers.add_subscription(NodeId(id), 0));
+        let (mut ping_count, mut silent_nodes) = (0, Vec::new());
+        for now in (0..65_000).step_by(20) {
+            let check = peers.check_liveness(local_node, now);
+            ping_count += if now >= 5_000 { check.nodes_to_ping.len() } else { 0 };
+            for node in check.nodes_to_ping.into_iter().filter(|&node| node != silent_node || now < 50_000) {
+                peers.record_message(node, true, now);
+            }
+            for node in check.silent_nodes {
+                peers.remove_subscriptions(node, 1);
+                silent_nodes.push(node);
+            }
+        }
+        assert!(ping_count <= 6_100, "{ping_count} pings in 60 s");
+        assert_eq!(silent_nodes, [silent_node]);
     }
 }

@@ -28,8 +28,10 @@ struct Progress {
 }
 
 pub(super) async fn run_fan_out() {
-    let cluster =
-        Cluster::found(Settings { max_record_bytes: 16 << 10, ..Settings::create_production_like() }).await;
+    let mut settings = Settings { max_record_bytes: 16 << 10, ..Settings::create_production_like() };
+    // Without deliberate transfers, every change of a term is an election.
+    settings.node.tuning.planner.balances_leaders = false;
+    let cluster = Cluster::found(settings).await;
     let (stream, client) = (cluster.add_stream(Expiry::Retention, false), Client::new(&cluster));
     let append = async || append_record(&client, &stream).await;
     retry_until_answered("availability", &stream, RECOVERY_TIMEOUT, append).await;
