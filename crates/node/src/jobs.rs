@@ -61,6 +61,7 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
             Job::FetchSnapshot { group, source, .. } => {
                 drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot { group, source }));
             }
+            Job::CancelSnapshotFetches { source } => shared.snapshots.cancel_fetches(source),
             Job::RequestCheckpoint => shared.checkpoints.request_now(),
             Job::ReportProposal { proposal_id, result } => {
                 context.proposals.report_result(proposal_id, result)

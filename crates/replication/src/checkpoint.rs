@@ -148,7 +148,7 @@ impl Shard {
         snapshot: Option<(&[u8], Option<GroupHeader>)>,
     ) -> bool {
         let Some(group) = self.groups.get_ready(group) else { return false };
-        group.is_fetching_snapshot = false;
+        group.snapshot_source = None;
         let Some((raft_state, header)) = snapshot.filter(|_| group.replacement.is_none()) else {
             return false;
         };

@@ -41,8 +41,9 @@ pub(crate) struct Context {
     /// further commits, so dropping entries cannot deadlock the group.
     pub(crate) is_backlogged: bool,
     pub(crate) now: Duration,
-    /// Absent until another node's clock is known, if the shard has replication peers.
-    pub(crate) time: Option<QuorumTime>,
+    /// The last estimate and when it was made. Absent until another node's clock is known, unless
+    /// this node is the only voter of a group.
+    pub(crate) time: Option<(QuorumTime, Duration)>,
     pub(crate) random: SmallRng,
     pub(crate) peers: PeerTable,
     pub(crate) machines: StateMachines,
@@ -130,7 +131,8 @@ pub(crate) struct Group {
     pub(crate) accounted_log_bytes: usize,
     /// The membership entry that the shard's set of heartbeat peers reflects.
     pub(crate) accounted_membership_index: LogIndex,
-    pub(crate) is_fetching_snapshot: bool,
+    /// The source of the snapshot fetch in progress.
+    pub(crate) snapshot_source: Option<NodeId>,
     pub(crate) repair: Option<Box<Repair>>,
     /// Whether the group is in the shard's list for the next flush.
     pub(crate) is_ready: bool,
@@ -161,7 +163,7 @@ impl Group {
             replacement: None,
             accounted_log_bytes: 0,
             accounted_membership_index: 0,
-            is_fetching_snapshot: false,
+            snapshot_source: None,
             repair: None,
             is_ready: false,
             is_changed: false,

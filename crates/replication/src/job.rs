@@ -47,6 +47,11 @@ pub enum Job {
         /// The index that the local replica has applied. Zero if its state is damaged.
         applied_index: LogIndex,
     },
+    /// Fail all snapshot fetches from `source`, which is down or has a stalled disk.
+    CancelSnapshotFetches {
+        /// The node.
+        source: NodeId,
+    },
     /// Start a checkpoint soon.
     RequestCheckpoint,
     /// Pass on the result of [`crate::Shard::propose`].

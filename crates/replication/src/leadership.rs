@@ -138,15 +138,27 @@ impl Group {
             && !self.is_leader_alive(now)
     }
 
-    pub(crate) fn fetch_snapshot(&mut self, source: NodeId, index: u64, context: &mut Context) {
-        if index > self.replica.get_commit_index() && !self.is_fetching_snapshot && !self.is_removed() {
-            self.is_fetching_snapshot = true;
-            context.jobs.push(Job::FetchSnapshot {
-                group: self.id,
-                source,
-                applied_index: if self.is_damaged(context.now) { 0 } else { self.applied_index },
-            });
+    /// Fetches a snapshot that includes `index`, from `leader` unless its files are damaged.
+    pub(crate) fn fetch_snapshot(&mut self, leader: NodeId, index: u64, context: &mut Context) {
+        if index <= self.replica.get_commit_index() || self.is_removed() {
+            return;
         }
+        match self.snapshot_source {
+            Some(source) if source != leader && !context.peers.is_responsive(source) => {
+                context.jobs.push(Job::CancelSnapshotFetches { source });
+            }
+            Some(_) => {}
+            None => {
+                let source = self.choose_snapshot_source(leader, context);
+                self.start_snapshot_fetch(source, context);
+            }
+        }
+    }
+
+    pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
+        self.snapshot_source = Some(source);
+        let applied_index = if self.is_damaged(context.now) { 0 } else { self.applied_index };
+        context.jobs.push(Job::FetchSnapshot { group: self.id, source, applied_index });
     }
 
     /// Runs when the replica has gained or lost leadership.

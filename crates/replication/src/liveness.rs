@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tailwater_raft::{get_members, is_voter};
+use tailwater_raft::{get_members, has_quorum};
 use tailwater_types::{GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
@@ -56,8 +56,8 @@ pub(crate) struct Liveness {
     next_subscriber_check_at: Duration,
     /// The other members and the leaders of all groups.
     replication_peers: BTreeSet<NodeId>,
-    /// Whether any of them votes. A learner may not know this node yet, and then sends it no heartbeat.
-    has_voting_peer: bool,
+    /// Whether some group has no other voter, so that it must work without another node's clock.
+    is_sole_voter: bool,
     pub(crate) are_peers_outdated: bool,
     /// Whether the node declined leadership in the previous tick.
     declined_leadership: bool,
@@ -73,7 +73,7 @@ impl Liveness {
             next_heartbeat_at: now,
             next_subscriber_check_at: now,
             replication_peers: BTreeSet::new(),
-            has_voting_peer: false,
+            is_sole_voter: false,
             are_peers_outdated: true,
             declined_leadership: false,
             pending_targets: FxHashMap::default(),
@@ -105,9 +105,10 @@ impl Shard {
             self.send_heartbeats(wall_time);
             self.relieve_log_pressure();
         }
-        let local_time = (!self.liveness.has_voting_peer).then(|| get_local_time(wall_time));
-        self.context.time =
-            self.context.peers.estimate_time(now, wall_time).or(local_time).or(self.context.time);
+        let local_time = self.liveness.is_sole_voter.then(|| get_local_time(wall_time));
+        if let Some(time) = self.context.peers.estimate_time(now, wall_time).or(local_time) {
+            self.context.time = Some((time, now));
+        }
         if now >= self.liveness.next_subscriber_check_at {
             self.check_subscribers();
         }
@@ -158,15 +159,11 @@ impl Shard {
         liveness.next_heartbeat_at = context.now + NODE_HEARTBEAT_INTERVAL - crate::TICK_INTERVAL / 2;
         if std::mem::take(&mut liveness.are_peers_outdated) {
             liveness.replication_peers.clear();
-            liveness.has_voting_peer = false;
+            liveness.is_sole_voter = false;
             for replica in self.groups.iter().map(|group| &group.replica) {
-                let membership = replica.get_log().get_membership();
+                let (membership, own_node) = (replica.get_log().get_membership(), context.config.node_id);
+                liveness.is_sole_voter |= has_quorum(membership, |node| node == own_node);
                 let members = get_members(membership);
-                let is_voting_peer =
-                    |&node: &NodeId| node != context.config.node_id && is_voter(membership, node);
-                liveness.has_voting_peer |=
-                    replica.get_leader().iter().any(|&node| node != context.config.node_id)
-                        || members.iter().any(is_voting_peer);
                 liveness.replication_peers.extend(members.into_iter().chain(replica.get_leader()));
             }
             liveness.replication_peers.remove(&context.config.node_id);

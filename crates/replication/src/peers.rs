@@ -89,6 +89,12 @@ impl PeerTable {
         self.get_live_peer(node).is_some()
     }
 
+    /// Returns whether `node` is up and does not report a stalled disk.
+    pub(crate) fn is_responsive(&self, node: NodeId) -> bool {
+        self.get_live_peer(node)
+            .is_some_and(|peer| peer.heartbeat.is_none_or(|(heartbeat, _)| !heartbeat.is_disk_stalled))
+    }
+
     pub(crate) fn get_silence(&self, node: NodeId, now: Duration) -> Duration {
         self.peers.get(&node).map_or(Duration::MAX, |peer| now.saturating_sub(peer.last_heard_at))
     }

@@ -6,12 +6,13 @@
 
 use std::time::Duration;
 
+use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 use tailwater_raft::{SavedReplica, get_members, has_quorum};
 use tailwater_types::{GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage};
 
+use crate::Shard;
 use crate::group::{Context, Group};
-use crate::{Job, Shard};
 
 /// How often the owner calls [`Shard::repair_replica`] for a damaged replica.
 pub const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
@@ -65,6 +66,18 @@ impl Group {
         peers
     }
 
+    /// A damaged leader cannot hand over leadership before enough followers have caught up.
+    pub(crate) fn choose_snapshot_source(&self, leader: NodeId, context: &mut Context) -> NodeId {
+        if !self.is_peer_damaged(leader, context.now) {
+            return leader;
+        }
+        let mut sources = self.list_intact_peers(context);
+        // A replica without a log knows no members.
+        sources.extend(self.target.voters.iter().copied().filter(|&node| node != context.config.node_id));
+        sources.push(leader);
+        *sources.choose(&mut context.random).expect("the leader is a source")
+    }
+
     fn attempt_repair(&mut self, context: &mut Context) {
         let (now, log) = (context.now, self.replica.get_log());
         let repair = self.repair.get_or_insert_default();
@@ -88,11 +101,12 @@ impl Group {
         self.expedite_leader_duties(now);
         // The first attempt only lets the peers write the checkpoint that later attempts fetch.
         let sources = self.list_intact_peers(context);
-        if attempt_index > 0 && !sources.is_empty() && !self.replica.is_leader() && !self.is_fetching_snapshot
+        if attempt_index > 0
+            && !sources.is_empty()
+            && !self.replica.is_leader()
+            && self.snapshot_source.is_none()
         {
-            self.is_fetching_snapshot = true;
-            let source = sources[attempt_index as usize % sources.len()];
-            context.jobs.push(Job::FetchSnapshot { group: self.id, source, applied_index: 0 });
+            self.start_snapshot_fetch(sources[attempt_index as usize % sources.len()], context);
         }
     }
 

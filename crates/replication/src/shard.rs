@@ -40,7 +40,10 @@ pub struct Shard {
 impl Context {
     /// Returns time zero, at which nothing expires, until a time is known. No replica campaigns before then.
     pub(crate) fn get_time(&self) -> QuorumTime {
-        self.time.unwrap_or_default()
+        let Some((time, estimated_at)) = self.time else { return QuorumTime::default() };
+        // After a pause, requests are handled before the next tick. A deadline must not start early.
+        let age_ms = self.now.saturating_sub(estimated_at).as_millis() as u64;
+        QuorumTime { spread_ms: time.spread_ms.saturating_add(age_ms), ..time }
     }
 }
 

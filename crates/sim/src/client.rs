@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::cluster::Cluster;
 use crate::environment::CORRUPT_GET_PATH;
+use crate::faults::DAMAGED_FILE_PATH;
 use crate::model::{REFUSAL, Stream};
 use crate::process::Process;
 use crate::random::{draw_element, draw_magnitude, draw_option, draw_range};
@@ -155,6 +156,7 @@ pub(crate) fn check_error(error: RouteError) {
         RouteError::Corrupt => "refused: corrupt",
         _ => "refused: no leader",
     });
-    let is_explained = error != RouteError::Corrupt || get_path_count(CORRUPT_GET_PATH) > 0;
+    let is_explained = error != RouteError::Corrupt
+        || get_path_count(CORRUPT_GET_PATH) + get_path_count(DAMAGED_FILE_PATH) > 0;
     verify!(crate::model::DURABILITY, is_explained, "stored bytes are corrupt, but no fault changed any");
 }

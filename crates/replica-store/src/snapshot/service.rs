@@ -37,8 +37,16 @@ pub(super) struct Context {
     fetch_permits: Semaphore,
     /// The page index that each transfer waits for.
     waiters: Mutex<BTreeMap<(NodeId, TransferId), Waiter>>,
+    /// How often the fetches from each source were cancelled.
+    cancellation_counts: Mutex<BTreeMap<NodeId, u64>>,
     /// When the bytes received so far are within `max_bytes_per_second`.
     pacing_deadline: Mutex<Option<Instant>>,
+}
+
+impl Context {
+    fn get_cancellation_count(&self, source: NodeId) -> u64 {
+        self.cancellation_counts.lock().get(&source).copied().unwrap_or(0)
+    }
 }
 
 struct Waiter {
@@ -75,6 +83,7 @@ impl SnapshotService {
             run_id,
             next_sequence: AtomicU64::new(0),
             waiters: Mutex::default(),
+            cancellation_counts: Mutex::default(),
             pacing_deadline: Mutex::default(),
         });
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
@@ -109,15 +118,22 @@ impl SnapshotService {
         self.context.waiters.lock().retain(|(source, _), _| *source != node);
     }
 
+    /// Fails the running and the queued fetches from `source`, each of which would wait for its own timeouts.
+    pub fn cancel_fetches(&self, source: NodeId) {
+        *self.context.cancellation_counts.lock().entry(source).or_default() += 1;
+        self.handle_link_reset(source);
+    }
+
     /// Copies the checkpoint of `group` that is the last one on `source` when the transfer starts.
     ///
     /// Dropping the future cancels the transfer and discards what it staged.
     pub async fn fetch(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
         let context = &*self.context;
+        let cancellation_count = context.get_cancellation_count(source);
         let _permit = context.fetch_permits.acquire().await.expect("fetch_permits is never closed");
         let deadline = Instant::now() + context.config.request_timeout;
         loop {
-            match Transfer::new(context, source).run(group).await {
+            match Transfer::new(context, source, cancellation_count).run(group).await {
                 Err(FetchError::Busy) if Instant::now() < deadline => sleep(BUSY_RETRY_DELAY).await,
                 result => return result,
             }
@@ -131,15 +147,17 @@ struct Transfer<'a> {
     source: NodeId,
     transfer_id: TransferId,
     page_index: u64,
+    /// The source's cancellation count when the fetch was queued.
+    cancellation_count: u64,
     /// Whether the source may hold a view for this transfer.
     is_open: bool,
 }
 
 impl<'a> Transfer<'a> {
-    fn new(context: &'a Context, source: NodeId) -> Self {
+    fn new(context: &'a Context, source: NodeId, cancellation_count: u64) -> Self {
         let sequence = context.next_sequence.fetch_add(1, Ordering::Relaxed);
         let transfer_id = TransferId { run_id: context.run_id, sequence };
-        Self { context, source, transfer_id, page_index: 0, is_open: true }
+        Self { context, source, transfer_id, page_index: 0, cancellation_count, is_open: true }
     }
 
     async fn run(mut self, group: GroupId) -> Result<StagedSnapshot, FetchError> {
@@ -181,6 +199,9 @@ impl<'a> Transfer<'a> {
     }
 
     async fn request(&self, request: Request) -> Result<Response, FetchError> {
+        if self.context.get_cancellation_count(self.source) != self.cancellation_count {
+            return Err(FetchError::Unreachable);
+        }
         let (sender, receiver) = oneshot::channel();
         let waiter = Waiter { page_index: self.page_index, sender };
         self.context.waiters.lock().insert((self.source, self.transfer_id), waiter);

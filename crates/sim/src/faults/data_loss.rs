@@ -11,6 +11,7 @@ use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_magnitude, draw_range};
 use crate::run_state::count_path;
 
+pub(crate) const DAMAGED_FILE_PATH: &str = "file damaged";
 const HOT_DIRECTORY: &str = "hot";
 
 /// Returns whether the fault model allows `machine` to lose synced data now.
@@ -99,7 +100,7 @@ fn damage_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
     let block_offset = draw_range(0..=last_offset) & !4095;
     let offset = last_offset.min(block_offset + draw_magnitude(0, 4095));
     tracing::info!(path, offset, "damaging");
-    count_path("file damaged");
+    count_path(DAMAGED_FILE_PATH);
     let result = if may_truncate && draw_chance(0.2) {
         file.set_length(offset).and_then(|()| file.sync())
     } else {
