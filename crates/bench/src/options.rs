@@ -130,6 +130,9 @@ pub struct WorkloadOptions {
     /// Unacknowledged appends per producer [default: 64 for zipf, otherwise 1]
     #[arg(long)]
     pub(crate) max_in_flight: Option<NonZeroU32>,
+    /// Send each thread's appends of this interval as one POST /v1/batch; the wait counts as latency
+    #[arg(long, value_parser = parse_duration)]
+    pub(crate) batch_interval: Option<Duration>,
     /// Fraction of chat responses whose reader disconnects once and resumes 0.1-1 s later
     #[arg(long, default_value_t = 0.1, value_parser = parse_ratio)]
     pub(crate) drop_ratio: f64,
@@ -248,6 +251,10 @@ impl WorkloadOptions {
         require(
             (1..=MAX_APPEND_BYTES).contains(&self.append_bytes.0),
             "--append-bytes must be 1 B to 64 MiB",
+        )?;
+        require(
+            self.batch_interval.is_none() || !self.content_type.contains(['"', '\\', '\t']),
+            "with --batch-interval, --content-type must not contain quotes, backslashes or tabs",
         )?;
         require(self.initial_bytes.0 <= MAX_APPEND_BYTES, "--initial-bytes must be at most 64 MiB")?;
         require((0.0..=4.0).contains(&self.zipf_exponent), "--zipf-exponent must be 0 to 4")?;

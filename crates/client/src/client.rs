@@ -8,11 +8,13 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use http::{StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Incoming;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tailwater_types::StreamName;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::batch::{BatchOutcome, BatchQueue};
 use crate::error::ClientError;
 use crate::message::{Request, Response};
 use crate::stream::Stream;
@@ -23,7 +25,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Above a server's largest page: 16 MiB, extended to the end of a message of up to 8 MiB.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
-/// Timeouts of a [`Client`].
+/// Settings of a [`Client`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ClientConfig {
     /// Time without progress after which an attempt fails. Must exceed the server's
@@ -31,11 +33,18 @@ pub struct ClientConfig {
     pub attempt_timeout: Duration,
     /// How long a request is retried after its first failure. Default: 60 s.
     pub retry_timeout: Duration,
+    /// Whether all requests to an endpoint share one HTTP/2 connection, which suits thousands of tails.
+    /// Off by default, because a proxy may not accept HTTP/2 without negotiation.
+    pub uses_http2: bool,
 }
 
 impl Default for ClientConfig {
     fn default() -> Self {
-        Self { attempt_timeout: Duration::from_secs(30), retry_timeout: Duration::from_secs(60) }
+        Self {
+            attempt_timeout: Duration::from_secs(30),
+            retry_timeout: Duration::from_secs(60),
+            uses_http2: false,
+        }
     }
 }
 
@@ -47,24 +56,27 @@ impl Default for ClientConfig {
 pub struct Client(Arc<ClientState>);
 
 #[derive(Debug)]
-struct ClientState {
+pub(crate) struct ClientState {
     pool: legacy::Client<HttpConnector, Full<Bytes>>,
     /// Base URLs without a trailing slash.
     endpoints: Vec<String>,
     endpoint_index: AtomicUsize,
     has_connected: AtomicBool,
-    config: ClientConfig,
+    /// One for each endpoint.
+    pub batch_queues: Vec<BatchQueue>,
+    pub config: ClientConfig,
 }
 
 /// A failed attempt that may be retried.
-struct AttemptFailure {
+#[derive(Debug, Clone)]
+pub(crate) struct AttemptFailure {
     cause: String,
     may_have_executed: bool,
     retry_delay: Option<Duration>,
 }
 
 impl AttemptFailure {
-    fn from_error(error: &(dyn Error + 'static), may_have_executed: bool) -> Self {
+    pub fn from_error(error: &(dyn Error + 'static), may_have_executed: bool) -> Self {
         let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
         Self { cause: root_cause.to_string(), may_have_executed, retry_delay: None }
     }
@@ -97,10 +109,20 @@ impl Client {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let pool =
-            legacy::Client::builder(TokioExecutor::new()).pool_timer(TokioTimer::new()).build(connector);
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .http2_only(config.uses_http2)
+            .build(connector);
         let (endpoint_index, has_connected) = Default::default();
-        Ok(Self(Arc::new(ClientState { pool, endpoints, endpoint_index, has_connected, config })))
+        let batch_queues = endpoints.iter().map(|_| BatchQueue::default()).collect();
+        Ok(Self(Arc::new(ClientState {
+            pool,
+            endpoints,
+            endpoint_index,
+            has_connected,
+            batch_queues,
+            config,
+        })))
     }
 
     /// Returns a handle for the stream `name`, which need not exist.
@@ -110,13 +132,19 @@ impl Client {
 
     /// Sends `request` until it gets a response that a retry would not change.
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
-        let state = &*self.0;
+        let state = &self.0;
         let mut index = state.endpoint_index.load(Ordering::Relaxed);
         let (mut failure_count, mut backoff) = (0, INITIAL_BACKOFF);
         let (mut first_failure_time, mut is_outcome_unknown) = (None, false);
         loop {
             let endpoint = &state.endpoints[index];
-            let failure = match state.send_attempt(build_http_request(endpoint, request)?).await {
+            let result = match state.send_in_batch(index, request).await {
+                BatchOutcome::Attempted(result) => result,
+                BatchOutcome::SendAlone(_on_response) => {
+                    state.send_alone(state.build_http_request(index, request)?).await
+                }
+            };
+            let failure = match result.and_then(check_retryable_status) {
                 Ok(response) => {
                     return Ok(Response { follows_unknown_outcome: is_outcome_unknown, ..response });
                 }
@@ -146,19 +174,44 @@ impl Client {
     }
 }
 
-fn build_http_request(endpoint: &str, request: &Request) -> Result<http::Request<Full<Bytes>>, ClientError> {
-    let url = format!("{endpoint}{}", request.target);
-    let mut http_request = http::Request::new(Full::new(request.body.clone()));
-    *http_request.uri_mut() = url
-        .parse()
-        .map_err(|error| ClientError::InvalidArgument(format!("URL {url:?} is invalid: {error}")))?;
-    *http_request.method_mut() = request.method.clone();
-    *http_request.headers_mut() = request.headers.clone();
-    Ok(http_request)
+/// Turns a response that a retry could change into a failure.
+fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
+    let may_have_executed = match response.status {
+        StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
+            false
+        }
+        StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => true,
+        _ => return Ok(response),
+    };
+    let cause = response.build_rejection().to_string();
+    Err(AttemptFailure { cause, may_have_executed, retry_delay: response.get_retry_delay() })
 }
 
 impl ClientState {
-    async fn send_attempt(&self, request: http::Request<Full<Bytes>>) -> Result<Response, AttemptFailure> {
+    pub fn build_http_request(
+        &self,
+        endpoint_index: usize,
+        request: &Request,
+    ) -> Result<http::Request<Full<Bytes>>, ClientError> {
+        let url = format!("{}{}", self.endpoints[endpoint_index], request.target);
+        let mut http_request = http::Request::new(Full::new(request.body.clone()));
+        *http_request.uri_mut() = url
+            .parse()
+            .map_err(|error| ClientError::InvalidArgument(format!("URL {url:?} is invalid: {error}")))?;
+        *http_request.method_mut() = request.method.clone();
+        *http_request.headers_mut() = request.headers.clone();
+        Ok(http_request)
+    }
+
+    async fn send_alone(&self, request: http::Request<Full<Bytes>>) -> Result<Response, AttemptFailure> {
+        self.receive_response(self.open_response(request).await?).await
+    }
+
+    /// Sends `request` and waits for the response's head.
+    pub async fn open_response(
+        &self,
+        request: http::Request<Full<Bytes>>,
+    ) -> Result<http::Response<Incoming>, AttemptFailure> {
         let result = timeout(self.config.attempt_timeout, self.pool.request(request)).await;
         if let Ok(Err(error)) = &result
             && error.is_connect()
@@ -167,23 +220,20 @@ impl ClientState {
         }
         self.has_connected.store(true, Ordering::Relaxed);
         let response = result.map_err(|error| AttemptFailure::from_error(&error, true))?;
-        let (head, body) = response.map_err(|error| AttemptFailure::from_error(&error, true))?.into_parts();
-        let body =
-            self.receive_body(body).await.map_err(|error| AttemptFailure::from_error(&*error, true))?;
-        let response =
-            Response { status: head.status, headers: head.headers, body, follows_unknown_outcome: false };
-        let may_have_executed = match response.status {
-            StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-                false
-            }
-            StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => true,
-            _ => return Ok(response),
-        };
-        let cause = response.build_rejection().to_string();
-        Err(AttemptFailure { cause, may_have_executed, retry_delay: response.get_retry_delay() })
+        response.map_err(|error| AttemptFailure::from_error(&error, true))
     }
 
-    async fn receive_body(&self, body: hyper::body::Incoming) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
+    pub async fn receive_response(
+        &self,
+        response: http::Response<Incoming>,
+    ) -> Result<Response, AttemptFailure> {
+        let (head, body) = response.into_parts();
+        let body =
+            self.receive_body(body).await.map_err(|error| AttemptFailure::from_error(&*error, true))?;
+        Ok(Response { status: head.status, headers: head.headers, body, follows_unknown_outcome: false })
+    }
+
+    async fn receive_body(&self, body: Incoming) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
         let mut body = Limited::new(body, MAX_RESPONSE_BYTES);
         let mut data = BytesMut::new();
         while let Some(frame) = timeout(self.config.attempt_timeout, body.frame()).await? {

@@ -1,7 +1,7 @@
 //! Rust client with an idempotent producer and a resuming reader.
 //!
 //! A [`Client`] retries every request across its endpoints, so callers see a pause instead of an error
-//! when a node fails. It needs a Tokio runtime.
+//! when a node fails. Concurrent appends, also to different streams, share requests. It needs a Tokio runtime.
 //!
 //! ```no_run
 //! use tailwater_client::{Client, ClientConfig, CloseReason, CreateOptions, ReadStart, StreamName};
@@ -23,6 +23,7 @@
 //! # }
 //! ```
 
+mod batch;
 mod client;
 mod error;
 mod message;

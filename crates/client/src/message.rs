@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use serde::Deserialize;
-use tailwater_types::{CloseReason, OffsetToken};
+use tailwater_types::{CloseReason, OffsetToken, StreamName};
 
 use crate::error::ClientError;
 
@@ -24,11 +24,19 @@ pub(crate) struct Request {
     pub target: String,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// The stream of an append, which may be sent in a batch.
+    pub append_target: Option<StreamName>,
 }
 
 impl Request {
     pub fn new(method: Method, target: &str) -> Self {
-        Self { method, target: target.to_owned(), headers: HeaderMap::new(), body: Bytes::new() }
+        Self {
+            method,
+            target: target.to_owned(),
+            headers: HeaderMap::new(),
+            body: Bytes::new(),
+            append_target: None,
+        }
     }
 
     pub fn set_header(&mut self, name: &'static str, value: impl Display) -> Result<(), ClientError> {
@@ -54,7 +62,7 @@ struct Problem {
 }
 
 /// A completely received response.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Response {
     pub status: StatusCode,
     pub headers: HeaderMap,

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
+use bytes::Bytes;
 use http::{Method, StatusCode};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tailwater_types::{CloseReason, Expiry, OffsetToken, ReadStart, StreamName};
@@ -47,6 +48,7 @@ pub struct StreamMetadata {
 #[derive(Debug, Clone)]
 pub struct Stream {
     client: Client,
+    name: StreamName,
     path: String,
 }
 
@@ -54,6 +56,7 @@ impl Stream {
     pub(crate) fn new(client: Client, name: &StreamName) -> Self {
         Self {
             client,
+            name: name.clone(),
             path: format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED_PATH_BYTES)),
         }
     }
@@ -122,6 +125,10 @@ impl Stream {
 
     pub(crate) fn build_request(&self, method: Method) -> Request {
         Request::new(method, &self.path)
+    }
+
+    pub(crate) fn build_append(&self, data: Bytes) -> Request {
+        Request { body: data, append_target: Some(self.name.clone()), ..self.build_request(Method::POST) }
     }
 
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {

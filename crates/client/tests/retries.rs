@@ -158,3 +158,40 @@ fn reject_invalid_endpoints() {
         assert!(matches!(Client::new(urls, ClientConfig::default()), Err(ClientError::InvalidArgument(_))));
     }
 }
+
+#[tokio::test]
+async fn batch_concurrent_appends_and_retry_them_separately() {
+    let build_line = |index, status, end| {
+        format!("{{\"index\":{index},\"status\":{status},\"stream-next-offset\":\"{}\"}}\n", build_token(end))
+    };
+    let rejection = r#"{"index":2,"status":409,"problem":{"code":"stream_closed","detail":"closed"}}"#;
+    // The response ends without a result for item 1.
+    let results = format!("{rejection}\n{}", build_line(0, 200, 1));
+    let (url, server) =
+        start_server(vec![build_response(200, 0, "", &results), build_response(204, 2, "", "")]).await;
+    let stream = get_stream(&[&url], ClientConfig::default());
+    let [mut first, mut second, mut third] =
+        ["p", "q", "r"].map(|id| Producer::new(stream.clone(), "text/plain".into(), id.into(), 0));
+    let results = tokio::join!(first.append_bytes("a"), second.append_bytes("b"), third.append_bytes("c"));
+    assert_eq!((results.0, results.1), (Ok(build_token(1)), Ok(build_token(2))));
+    assert!(matches!(results.2, Err(ClientError::Rejected { code, .. }) if code == "stream_closed"));
+    let requests = server.await.unwrap();
+    assert!(
+        requests[0].starts_with("POST /v1/batch ") && requests[0].contains("\"a/b ?é\",\"length\":1}\nb{")
+    );
+    assert!(requests[1].starts_with("POST /v1/stream/") && requests[1].contains("producer-id: q\r\n"));
+}
+
+#[tokio::test]
+async fn pipeline_appends_without_batch_endpoint_and_resend_after_gap() {
+    let statuses = [(404, 0), (200, 1), (409, 0), (200, 2)];
+    let (url, server) =
+        start_server(statuses.map(|(status, end)| build_response(status, end, "", "")).into()).await;
+    let mut producer = create_producer(&[&url], ClientConfig::default());
+    producer.submit_bytes("a").await.unwrap();
+    producer.submit_bytes("b").await.unwrap();
+    assert_eq!(producer.flush_appends().await, Ok(Some(build_token(2))));
+    let requests = server.await.unwrap();
+    assert!(requests[0].starts_with("POST /v1/batch "));
+    assert!(requests[3] == requests[2] && requests[3].contains("producer-seq: 1\r\n"));
+}

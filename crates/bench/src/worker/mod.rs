@@ -1,5 +1,6 @@
 //! One thread's event loop. All times are microseconds on the clock of [`Run::get_time`].
 
+mod batch;
 mod endpoints;
 mod phases;
 mod population;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use slab::Slab;
 
+use self::batch::{OpenBatch, SentBatch};
 use self::endpoints::EndpointState;
 use self::population::Population;
 use self::reader::Reader;
@@ -42,10 +44,11 @@ enum RequestKind {
     Write,
     Read,
     Probe,
+    Batch,
 }
 
-/// One attempt of a request. `index` selects a write, a reader or an endpoint, and `serial` tells the current
-/// attempt from earlier ones and from earlier users of that index.
+/// One attempt of a request. `index` selects a write, a reader, an endpoint or a batch, and `serial` tells
+/// the current attempt from earlier ones and from earlier users of that index.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Attempt {
     kind: RequestKind,
@@ -59,7 +62,8 @@ impl Attempt {
     }
 
     fn decode(id: RequestId) -> Self {
-        let kind = [RequestKind::Write, RequestKind::Read, RequestKind::Probe][id as usize & 3];
+        let kind =
+            [RequestKind::Write, RequestKind::Read, RequestKind::Probe, RequestKind::Batch][id as usize & 3];
         Self { kind, index: id as u32 >> 2, serial: (id >> 32) as u32 }
     }
 }
@@ -75,6 +79,7 @@ enum Timer {
         stream_index: u32,
     },
     HistoryRead,
+    SendBatch,
     DisconnectReaders,
     RetryWrite(Attempt),
     RetryRead(Attempt),
@@ -103,6 +108,8 @@ pub struct Worker<'a> {
     writes: Slab<Write>,
     /// Ordered by deadline, because all writes have the same timeout.
     write_deadlines: VecDeque<(u64, Attempt)>,
+    open_batch: OpenBatch,
+    sent_batches: Slab<SentBatch>,
     readers: Slab<Reader>,
     /// Readers that have not received their first response, or that read to the end and then stop.
     pending_reader_count: usize,
@@ -145,6 +152,8 @@ impl<'a> Worker<'a> {
             streams: Slab::new(),
             writes: Slab::new(),
             write_deadlines: VecDeque::new(),
+            open_batch: OpenBatch::default(),
+            sent_batches: Slab::new(),
             readers: Slab::new(),
             pending_reader_count: 0,
             stall_check_index: 0,
@@ -185,6 +194,7 @@ impl<'a> Worker<'a> {
             match attempt.kind {
                 RequestKind::Write => self.handle_write_event(attempt, event),
                 RequestKind::Read => self.handle_read_event(attempt, event, &batch.data),
+                RequestKind::Batch => self.handle_batch_event(attempt, event, &batch.data),
                 RequestKind::Probe => self.handle_probe_event(attempt, event),
             }
         }
@@ -214,6 +224,7 @@ impl<'a> Worker<'a> {
                     self.schedule_viral_append(stream_index as usize, time)
                 }
                 Timer::HistoryRead => self.schedule_history_read(time),
+                Timer::SendBatch => self.send_due_batch(time),
                 Timer::DisconnectReaders => self.disconnect_readers(time),
                 Timer::RetryWrite(attempt) => self.resend_write(attempt),
                 Timer::RetryRead(attempt) => self.resend_read(attempt),

@@ -1,5 +1,6 @@
 //! Stream creations and appends, with their retries.
 
+use super::batch::write_item;
 use super::stream::{Stream, get_traffic_report};
 use super::{Attempt, RequestKind, Timer, Worker};
 use crate::content::{mix_seed, write_record_header};
@@ -126,9 +127,21 @@ impl Worker<'_> {
             ("stream-closed", b"true"),
         ];
         let (id, headers) = (attempt.encode(), &headers[..header_count]);
+        self.write_deadlines.push_back((self.now + self.get_request_timeout(), attempt));
+        if method == "POST" && self.run.workload.batch_interval.is_some() {
+            let name = &path[self.run.client.path_prefix.trim_end_matches('/').len() + 1..];
+            write_item(name, headers, &self.body_buffer, &mut self.open_batch.body);
+            return self.add_to_batch(attempt);
+        }
+        let body = &self.body_buffer;
         let request = Request { id, method, path, headers, body, receive_mode: ReceiveMode::Normal };
         self.writes[write_index].handle = self.client.send(endpoint_index.into(), &request);
-        self.write_deadlines.push_back((self.now + self.get_request_timeout(), attempt));
+    }
+
+    pub(super) fn set_write_endpoint(&mut self, attempt: Attempt, endpoint_index: u16) {
+        if self.find_write(attempt).is_some() {
+            self.writes[attempt.index as usize].endpoint_index = endpoint_index;
+        }
     }
 
     fn find_write(&self, attempt: Attempt) -> Option<&Write> {

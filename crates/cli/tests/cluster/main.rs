@@ -2,6 +2,7 @@
 
 mod bad_requests;
 mod bad_startup;
+mod batches;
 mod catch_up;
 mod commands;
 mod dev;

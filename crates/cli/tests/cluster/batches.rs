@@ -1,0 +1,61 @@
+//! The batch endpoint, through the Rust client and the load generator.
+
+use std::process::Command;
+
+use futures::future::join_all;
+use tailwater_client::{Client, ClientConfig, CloseReason, CreateOptions, ReadStart, StreamName};
+use tailwater_testkit::{ClusterOptions, TestCluster};
+
+use crate::support::PROGRAM;
+
+const STREAM_COUNT: usize = 50;
+const APPEND_COUNT: usize = 100;
+
+fn list_urls(cluster: &TestCluster) -> Vec<String> {
+    (0..cluster.get_node_count()).map(|index| cluster.get_node_url(index).to_string()).collect()
+}
+
+#[test]
+fn store_pipelined_appends_once_and_in_order_through_node_failure() {
+    let mut cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let client =
+        Client::new(list_urls(&cluster), ClientConfig { uses_http2: true, ..ClientConfig::default() })
+            .unwrap();
+    let get_stream = |index| client.get_stream(&StreamName::parse(&format!("batch/{index} %")).unwrap());
+    let mut producers = runtime.block_on(join_all((0..STREAM_COUNT).map(async |index| {
+        get_stream(index).create(&CreateOptions::default()).await.unwrap();
+        get_stream(index).open_producer().await.unwrap()
+    })));
+    let mut submit_appends = |sequences: std::ops::Range<usize>| {
+        runtime.block_on(join_all(producers.iter_mut().enumerate().map(async |(index, producer)| {
+            for sequence in sequences.clone() {
+                producer.submit_bytes(format!("{index}:{sequence}\n")).await.unwrap();
+            }
+        })));
+    };
+    submit_appends(0..APPEND_COUNT - 10);
+    let [append_count, request_count] =
+        ["tailwater_appends_total", "tailwater_http_requests_total"].map(|name| cluster.get_metric(0, name));
+    assert!(request_count < append_count, "{request_count} requests carried {append_count} appends");
+    cluster.kill_node(0);
+    submit_appends(APPEND_COUNT - 10..APPEND_COUNT);
+
+    runtime.block_on(join_all(producers.iter_mut().enumerate().map(async |(index, producer)| {
+        let end = producer.append_and_close("", CloseReason::Completed).await.unwrap();
+        let expected: String = (0..APPEND_COUNT).map(|sequence| format!("{index}:{sequence}\n")).collect();
+        let page = get_stream(index).open_reader(ReadStart::Beginning).read_page().await.unwrap().unwrap();
+        assert_eq!((&page.data[..], end.offset), (expected.as_bytes(), expected.len() as u64));
+    })));
+}
+
+#[test]
+fn verify_batched_chat_traffic_with_bench() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let arguments =
+        "--rate 500 --warmup 0s --duration 2s --batch-interval 20ms --close-ratio 0.5 --read-back";
+    let mut command = Command::new(PROGRAM);
+    command.args(["bench", "--endpoint", &list_urls(&cluster).join(",")]).args(arguments.split(' '));
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
