@@ -93,6 +93,8 @@ pub struct Budgets {
     pub compaction_bytes: usize,
     /// Per node: cached object footers.
     pub footer_cache_bytes: usize,
+    /// Per node: cached blocks of objects.
+    pub object_cache_bytes: usize,
     /// Per worker: pages of stored reads in progress.
     pub stored_read_bytes: usize,
     /// Per worker: decoded rows.
@@ -124,7 +126,8 @@ impl NodeConfig {
             block_cache_bytes: get_node_share(10),
             upload_bytes: get_node_share(6),
             compaction_bytes: get_node_share(4),
-            footer_cache_bytes: get_node_share(2),
+            footer_cache_bytes: get_node_share(1),
+            object_cache_bytes: get_node_share(2),
             stored_read_bytes: get_message_share(4),
             row_cache_bytes: get_worker_share(14),
             log_bytes: get_message_share(12),

@@ -36,6 +36,11 @@ impl AddressBook {
         self.0.read().get(&node_id).cloned()
     }
 
+    /// Returns the addresses of all nodes but `own_id`.
+    pub(crate) fn list_peer_addresses(&self, own_id: NodeId) -> Vec<String> {
+        self.0.read().iter().filter(|(id, _)| **id != own_id).map(|(_, address)| address.clone()).collect()
+    }
+
     /// Sets the address of `node_id`.
     pub fn set_address(&self, node_id: NodeId, address: &str) {
         self.0.write().insert(node_id, address.to_owned());
@@ -71,6 +76,8 @@ pub(crate) enum ControlRequest {
     GetMapUpdate { cluster_id: ClusterId, base_version: MapVersion },
     /// Answered with a `Result<(), MemberChangeError>`.
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
+    /// Answered with whether the receiver can write to and read from the object store.
+    ProbeStore,
 }
 
 impl Node {
@@ -88,6 +95,7 @@ impl Node {
                 }
                 codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
             }
+            ControlRequest::ProbeStore => codec::encode(&self.probe_store_for_peer().await),
             ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
             ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),
             ControlRequest::GetMapUpdate { cluster_id, base_version } => {

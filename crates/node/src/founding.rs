@@ -12,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
-use tailwater_types::{ClusterId, NodeId, Priority};
+use tailwater_tiering::{CatalogError, find_restore_source};
+use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource};
 use tokio::time::sleep;
 
 use crate::cluster::CachedMap;
@@ -31,6 +32,9 @@ pub enum InitError {
     /// The parameters or the nodes' settings are invalid.
     #[error(transparent)]
     Invalid(#[from] DescriptorError),
+    /// The cluster to restore cannot be determined.
+    #[error(transparent)]
+    Source(#[from] CatalogError),
     /// A node already belongs to a cluster.
     #[error("node {node_id} already belongs to cluster {cluster_id}")]
     AlreadyInitialized {
@@ -57,10 +61,31 @@ impl Node {
         group_count: u32,
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
+        self.found_cluster(self.collect_empty_nodes().await?, group_count, replica_count, None).await
+    }
+
+    /// Like [`Self::initialize_cluster`], but the groups then restore themselves from the objects of
+    /// `source_id`, or of the only cluster in the bucket.
+    pub async fn restore_cluster(
+        &self,
+        source_id: Option<ClusterId>,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
         let nodes = self.collect_empty_nodes().await?;
+        let (source, group_count) = find_restore_source(&*self.environment.object_store, source_id).await?;
+        self.found_cluster(nodes, group_count, replica_count, Some(source)).await
+    }
+
+    async fn found_cluster(
+        &self,
+        nodes: Vec<NodeDescriptor>,
+        group_count: u32,
+        replica_count: Option<u8>,
+        restore_source: Option<RestoreSource>,
+    ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
         let cluster_id = ClusterId(self.generate_random_number());
-        let descriptor = ClusterDescriptor { cluster_id, group_count, replica_count, nodes };
+        let descriptor = ClusterDescriptor { cluster_id, group_count, replica_count, nodes, restore_source };
         descriptor.validate()?;
 
         let build_request =

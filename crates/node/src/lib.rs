@@ -26,6 +26,7 @@ mod recovery;
 mod repair;
 mod service;
 mod status;
+mod store_access;
 mod tiering_host;
 mod wal;
 mod worker;

@@ -18,6 +18,9 @@ use crate::tiering_host::WorkerTieringHost;
 use crate::wal::SharedWal;
 use crate::{Node, NodeError};
 
+/// History scans at this rate use about a quarter of a worker's core.
+const SCAN_BYTES_PER_WORKER_SECOND: u64 = 64 << 20;
+
 /// The state of a recovered node.
 pub(crate) struct Shared {
     pub store: Arc<ReplicaStore>,
@@ -33,6 +36,7 @@ pub(crate) struct Shared {
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
     pub declines_leadership: AtomicBool,
+    pub is_cut_off_from_store: AtomicBool,
 }
 
 enum Task {
@@ -74,6 +78,7 @@ impl Shared {
             is_disk_full: AtomicBool::new(false),
             disk_health: Default::default(),
             declines_leadership: AtomicBool::new(false),
+            is_cut_off_from_store: AtomicBool::new(false),
             cluster_messages,
             store,
             wal,
@@ -100,6 +105,10 @@ fn create_tiering_context(node: &Node, store: Arc<ReplicaStore>) -> Arc<TieringC
         lifecycle: node.config.lifecycle,
         compaction_budget_bytes: budgets.compaction_bytes,
         footer_cache_bytes: budgets.footer_cache_bytes,
+        block_cache_bytes: budgets.object_cache_bytes,
+        cold_read_bytes: budgets.stored_read_bytes / 8 * 7 * node.config.worker_count,
+        scan_bytes_per_second: SCAN_BYTES_PER_WORKER_SECOND * node.config.worker_count as u64,
+        restore_source: node.get_descriptor().and_then(|descriptor| descriptor.restore_source),
         seed: node.generate_random_number(),
         ..node.config.tuning.tiering.clone()
     };
@@ -143,7 +152,8 @@ impl Service {
             }
             Task::Cluster(inbox) => run_cluster_service(&node, inbox).await,
             Task::Tiering => {
-                run_tiering(WorkerTieringHost::new(&node, &shared), shared.tiering.clone()).await;
+                let tiering = run_tiering(WorkerTieringHost::new(&node, &shared), shared.tiering.clone());
+                futures::join!(tiering, node.watch_store_access(&shared));
                 Ok(())
             }
         }

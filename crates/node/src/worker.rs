@@ -104,6 +104,9 @@ impl Worker {
             worker: index,
             worker_count,
             group_count,
+            is_restored_cluster: node
+                .get_descriptor()
+                .is_some_and(|cluster| cluster.restore_source.is_some()),
             seed: shard_seed,
             row_cache_bytes: budgets.row_cache_bytes,
             log_cache_bytes: budgets.log_bytes,
@@ -170,6 +173,7 @@ impl Worker {
             is_disk_full,
             declines_leadership: is_disk_full
                 || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)
+                || self.shared.is_cut_off_from_store.load(Ordering::Relaxed)
                 || self.shared.declines_leadership.load(Ordering::Relaxed),
         });
         self.context.shard.tick(now, self.node.get_wall_time());

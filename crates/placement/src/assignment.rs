@@ -121,6 +121,7 @@ mod tests {
             address: String::new(),
         });
         ClusterDescriptor {
+            restore_source: None,
             cluster_id: ClusterId(1),
             group_count: 3072,
             replica_count,

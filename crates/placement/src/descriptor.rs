@@ -1,7 +1,7 @@
 //! The facts about a cluster that are fixed at its creation.
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, NodeId, RunId};
+use tailwater_types::{ClusterId, NodeId, RestoreSource, RunId};
 
 /// Most groups in one cluster.
 pub const MAX_GROUP_COUNT: u32 = 65_536;
@@ -30,6 +30,8 @@ pub struct ClusterDescriptor {
     pub replica_count: u8,
     /// The nodes, in ascending order of ID.
     pub nodes: Vec<NodeDescriptor>,
+    /// The lost cluster whose objects this one starts with, if any.
+    pub restore_source: Option<RestoreSource>,
 }
 
 /// Why a [`ClusterDescriptor`] is invalid.

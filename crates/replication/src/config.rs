@@ -36,6 +36,8 @@ pub struct ShardConfig {
     pub worker_count: usize,
     /// Number of groups that own streams. The metadata group has this ID, and higher ones are ignored.
     pub group_count: u32,
+    /// Whether each group refuses clients until it has been restored from a lost cluster's objects.
+    pub is_restored_cluster: bool,
     /// Seeds the timer jitter.
     pub seed: u64,
     /// Memory for clean rows.

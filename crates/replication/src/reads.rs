@@ -83,6 +83,10 @@ impl Group {
 
     /// Returns the read if it must wait for a row or for a command.
     fn serve_read(&mut self, mut read: PendingRead, context: &mut Context) -> Option<PendingRead> {
+        if context.is_restoring(self.id) {
+            context.send_reply(read.requester, Reply::Refused(Refusal::StorageUnavailable));
+            return None;
+        }
         match context.machines.plan_read(self.id, &read.request, context.get_time()) {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {

@@ -38,6 +38,14 @@ pub struct Shard {
 }
 
 impl Context {
+    /// Returns whether `group` lacks streams that a restore has yet to add.
+    #[inline]
+    pub(crate) fn is_restoring(&self, group: GroupId) -> bool {
+        self.config.is_restored_cluster
+            && group.0 < self.config.group_count
+            && self.machines.get_header(group).restore.used_epoch_count.is_none()
+    }
+
     /// Returns time zero, at which nothing expires, until a time is known. No replica campaigns before then.
     pub(crate) fn get_time(&self) -> QuorumTime {
         let Some((time, estimated_at)) = self.time else { return QuorumTime::default() };

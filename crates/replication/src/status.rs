@@ -51,7 +51,7 @@ pub struct GroupStatus {
     pub term: Term,
     /// The leader that the replica knows.
     pub leader: Option<NodeId>,
-    /// Whether the replica leads and has committed an entry of its term.
+    /// Whether the replica leads, has committed an entry of its term, and is not being restored.
     pub is_available: bool,
     /// The replica's trust.
     pub trust: Trust,
@@ -103,7 +103,7 @@ impl Shard {
             group: group.id,
             term: group.replica.get_term(),
             leader: group.replica.get_leader(),
-            is_available: group.replica.is_established_leader(),
+            is_available: group.replica.is_established_leader() && !self.context.is_restoring(group.id),
             trust: group.replica.get_hard_state().trust,
             membership: group.replica.get_log().get_membership().clone(),
             is_membership_committed: group.replica.get_log().get_membership_index()

@@ -73,7 +73,9 @@ impl Group {
             let membership = self.replica.get_log().get_membership();
             !context.peers.is_any_full() || has_quorum(membership, |node| !context.peers.is_full(node))
         };
-        if adds_data && (context.condition.is_full || !has_room()) {
+        if context.is_restoring(self.id) {
+            Some(Refusal::StorageUnavailable)
+        } else if adds_data && (context.condition.is_full || !has_room()) {
             Some(Refusal::HotBudgetExhausted)
         } else if context.is_overloaded || self.pending_bytes > MAX_PENDING_BYTES {
             Some(Refusal::Overloaded)

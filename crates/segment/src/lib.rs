@@ -16,10 +16,12 @@ mod merge;
 mod reader;
 mod record;
 mod rewrite;
+mod summary;
 mod writer;
 
 pub use error::SegmentError;
 pub use footer::{BlockSpan, FORMAT_VERSION, Footer, SegmentIdentity, TRAILER_BYTES};
 pub use merge::merge_runs;
 pub use rewrite::{Eraser, Erasure, ErasureScope, Merger, RewriteOutput, Rewriter, StoredSegment};
+pub use summary::RunScanner;
 pub use writer::{EncodedSegment, SegmentWriter, WriterOptions, encode_segment};

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_gateway::{AdminRequest, AdminResponse};
 use tailwater_node::{InitError, MemberChange, MemberChangeError};
+use tailwater_placement::ClusterDescriptor;
+use tailwater_tiering::CatalogError;
 use tailwater_types::NodeId;
 
 use crate::metrics::render_metrics;
@@ -22,6 +24,13 @@ const INIT_START_TIMEOUT: Duration = Duration::from_secs(10);
 #[serde(deny_unknown_fields)]
 struct InitRequest {
     groups: Option<u32>,
+    replicas: Option<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RestoreRequest {
+    from: Option<String>,
     replicas: Option<u8>,
 }
 
@@ -45,10 +54,18 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/init" if request.method == Method::POST => {
             initialize_cluster(&server, &request.body).await
         }
+        "/v1/cluster/restore" if request.method == Method::POST => {
+            restore_cluster(&server, &request.body).await
+        }
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
-        path @ ("/healthz" | "/readyz" | "/metrics" | "/v1/cluster/status" | "/v1/cluster/init") => {
+        path @ ("/healthz"
+        | "/readyz"
+        | "/metrics"
+        | "/v1/cluster/status"
+        | "/v1/cluster/init"
+        | "/v1/cluster/restore") => {
             build_problem(405, "method_not_allowed", format!("{path} does not support {}", request.method))
         }
         _ => return None,
@@ -81,11 +98,25 @@ async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         Ok(request) => request,
         Err(error) => return build_problem(400, "invalid_cluster", error),
     };
-    match server
-        .node
-        .initialize_cluster(request.groups.unwrap_or(DEFAULT_GROUP_COUNT), request.replicas)
-        .await
-    {
+    let group_count = request.groups.unwrap_or(DEFAULT_GROUP_COUNT);
+    describe_founding(server, server.node.initialize_cluster(group_count, request.replicas).await).await
+}
+
+async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
+    let request: RestoreRequest = match serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
+        Ok(request) => request,
+        Err(error) => return build_problem(400, "invalid_cluster", error),
+    };
+    match request.from.as_deref().map(str::parse).transpose() {
+        Ok(source_id) => {
+            describe_founding(server, server.node.restore_cluster(source_id, request.replicas).await).await
+        }
+        Err(error) => build_problem(400, "invalid_source", error),
+    }
+}
+
+async fn describe_founding(server: &Server, result: Result<ClusterDescriptor, InitError>) -> AdminResponse {
+    match result {
         Ok(descriptor) => {
             tokio::time::timeout(INIT_START_TIMEOUT, server.wait_for_workers()).await.ok();
             build_json(&json!({
@@ -95,6 +126,10 @@ async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
                 "node_count": descriptor.nodes.len(),
             }))
         }
+        Err(InitError::Source(error @ CatalogError::Unavailable(_))) => {
+            build_problem(503, "storage_unavailable", error)
+        }
+        Err(InitError::Source(error)) => build_problem(400, "invalid_source", error),
         Err(error @ InitError::Invalid(_)) => build_problem(400, "invalid_cluster", error),
         Err(error @ InitError::AlreadyInitialized { .. }) => build_problem(409, "already_initialized", error),
         Err(error @ InitError::SeedUnavailable { .. }) => build_problem(503, "seed_unavailable", error),

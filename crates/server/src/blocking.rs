@@ -19,6 +19,7 @@ pub(crate) struct ThreadPools {
     checkpoint: mpsc::Sender<Task>,
     background: mpsc::Sender<Task>,
     compaction: mpsc::Sender<Task>,
+    cold_read: mpsc::Sender<Task>,
 }
 
 impl ThreadPools {
@@ -27,6 +28,7 @@ impl ThreadPools {
             foreground: start_pool("read", (2 * worker_count).clamp(4, 32), 0)?,
             checkpoint: start_pool("checkpoint", 1, CHECKPOINT_NICENESS)?,
             background: start_pool("background", (worker_count / 2).clamp(2, 8), BACKGROUND_NICENESS)?,
+            cold_read: start_pool("cold-read", worker_count.div_ceil(2).min(8), BACKGROUND_NICENESS)?,
             compaction: start_pool("compaction", 1, BACKGROUND_NICENESS)?,
         })
     }
@@ -38,6 +40,7 @@ impl BlockingExecutor for ThreadPools {
             Priority::Foreground => &self.foreground,
             Priority::Checkpoint => &self.checkpoint,
             Priority::Background => &self.background,
+            Priority::ColdRead => &self.cold_read,
             Priority::Compaction => &self.compaction,
         };
         pool.send(task).expect("pool threads run until the pool is dropped");

@@ -8,6 +8,7 @@ use tailwater_types::{
 };
 
 use crate::manifest::Replacement;
+use crate::restore::RestoredRun;
 
 /// A replicated change to a group. Variants are encoded by position: add new ones at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +56,20 @@ pub enum Command {
     PurgeRows {
         /// The row keys.
         keys: Vec<Bytes>,
+    },
+    /// Indexes one run of a lost cluster's object. Accepted only if it is the next one.
+    RestoreRun(Box<RestoredRun>),
+    /// Adds the copy of a lost cluster's object to the manifest, after all of its runs.
+    RestoreObject {
+        /// The copy.
+        object: ObjectDescriptor,
+        /// The number of its runs.
+        run_count: u64,
+    },
+    /// Ends a restore, and so admits clients.
+    FinishRestore {
+        /// New stream IDs are above those of this many epochs.
+        used_epoch_count: u32,
     },
 }
 

@@ -89,6 +89,7 @@ impl Group {
         match command {
             Command::Stream(command) => _ = self.find_command_slots(cache, command),
             Command::Renew { name } | Command::Expire { name, .. } => _ = self.find_stream_slot(cache, name),
+            Command::RestoreRun(restored) => _ = self.find_stream_slot(cache, &restored.run.name),
             _ => {}
         }
     }
@@ -120,6 +121,18 @@ impl Group {
                 self.get_manifest().complete_deletions(*first_index, keys)
             }
             Command::PurgeRows { keys } => self.purge_rows(cache, keys),
+            Command::RestoreRun(restored) => {
+                return self.maintain_stream(cache, &restored.run.name, record.time, |change, row| {
+                    change.restore_run(row, restored)
+                });
+            }
+            Command::RestoreObject { object, run_count } => {
+                self.get_manifest().restore_object(object, *run_count, position.term)
+            }
+            Command::FinishRestore { used_epoch_count } => {
+                self.header.restore.used_epoch_count = Some(*used_epoch_count);
+                true
+            }
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
             Command::SetClusterMap(cluster_map) => {
                 self.header.cluster_map = cluster_map.clone();

@@ -7,6 +7,7 @@ use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{ObjectKey, SegmentId, StreamId, Term, UnixMillis};
 
 use crate::manifest::ErasureProgress;
+use crate::restore::RestoreProgress;
 
 /// Each epoch starts its stream IDs at a multiple of this number.
 const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
@@ -50,12 +51,15 @@ pub struct GroupHeader {
     pub removed_bytes: u64,
     /// The current erasure round.
     pub erasure: ErasureProgress,
+    /// The restore from a lost cluster.
+    pub restore: RestoreProgress,
 }
 
 impl GroupHeader {
     /// Returns a new stream ID that is above `floor` and above every earlier one.
     pub fn allocate_stream_id(&mut self, floor: StreamId) -> StreamId {
-        let epoch_base = u64::from(self.epoch) * STREAM_IDS_PER_EPOCH;
+        let used_epoch_count = self.restore.used_epoch_count.unwrap_or(0);
+        let epoch_base = (u64::from(used_epoch_count) + u64::from(self.epoch)) * STREAM_IDS_PER_EPOCH;
         let previous_id = self.last_stream_id.0.max(epoch_base).max(floor.0);
         assert!(previous_id < MAX_TOKEN_NUMBER, "no stream ID is left above {previous_id}");
         self.last_stream_id = StreamId(previous_id + 1);

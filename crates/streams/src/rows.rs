@@ -128,6 +128,26 @@ pub(crate) struct StreamRow {
 }
 
 impl StreamRow {
+    /// Returns an empty, open stream that no index lists yet.
+    pub fn new(stream_id: StreamId, content_type: ContentType, expiry: Expiry) -> Self {
+        Self {
+            stream_id,
+            content_type,
+            expiry,
+            lifecycle: Lifecycle::default(),
+            tail_offset: 0,
+            idle_deadline: 0,
+            indexed_time: 0,
+            stream_sequence: None,
+            extents: SegmentIndex::default(),
+            has_extent_pages: false,
+            producers: SmallVec::new(),
+            extension: None,
+            last_run_offset: None,
+            last_buffer: 0,
+        }
+    }
+
     pub fn get_info(&self) -> StreamInfo {
         StreamInfo {
             stream_id: self.stream_id,

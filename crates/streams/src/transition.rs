@@ -1,6 +1,5 @@
 //! The effect of one log entry on one stream: creation, trimming, deletion and expiry.
 
-use smallvec::SmallVec;
 use tailwater_types::{
     CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, QuorumTime, Rejection,
     StreamId, StreamName, TailEvent,
@@ -9,12 +8,11 @@ use tailwater_types::{
 use crate::buffer::GroupBuffers;
 use crate::changes::RowWrites;
 use crate::command::ApplyResult;
-use crate::descriptor::{Lifecycle, StreamDescriptor};
+use crate::descriptor::StreamDescriptor;
 use crate::extension::Extension;
 use crate::header::GroupHeader;
 use crate::keys;
 use crate::rows::{ContentType, Producer, StreamRow, Tombstone, TombstoneKind};
-use crate::segment_index::SegmentIndex;
 
 /// What each change adds to `open_byte_count`, so that changes without bytes also fill a segment.
 const CHANGE_OVERHEAD_BYTES: u64 = 8;
@@ -118,14 +116,19 @@ impl Transition<'_> {
     }
 
     fn start_run(&mut self, stream: &mut StreamRow, byte_count: usize) {
-        let segment_id = self.header.open_segment;
         self.header.open_since.get_or_insert(self.time.earliest);
+        self.add_extent(stream);
+        self.buffers.start_run(stream, self.name, self.header.open_segment, byte_count);
+    }
+
+    /// Records that the open segment holds `stream` from its tail.
+    pub fn add_extent(&mut self, stream: &mut StreamRow) {
+        let segment_id = self.header.open_segment;
         if let Some(page) = stream.extents.add_segment(stream.tail_offset, segment_id) {
             stream.has_extent_pages = true;
             let prefix = keys::build_extent_prefix(stream.stream_id);
             self.writes.put_row(&keys::build_page_key(prefix, page.end, segment_id), &page);
         }
-        self.buffers.start_run(stream, self.name, segment_id, byte_count);
     }
 
     fn create_stream(&mut self, create: &Create) -> StreamRow {
@@ -150,22 +153,7 @@ impl Transition<'_> {
     /// Returns a new, empty incarnation whose ID is above `floor`.
     pub fn build_row(&mut self, content_type: &str, expiry: Expiry, floor: StreamId) -> StreamRow {
         self.header.stream_count += 1;
-        StreamRow {
-            stream_id: self.allocate_stream_id(floor),
-            content_type: ContentType::new(content_type),
-            expiry,
-            lifecycle: Lifecycle::default(),
-            tail_offset: 0,
-            idle_deadline: 0,
-            indexed_time: 0,
-            stream_sequence: None,
-            extents: SegmentIndex::default(),
-            has_extent_pages: false,
-            producers: SmallVec::new(),
-            extension: None,
-            last_run_offset: None,
-            last_buffer: 0,
-        }
+        StreamRow::new(self.allocate_stream_id(floor), ContentType::new(content_type), expiry)
     }
 
     /// Starts the visible life of `stream` with its first own bytes.
@@ -205,23 +193,28 @@ impl Transition<'_> {
         }
         let mut stream = row.take().expect("only an existing stream is removed");
         self.record_change(&mut stream, &[]).is_deleted = true;
-        self.header.written_bytes += STREAM_OVERHEAD_BYTES;
-        let byte_count = stream.tail_offset - stream.lifecycle.start_offset + STREAM_OVERHEAD_BYTES;
-        let kind = TombstoneKind::Deleted { has_spilled_rows: stream.has_spilled_rows() };
-        self.add_tombstone(&stream, byte_count, kind);
-        self.writes.delete_row(&stream.build_expiry_key());
-        self.header.stream_count -= 1;
+        self.discard_stream(&stream);
         self.event = Some((stream.stream_id, TailEvent::Deleted));
         self.release_extension(stream)
     }
 
-    fn add_expiry_row(&mut self, stream: &mut StreamRow) {
+    /// Turns the stored bytes and rows of `stream`, which has left its row, into garbage.
+    pub fn discard_stream(&mut self, stream: &StreamRow) {
+        self.header.written_bytes += STREAM_OVERHEAD_BYTES;
+        let byte_count = stream.tail_offset - stream.lifecycle.start_offset + STREAM_OVERHEAD_BYTES;
+        let kind = TombstoneKind::Deleted { has_spilled_rows: stream.has_spilled_rows() };
+        self.add_tombstone(stream, byte_count, kind);
+        self.writes.delete_row(&stream.build_expiry_key());
+        self.header.stream_count -= 1;
+    }
+
+    pub fn add_expiry_row(&mut self, stream: &mut StreamRow) {
         stream.indexed_time = stream.get_index_time();
         self.writes.put_row(&stream.build_expiry_key(), self.name);
         self.is_row_changed = true;
     }
 
-    fn add_tombstone(&mut self, stream: &StreamRow, byte_count: u64, kind: TombstoneKind) {
+    pub fn add_tombstone(&mut self, stream: &StreamRow, byte_count: u64, kind: TombstoneKind) {
         let (segment_id, stream_id) = (self.header.open_segment, stream.stream_id);
         let extents = stream.extents.clone();
         let tombstone =

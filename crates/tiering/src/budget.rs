@@ -27,9 +27,17 @@ impl MemoryBudget {
 
     /// Waits for `byte_count` bytes. A request above the whole budget receives the whole budget.
     pub async fn reserve_bytes(&self, byte_count: usize) -> Reservation {
-        let permit_count = byte_count.div_ceil(PERMIT_BYTES).min(self.permit_count) as u32;
-        let permit = self.semaphore.clone().acquire_many_owned(permit_count).await;
+        let permit = self.semaphore.clone().acquire_many_owned(self.count_permits(byte_count)).await;
         Reservation(permit.expect("the semaphore is never closed"))
+    }
+
+    /// Like [`Self::reserve_bytes`], but returns `None` instead of waiting.
+    pub fn try_reserve_bytes(&self, byte_count: usize) -> Option<Reservation> {
+        self.semaphore.clone().try_acquire_many_owned(self.count_permits(byte_count)).ok().map(Reservation)
+    }
+
+    fn count_permits(&self, byte_count: usize) -> u32 {
+        byte_count.div_ceil(PERMIT_BYTES).min(self.permit_count) as u32
     }
 }
 
@@ -50,6 +58,10 @@ impl ConcurrencyLimit {
 
     pub async fn acquire_slot(&self) -> SemaphorePermit<'_> {
         self.0.acquire().await.expect("the semaphore is never closed")
+    }
+
+    pub fn try_acquire_slot(&self) -> Option<SemaphorePermit<'_>> {
+        self.0.try_acquire().ok()
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tailwater_replica_store::ReplicaStore;
-use tailwater_types::{BlockingExecutor, ClusterId};
+use tailwater_types::{BlockingExecutor, ClusterId, RestoreSource};
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
@@ -36,10 +36,21 @@ pub struct TieringConfig {
     pub max_merged_bytes: u64,
     /// Memory for cached object footers.
     pub footer_cache_bytes: usize,
+    /// Memory for cached, compressed blocks of objects.
+    pub block_cache_bytes: usize,
+    /// Cold reads are refused while their pages total this size, of which scans get half. Keeping it
+    /// below the shards' budget for stored reads leaves room for local reads while the store is slow.
+    pub cold_read_bytes: usize,
+    /// The rate of large cold pages, which limits the CPU time that history scans take from requests.
+    pub scan_bytes_per_second: u64,
+    /// Whether a slow GET is sent again. See journal/cold-reads.md for the gain and the cost.
+    pub hedges_gets: bool,
     /// Most GET requests in flight.
     pub max_concurrent_gets: usize,
     /// Deadline for fetching the cold part of one read, including queueing and retries.
     pub cold_read_timeout: Duration,
+    /// The cluster that this one is restored from, if any.
+    pub restore_source: Option<RestoreSource>,
     /// Seeds the jitter of retries. Should differ between nodes.
     pub seed: u64,
 }
@@ -55,8 +66,13 @@ impl Default for TieringConfig {
             compaction_budget_bytes: 64 << 20,
             max_merged_bytes: 16 << 20,
             footer_cache_bytes: 16 << 20,
+            block_cache_bytes: 32 << 20,
+            cold_read_bytes: 64 << 20,
+            scan_bytes_per_second: 128 << 20,
+            hedges_gets: true,
             max_concurrent_gets: 128,
             cold_read_timeout: Duration::from_secs(8),
+            restore_source: None,
             seed: 0,
         }
     }

@@ -13,6 +13,8 @@ pub enum Priority {
     Background,
     /// Row-store compaction. It has its own thread, because one step can take many seconds.
     Compaction,
+    /// Decoding of fetched objects. It yields to requests, and never delays a row load.
+    ColdRead,
 }
 
 /// A thread pool in production; a seeded scheduler in simulation.

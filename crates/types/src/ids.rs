@@ -50,6 +50,15 @@ pub type StreamOffset = u64;
 /// Wall-clock time in milliseconds since the Unix epoch.
 pub type UnixMillis = u64;
 
+impl std::str::FromStr for ClusterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        number.map(Self).ok_or("expected a cluster ID of 16 hexadecimal digits")
+    }
+}
+
 impl GroupId {
     /// Returns the worker that owns this group's replica on a node with `worker_count` workers.
     pub fn get_worker(self, worker_count: usize) -> WorkerIndex {

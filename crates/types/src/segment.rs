@@ -1,10 +1,12 @@
 //! The logical content of segments, and the names of objects.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
-use crate::{SegmentId, StreamId, StreamName, StreamOffset, Term};
+use crate::{ClusterId, SegmentId, StreamId, StreamName, StreamOffset, Term};
 
 /// The receipts of consecutive sequence numbers of one producer epoch on one stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,52 @@ pub struct StreamRun {
     /// The stream's configuration and lifecycle state at the end of the run, encoded by the state
     /// machine. It lets a cluster be rebuilt from objects alone. When runs merge, the last one wins.
     pub descriptor: Bytes,
+}
+
+/// A [`ReceiptRun`] with only its last receipt.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReceiptSummary {
+    /// `Producer-Id`.
+    pub producer_id: ByteString,
+    /// `Producer-Epoch`.
+    pub epoch: u64,
+    /// The sequence numbers. Not empty.
+    pub sequences: Range<u64>,
+    /// The stream position after the last append.
+    pub end_offset: StreamOffset,
+}
+
+/// A [`StreamRun`] without its bytes: what a restore needs to index it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunSummary {
+    /// The incarnation.
+    pub stream_id: StreamId,
+    /// The stream's name.
+    pub name: StreamName,
+    /// The positions of the run's bytes.
+    pub range: Range<StreamOffset>,
+    /// The run's receipts, or a prefix of a very long list.
+    pub receipts: Vec<ReceiptSummary>,
+    /// As in [`StreamRun::descriptor`].
+    pub descriptor: Bytes,
+}
+
+/// A lost cluster whose objects are still in the bucket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoreSource {
+    /// The cluster.
+    pub cluster_id: ClusterId,
+    /// The highest epoch in its object keys.
+    pub last_epoch: u32,
+    /// The epochs of the clusters that it was itself restored from.
+    pub inherited_epoch_count: u32,
+}
+
+impl RestoreSource {
+    /// Returns the number of epochs whose stream IDs clients may have seen.
+    pub fn count_used_epochs(self) -> u32 {
+        self.inherited_epoch_count.saturating_add(self.last_epoch).saturating_add(1)
+    }
 }
 
 /// The part of a segment that one replica saved in one checkpoint.

@@ -42,6 +42,19 @@ enum Operation {
         #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
         timeout: Duration,
     },
+    /// Create a cluster of the node and all its seeds, which must be empty, from a lost cluster's objects
+    Restore {
+        /// ID of the lost cluster [default: the only one in the bucket]
+        #[arg(long, value_name = "CLUSTER_ID")]
+        from: Option<String>,
+        /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
+        #[arg(long)]
+        replicas: Option<u8>,
+        /// How long to wait for the seeds to start. The restore itself has no time limit, and continues
+        /// if this command is interrupted
+        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+        timeout: Duration,
+    },
     /// Show the nodes, and the groups that are unavailable, under-replicated or moving
     Status {
         /// Print JSON
@@ -71,8 +84,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         Operation::Init { groups, replicas, timeout } => {
             let start_time = Instant::now();
             let is_expired = || start_time.elapsed() >= timeout;
-            client.initialize_cluster(groups, replicas, is_expired)?;
+            client.found_cluster("init", json!({ "groups": groups, "replicas": replicas }), is_expired)?;
             format_status(&client.wait_for_leaders(is_expired)?)
+        }
+        Operation::Restore { from, replicas, timeout } => {
+            let start_time = Instant::now();
+            let request = json!({ "from": from, "replicas": replicas });
+            client.found_cluster("restore", request, || start_time.elapsed() >= timeout)?;
+            eprintln!("Restoring. Each group becomes available when all of its objects are copied.");
+            format_status(&client.wait_for_leaders(|| false)?)
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
@@ -95,14 +115,14 @@ struct ClusterClient {
 
 impl ClusterClient {
     /// Retries while the node or one of its seeds is not listening yet.
-    fn initialize_cluster(
+    fn found_cluster(
         &self,
-        groups: u32,
-        replicas: Option<u8>,
+        operation: &str,
+        request: Value,
         is_expired: impl Fn() -> bool,
     ) -> anyhow::Result<()> {
-        let url = format!("{}/init", self.base_url);
-        let body = json!({ "groups": groups, "replicas": replicas }).to_string();
+        let url = format!("{}/{operation}", self.base_url);
+        let body = request.to_string();
         loop {
             let result = self.agent.post(&url).content_type("application/json").send(&body);
             let is_retryable = match &result {

@@ -7,12 +7,13 @@ use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
 use crate::support::{
     BINARY_TYPE, RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
-    create_stream_per_group, generate_bytes, send_with_retries, start_cluster, sum_metric, wait_until_tiered,
+    create_stream_per_group, generate_bytes, get_next_offset, run_tailwater, send_with_retries,
+    start_cluster, sum_metric, wait_until_tiered,
 };
 
 const ALL_NODES: &[usize] = &[0, 1, 2];
 /// The bucket's objects that belong to no group.
-const METADATA_OBJECT_COUNT: u64 = 0;
+const METADATA_OBJECT_COUNT: u64 = 1;
 
 pub fn build_lifecycle_options() -> ClusterOptions {
     build_tiering_options()
@@ -94,4 +95,84 @@ fn expire_streams_that_nobody_reads() {
     wait_until_tiered(&cluster, ALL_NODES);
     wait_until_object_count(&cluster, 1);
     assert_eq!(send_with_retries("GET", &kept_url, &[], &[]).body, b"text");
+}
+
+/// Replaces every node with an empty one, and restores the cluster `source_id`. Returns the new ID.
+fn lose_and_restore_cluster(cluster: &mut TestCluster, source_id: Option<&str>) -> String {
+    cluster.kill_all_nodes();
+    for index in 0..cluster.get_node_count() {
+        cluster.erase_node_data(index);
+        cluster.restart_node(index);
+    }
+    let mut arguments = vec!["cluster", "restore", "--endpoint", cluster.get_node_url(0)];
+    if let Some(source_id) = source_id {
+        run_tailwater(&arguments, &[]).assert_failure(&["name the cluster", source_id]);
+        arguments.extend(["--from", source_id]);
+    }
+    run_tailwater(&arguments, &[]).expect_success();
+    cluster.get_cluster_status(0)["cluster_id"].as_str().unwrap().to_owned()
+}
+
+#[test]
+fn restore_uploaded_streams_but_not_deleted_ones() {
+    let mut cluster = start_cluster(build_tiering_options());
+    let mut streams = create_stream_per_group(&cluster);
+    let [mut deleted, mut recreated] =
+        ["deleted", "recreated"].map(|name| RecordedStream::create(&cluster, 0, name));
+    for stream in [&mut deleted, &mut recreated] {
+        stream.append_generated_bytes(0, 1000);
+    }
+    append_to_streams(&mut streams, 0, 20_000);
+    wait_until_tiered(&cluster, ALL_NODES);
+    for stream in [&deleted, &recreated] {
+        assert_eq!(send_with_retries("DELETE", stream.get_url(0), &[], &[]).status, 204);
+    }
+    streams.push(RecordedStream::create(&cluster, 0, "recreated"));
+    append_to_streams(&mut streams, 1, 300);
+    wait_until_tiered(&cluster, ALL_NODES);
+
+    cluster.set_store_faults(r#"{"outage":true}"#);
+    let lost_url = cluster.get_stream_url(0, "lost");
+    let create_lost_stream = || get_next_offset(&send_with_retries("PUT", &lost_url, &[BINARY_TYPE], b"x"));
+    let mut lost_token = create_lost_stream();
+    let mut source_id = None;
+    for _ in 0..2 {
+        cluster.kill_all_nodes();
+        cluster.set_store_faults("{}");
+        source_id = Some(lose_and_restore_cluster(&mut cluster, source_id.as_deref()));
+        assert_streams_read_back(&streams, &[2]);
+        for stream in &streams {
+            stream.assert_retries_deduplicated(1);
+            assert_eq!(send_with_retries("POST", stream.get_url(0), &[BINARY_TYPE], b"x").status, 409);
+        }
+        for url in [deleted.get_url(0), &lost_url] {
+            assert_eq!(send_with_retries("GET", url, &[], &[]).status, 404);
+        }
+        wait_until_tiered(&cluster, ALL_NODES);
+        cluster.set_store_faults(r#"{"outage":true}"#);
+        let previous_token = std::mem::replace(&mut lost_token, create_lost_stream());
+        assert!(lost_token.stream_id > previous_token.stream_id);
+    }
+}
+
+#[test]
+fn move_leaders_off_a_node_that_alone_cannot_reach_the_store() {
+    let mut cluster = start_cluster(build_tiering_options());
+    let silent_listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.add_node_setting(
+        0,
+        "object_store.endpoint",
+        &format!("http://{}", silent_listener.local_addr().unwrap()),
+    );
+    cluster.kill_node(0);
+    cluster.restart_node(0);
+    cluster.wait_until_ready();
+    wait_until("the node reports that it is cut off", || {
+        cluster.read_node_log(0).contains("is_cut_off=true")
+    });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 1000);
+    wait_until_tiered(&cluster, ALL_NODES);
+    assert_streams_read_back(&streams, &[0]);
+    assert_eq!(cluster.get_metric(0, "tailwater_leaders"), 0.0);
 }

@@ -18,7 +18,7 @@ use crate::{EncodedSegment, Footer, SegmentError};
 /// A whole encoded segment and its decoded footer.
 #[derive(Debug, Clone)]
 pub struct StoredSegment {
-    footer: Footer,
+    pub(crate) footer: Footer,
     bytes: Bytes,
 }
 
@@ -32,12 +32,17 @@ impl StoredSegment {
         Ok(Self { footer, bytes })
     }
 
+    /// Returns the encoded segment.
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
     fn get_frame(&self, block: &BlockEntry) -> &[u8] {
         &self.bytes[block.file_offset as usize..][..block.byte_count as usize]
     }
 
     /// Verifies the block again: memory damage must not receive a new, valid checksum.
-    fn decode_block(&self, block: &BlockEntry, records: &mut Vec<u8>) -> Result<(), SegmentError> {
+    pub(crate) fn decode_block(&self, block: &BlockEntry, records: &mut Vec<u8>) -> Result<(), SegmentError> {
         verify_checksum(self.get_frame(block), block.checksum)?;
         decompress_block(self.get_frame(block), block.decoded_byte_count as usize, records)
     }

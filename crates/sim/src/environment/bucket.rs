@@ -165,7 +165,9 @@ impl ObjectStore for BucketClient {
         extend_trace(path.as_ref().as_bytes());
         payload.iter().for_each(|chunk| extend_trace(chunk));
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
-        verify!("object key reuse", is_new, "node {} sent a second PUT for {path}", self.node);
+        // Every node writes the catalog object, with the same content.
+        let is_catalog = path.filename() == Some("cluster.json");
+        verify!("object key reuse", is_new || is_catalog, "node {} sent a second PUT for {path}", self.node);
         self.bucket.lock_state().pending_puts.insert(path.clone(), self.node);
         let pending_put = PendingPut(self.bucket.clone(), path.clone());
         self.send_request(async move {

@@ -121,8 +121,8 @@ mod tests {
     #[test]
     fn bound_write_amplification_and_object_count_of_a_slow_group() {
         let (mut sizes, mut written_bytes) = (Vec::new(), 0);
-        for _ in 0..10_000 {
-            sizes.push(20_000);
+        for size in std::iter::repeat_n(20_000, 10_000) {
+            sizes.push(size);
             for merge in plan_merges(&sizes, 16 * MIB).into_iter().rev() {
                 let size = sizes[merge.clone()].iter().sum();
                 written_bytes += size;

@@ -10,6 +10,8 @@ mod erasure;
 mod erasure_plan;
 mod expiry;
 mod merge;
+mod restore;
+mod restore_plan;
 mod rewrite;
 mod sweep;
 
@@ -90,6 +92,9 @@ impl Maintenance {
     /// Maintains one group for one period of leadership. Never returns.
     pub async fn maintain_group(&self, host: &impl TieringHost, led_group: LedGroup) {
         let task = GroupTask { host, limits: self, context: &self.context, led_group };
+        if let Some(source) = self.context.config.restore_source {
+            Box::pin(task.run_restore(source)).await;
+        }
         futures::join!(task.run_expiry(), task.run_compaction(), task.run_collection());
     }
 }

@@ -8,7 +8,7 @@ use tailwater_types::{ObjectDescriptor, Priority};
 
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
-use crate::bucket::get_transfer_timeout;
+use crate::bucket::{Bucket, get_transfer_timeout};
 use crate::transfer::decode_footer;
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 16;
@@ -82,7 +82,7 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         let mut reservation =
             limits.rewrite_memory.reserve_bytes((2 * input_bytes + decoded_bytes) as usize).await;
         limits.bandwidth.wait_for_bytes(input_bytes).await;
-        let downloads = stream::iter(inputs).map(|&input| self.download_object(input));
+        let downloads = stream::iter(inputs).map(|&input| self.task.download_object(&context.bucket, input));
         let rewriter = create_rewriter(downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?);
         let uploaded = match self.run_rewriter(rewriter, inputs[0]).await? {
             RewriteOutput::Unchanged => return Ok(false),
@@ -100,19 +100,6 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         let output = uploaded.as_ref().map(|uploaded| uploaded.descriptor);
         let result = self.commit_replacement(inputs, output, erasure).await;
         result.inspect_err(|_| context.metrics.commit_failures.add(output.is_some().into())).map(|()| true)
-    }
-
-    async fn download_object(&self, object: ObjectDescriptor) -> Result<StoredSegment> {
-        let GroupTask { context, led_group, .. } = *self.task;
-        let (group, key, timeout) = (led_group.group, object.key, get_transfer_timeout(object.byte_count));
-        let download = async || {
-            context.metrics.rewrite_gets.add(1);
-            let bytes = context.bucket.get_range(group, key, 0..object.byte_count, timeout).await?;
-            let verify = move || StoredSegment::new(decode_footer(group, &object, &bytes)?, bytes);
-            let result = context.executor.run(Priority::Background, verify).await;
-            result.map_err(|cause| MaintenanceError::Corrupt { key, cause })
-        };
-        self.task.retry_request(download).await
     }
 
     async fn run_rewriter(
@@ -148,5 +135,25 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         self.queue_end += inputs.len() as u64;
         self.erasure = erasure;
         Ok(())
+    }
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// Returns the whole object, verified against `object`.
+    pub(super) async fn download_object(
+        &self,
+        bucket: &Bucket,
+        object: ObjectDescriptor,
+    ) -> Result<StoredSegment> {
+        let GroupTask { context, led_group, .. } = *self;
+        let (group, key, timeout) = (led_group.group, object.key, get_transfer_timeout(object.byte_count));
+        let download = async || {
+            context.metrics.rewrite_gets.add(1);
+            let bytes = bucket.get_range(group, key, 0..object.byte_count, timeout).await?;
+            let verify = move || StoredSegment::new(decode_footer(group, &object, &bytes)?, bytes);
+            let result = context.executor.run(Priority::Background, verify).await;
+            result.map_err(|cause| MaintenanceError::Corrupt { key, cause })
+        };
+        self.retry_request(download).await
     }
 }

@@ -7,13 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
-use tailwater_segment::{Footer, SegmentError};
+use tailwater_segment::{BlockSpan, Footer, SegmentError};
 use tailwater_streams::ReceiptQuery;
-use tailwater_types::{GroupId, ObjectDescriptor, Priority, StreamId, StreamOffset};
-use tokio::sync::Semaphore;
+use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, StreamId, StreamOffset};
 use tokio::time::{sleep, timeout};
 
-use super::footer_cache::FooterCache;
+use super::cache::Cache;
+use super::fetch::{FetchError, Fetcher, ObjectRange};
 use super::local::LocalReader;
 use crate::backoff::Backoff;
 use crate::transfer::decode_footer;
@@ -39,8 +39,10 @@ struct OpenObject {
 /// Holds the limits and the cache that all cold reads of a node share.
 pub(super) struct ColdReader {
     context: Arc<TieringContext>,
-    footers: Mutex<FooterCache>,
-    requests: Semaphore,
+    footers: Mutex<Cache<(GroupId, ObjectKey), Arc<Footer>>>,
+    /// Compressed blocks, by their offset in the object.
+    blocks: Mutex<Cache<(GroupId, ObjectKey, u64), Bytes>>,
+    fetcher: Arc<Fetcher>,
     backoff: Backoff,
 }
 
@@ -48,8 +50,9 @@ impl ColdReader {
     pub fn new(context: Arc<TieringContext>) -> Self {
         let config = &context.config;
         Self {
-            footers: Mutex::new(FooterCache::new(config.footer_cache_bytes)),
-            requests: Semaphore::new(config.max_concurrent_gets.max(1)),
+            footers: Mutex::new(Cache::new(config.footer_cache_bytes)),
+            blocks: Mutex::new(Cache::new(config.block_cache_bytes)),
+            fetcher: Fetcher::new(context.clone()),
             backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
             context,
         }
@@ -66,14 +69,12 @@ impl ColdReader {
         self.run_lookup(group, descriptor, async {
             let object = self.open_object(group, descriptor).await?;
             let Some(span) = object.footer.find_blocks(stream_id, range.clone()) else { return Ok(None) };
-            let (footer, byte_range) = (object.footer.clone(), span.byte_range.clone());
-            let decode = move |span_bytes: Bytes| {
+            let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
                 let mut data = Vec::with_capacity((range.end - range.start) as usize);
-                let end_offset =
-                    footer.copy_range(&span, &span_bytes, stream_id, range.clone(), &mut data)?;
+                let end_offset = footer.copy_range(span, span_bytes, stream_id, range.clone(), &mut data)?;
                 Ok((end_offset == range.end).then(|| data.into()))
             };
-            self.read_blocks(&object, byte_range, decode).await
+            self.read_blocks(&object, span, decode).await
         })
         .await
     }
@@ -89,11 +90,11 @@ impl ColdReader {
             let object = self.open_object(group, descriptor).await?;
             let mut lookups = FuturesUnordered::new();
             for span in object.footer.find_receipt_blocks(query.stream_id) {
-                let (footer, byte_range) = (object.footer.clone(), span.byte_range.clone());
                 let (stream_id, producer) = (query.stream_id, query.producer.clone());
-                let decode =
-                    move |span_bytes: Bytes| footer.find_receipt(&span, &span_bytes, stream_id, &producer);
-                lookups.push(self.read_blocks(&object, byte_range, decode));
+                let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
+                    footer.find_receipt(span, span_bytes, stream_id, &producer)
+                };
+                lookups.push(self.read_blocks(&object, span, decode));
             }
             while let Some(end_offset) = lookups.try_next().await? {
                 if end_offset.is_some() {
@@ -134,24 +135,57 @@ impl ColdReader {
         let decode = move |suffix: Bytes| Ok((decode_footer(group, &descriptor, &suffix)?, suffix));
         let (footer, suffix) = self.fetch_verified(group, descriptor, start..byte_count, decode).await?;
         let footer = Arc::new(footer);
-        self.footers.lock().insert((group, descriptor.key), footer.clone());
+        self.footers.lock().insert((group, descriptor.key), footer.clone(), footer.get_memory_bytes());
         let prefetched = (suffix.len() as u64 == byte_count).then_some(suffix);
         Ok(OpenObject { group, descriptor, footer, prefetched })
     }
 
+    /// Decodes `span` from memory if possible, and otherwise fetches and caches it.
     async fn read_blocks<T: Send + 'static>(
         &self,
         object: &OpenObject,
-        byte_range: Range<u64>,
-        decode: impl Fn(Bytes) -> Result<T, SegmentError> + Clone + Send + 'static,
+        span: BlockSpan,
+        decode: impl Fn(&Footer, &BlockSpan, &[u8]) -> Result<T, SegmentError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
+        let (footer, decoded_span) = (object.footer.clone(), span.clone());
+        let decode = move |bytes: Bytes| Ok((decode(&footer, &decoded_span, &bytes)?, bytes));
+        if let Some(bytes) = self.find_cached_span(object, &span)
+            && let Ok((value, _)) = self.decode_response(bytes, decode.clone()).await
+        {
+            self.context.metrics.block_cache_hits.add(1);
+            return Ok(value);
+        }
+        let byte_range = span.byte_range.clone();
         if let Some(bytes) = object.prefetched.as_ref().filter(|bytes| byte_range.end <= bytes.len() as u64) {
             let span_bytes = bytes.slice(byte_range.start as usize..byte_range.end as usize);
-            if let Ok(value) = self.decode_response(span_bytes, decode.clone()).await {
+            if let Ok((value, bytes)) = self.decode_response(span_bytes, decode.clone()).await {
+                self.cache_span(object, &span, &bytes);
                 return Ok(value);
             }
         }
-        self.fetch_verified(object.group, object.descriptor, byte_range, decode).await
+        let (value, bytes) = self.fetch_verified(object.group, object.descriptor, byte_range, decode).await?;
+        self.cache_span(object, &span, &bytes);
+        Ok(value)
+    }
+
+    /// Returns the bytes of `span` if all of its blocks are cached.
+    fn find_cached_span(&self, object: &OpenObject, span: &BlockSpan) -> Option<Bytes> {
+        let mut cache = self.blocks.lock();
+        let find_block = |range: Range<u64>| cache.get((object.group, object.descriptor.key, range.start));
+        let mut blocks: Vec<_> =
+            object.footer.iter_block_ranges(span).map(find_block).collect::<Option<_>>()?;
+        drop(cache);
+        if blocks.len() == 1 { blocks.pop() } else { Some(blocks.concat().into()) }
+    }
+
+    /// Copies each block, so that an entry does not keep the whole response allocated.
+    fn cache_span(&self, object: &OpenObject, span: &BlockSpan, verified_bytes: &[u8]) {
+        let get_index = |offset| (offset - span.byte_range.start) as usize;
+        for range in object.footer.iter_block_ranges(span) {
+            let block = &verified_bytes[get_index(range.start)..get_index(range.end)];
+            let key = (object.group, object.descriptor.key, range.start);
+            self.blocks.lock().insert(key, Bytes::copy_from_slice(block), block.len());
+        }
     }
 
     /// Fetches `byte_range` until `decode` accepts it. Reports corruption only if several responses
@@ -163,32 +197,27 @@ impl ColdReader {
         byte_range: Range<u64>,
         decode: impl Fn(Bytes) -> Result<T, SegmentError> + Clone + Send + 'static,
     ) -> Result<T, StoredReadError> {
-        let TieringContext { bucket, metrics, .. } = &*self.context;
-        let _permit = self.requests.acquire().await.expect("the semaphore is never closed");
+        let range = ObjectRange { group, key: descriptor.key, byte_range };
         let mut segment_errors = Vec::new();
         for attempt in 1..=MAX_GET_ATTEMPTS {
             if attempt > 1 {
                 sleep(self.backoff.draw_delay(attempt - 1)).await;
             }
-            metrics.gets.add(1);
-            match bucket.get_range(group, descriptor.key, byte_range.clone(), GET_TIMEOUT * attempt).await {
+            match self.fetcher.fetch_range(&range, GET_TIMEOUT * attempt).await {
                 Ok(bytes) => match self.decode_response(bytes, decode.clone()).await {
                     Ok(value) => return Ok(value),
                     Err(error) => segment_errors.push(error),
                 },
-                Err(error) => {
-                    metrics.get_failures.add(1);
-                    tracing::debug!(%group, key = ?descriptor.key, attempt, %error, "GET failed");
-                    if error.is_not_found() {
-                        return Err(self.classify_missing_object(group, descriptor).await);
-                    }
+                Err(FetchError::NotFound) => {
+                    return Err(self.classify_missing_object(group, descriptor).await);
                 }
+                Err(FetchError::Failed) => {}
             }
         }
         if segment_errors.len() < MAX_GET_ATTEMPTS as usize / 2 {
             return Err(StoredReadError::Unavailable);
         }
-        tracing::error!(%group, ?descriptor, ?byte_range, error = %segment_errors[0], "object is corrupt");
+        tracing::error!(%group, ?descriptor, ?range.byte_range, error = %segment_errors[0], "object is corrupt");
         Err(StoredReadError::Corrupt)
     }
 
@@ -197,7 +226,7 @@ impl ColdReader {
         bytes: Bytes,
         decode: impl FnOnce(Bytes) -> Result<T, SegmentError> + Send + 'static,
     ) -> Result<T, SegmentError> {
-        let result = self.context.executor.run(Priority::Foreground, move || decode(bytes)).await;
+        let result = self.context.executor.run(Priority::ColdRead, move || decode(bytes)).await;
         result.inspect_err(|_| self.context.metrics.corrupt_responses.add(1))
     }
 

@@ -18,6 +18,15 @@ pub(super) enum RangePart {
     Cold { object: ObjectDescriptor, range: Range<StreamOffset> },
 }
 
+impl RangePart {
+    pub fn get_cold_byte_count(&self) -> u64 {
+        match self {
+            Self::Hot(_) => 0,
+            Self::Cold { range, .. } => range.end - range.start,
+        }
+    }
+}
+
 /// A receipt's end offset, or the object that holds it.
 pub(super) enum ReceiptSource {
     Hot(StreamOffset),

@@ -1,7 +1,8 @@
 //! Reads checkpointed bytes and receipts, from local disk if possible and otherwise from objects.
 
+mod cache;
 mod cold;
-mod footer_cache;
+mod fetch;
 mod local;
 
 use std::sync::Arc;
@@ -13,7 +14,11 @@ use tailwater_types::{GroupId, Outcome, Priority, ReadPage};
 
 use self::cold::ColdReader;
 use self::local::{LocalReader, RangePart, ReceiptSource};
+use crate::budget::{MemoryBudget, RateLimit};
 use crate::{Counter, TieringContext};
+
+/// A page with at least this many cold bytes is taken for part of a scan, and is paced.
+const MIN_PACED_BYTES: u64 = 256 << 10;
 
 /// Why a stored read has no result, by the caller's next action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -34,12 +39,22 @@ pub enum StoredReadError {
 pub struct StoredReader {
     context: Arc<TieringContext>,
     cold: Arc<ColdReader>,
+    cold_memory: Arc<MemoryBudget>,
+    scan_memory: Arc<MemoryBudget>,
+    scan_rate: Arc<RateLimit>,
 }
 
 impl StoredReader {
     /// Creates the node's reader.
     pub fn new(context: Arc<TieringContext>) -> Self {
-        Self { cold: Arc::new(ColdReader::new(context.clone())), context }
+        let create_budget = || Arc::new(MemoryBudget::new(context.config.cold_read_bytes / 2));
+        Self {
+            cold: Arc::new(ColdReader::new(context.clone())),
+            cold_memory: create_budget(),
+            scan_memory: create_budget(),
+            scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),
+            context,
+        }
     }
 
     /// Returns the bytes of `read.range` followed by `read.suffix`.
@@ -73,7 +88,15 @@ impl StoredReader {
     async fn read_data(&self, group: GroupId, read: &StoredRead) -> Result<Bytes, StoredReadError> {
         let (name, stream_id, range) = (read.name.clone(), read.info.stream_id, read.range.clone());
         let parts = self.read_local(group, move |local| local.read_range(&name, stream_id, range)).await?;
-        let is_cold = parts.iter().any(|part| matches!(part, RangePart::Cold { .. }));
+        let cold_byte_count: u64 = parts.iter().map(RangePart::get_cold_byte_count).sum();
+        let is_cold = cold_byte_count > 0;
+        let page_bytes = if is_cold { (read.range.end - read.range.start) as usize } else { 0 };
+        let is_scan = cold_byte_count >= MIN_PACED_BYTES;
+        let memory = if is_scan { &self.scan_memory } else { &self.cold_memory };
+        let _reservation = memory.try_reserve_bytes(page_bytes).ok_or(StoredReadError::Unavailable)?;
+        if is_scan {
+            self.scan_rate.wait_for_bytes(cold_byte_count).await;
+        }
         let fetches = parts.into_iter().map(|part| async move {
             match part {
                 RangePart::Hot(data) => Ok(data),

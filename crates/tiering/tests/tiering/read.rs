@@ -2,16 +2,26 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use tailwater_streams::ApplyResult;
-use tailwater_tiering::StoredReadError;
+use tailwater_tiering::{StoredReadError, TieringConfig};
 use tailwater_types::{Operation, Outcome};
 use tokio::time::Instant;
 
 use crate::node::{GROUP, TestNode, build_config};
 
+/// Has no block cache, so every read reaches the store.
 async fn start_with_objects(object_count: usize, object_bytes: usize) -> TestNode {
-    let mut node = TestNode::start(1, build_config());
+    add_objects(
+        TestNode::start(1, TieringConfig { block_cache_bytes: 0, ..build_config() }),
+        object_count,
+        object_bytes,
+    )
+    .await
+}
+
+async fn add_objects(mut node: TestNode, object_count: usize, object_bytes: usize) -> TestNode {
     for _ in 0..object_count {
         node.append_bytes(object_bytes);
         node.drain_to_store().await;
@@ -114,4 +124,38 @@ async fn return_original_offset_for_every_earlier_sequence() {
     }
     assert_eq!(node.get_metrics().cold_reads.get_value(), 200);
     assert!(node.get_metrics().hot_reads.get_value() > 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn share_one_fetch_between_readers_and_then_use_the_cache() {
+    let node = add_objects(TestNode::start(1, build_config()), 1, 200_000).await;
+    node.store.state.lock().latency = Duration::from_millis(50);
+    let results = join_all((0..100).map(|offset| node.verify_page(GROUP, offset, 100_000))).await;
+    assert_eq!(results, [Ok(100_000); 100]);
+    node.store.state.lock().is_stalled = true;
+    assert_eq!(node.verify_page(GROUP, 70_000, 500).await, Ok(500));
+    assert_eq!(node.get_metrics().gets.get_value(), 2, "one GET for the footer and one for the blocks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn answer_from_hedge_when_the_first_get_hangs() {
+    let node = start_with_objects(1, 1000).await;
+    node.store.state.lock().is_stalled = true;
+    let end_stall = async {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        node.store.state.lock().is_stalled = false;
+    };
+    assert_eq!(tokio::join!(node.verify_page(GROUP, 0, 1000), end_stall).0, Ok(1000));
+    let metrics = node.get_metrics();
+    assert_eq!((metrics.hedged_gets.get_value(), metrics.get_failures.get_value()), (1, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuse_scans_above_their_budget_but_admit_small_reads() {
+    let config = TieringConfig { cold_read_bytes: 2 << 20, ..build_config() };
+    let node = add_objects(TestNode::start(1, config), 1, 1 << 20).await;
+    node.store.state.lock().latency = Duration::from_millis(50);
+    let results =
+        join_all([1 << 20, 1 << 20, 100].map(|max_bytes| node.verify_page(GROUP, 0, max_bytes))).await;
+    assert_eq!(results, [Ok(1 << 20), Err(StoredReadError::Unavailable), Ok(100)]);
 }

@@ -1,0 +1,63 @@
+//! Lists an object's runs without their bytes, one block at a time.
+
+use bytes::Bytes;
+use tailwater_types::{ReceiptSummary, RunSummary, StreamName};
+
+use crate::record::{Record, add_checked, decode_end_offsets, visit_records};
+use crate::{SegmentError, StoredSegment};
+
+/// Bounds a summary's size. The receipts of further producers are omitted.
+const MAX_RECEIPT_SUMMARY_COUNT: usize = 256;
+
+/// Yields the summaries of an object's runs in order.
+#[derive(Debug)]
+pub struct RunScanner {
+    input: StoredSegment,
+    next_block: usize,
+    /// The receipts of the run whose `End` record is still to come.
+    receipts: Vec<ReceiptSummary>,
+}
+
+impl RunScanner {
+    /// Starts at the first run.
+    pub fn new(input: StoredSegment) -> Self {
+        Self { input, next_block: 0, receipts: Vec::new() }
+    }
+
+    /// Returns the runs that end in the next blocks: at least `run_count`, or all that remain.
+    pub fn scan_runs(&mut self, run_count: usize) -> Result<Vec<RunSummary>, SegmentError> {
+        let (mut runs, mut records) = (Vec::new(), Vec::new());
+        while runs.len() < run_count
+            && let Some(block) = self.input.footer.blocks.get(self.next_block)
+        {
+            self.input.decode_block(block, &mut records)?;
+            self.next_block += 1;
+            visit_records(&records, &mut |stream_id, record| {
+                match record {
+                    Record::Receipts { producer_id, epoch, first_sequence, deltas } => {
+                        let end_offsets = decode_end_offsets(deltas)?;
+                        let sequences =
+                            first_sequence..add_checked(first_sequence, end_offsets.len() as u64)?;
+                        if let Some(&end_offset) = end_offsets.last()
+                            && self.receipts.len() < MAX_RECEIPT_SUMMARY_COUNT
+                        {
+                            let producer_id = producer_id.into();
+                            self.receipts.push(ReceiptSummary { producer_id, epoch, sequences, end_offset });
+                        }
+                    }
+                    Record::End { start_offset, byte_count, name, descriptor } => runs.push(RunSummary {
+                        stream_id,
+                        name: StreamName::parse(name)
+                            .map_err(|_| SegmentError::Malformed("invalid stream name"))?,
+                        range: start_offset..add_checked(start_offset, byte_count)?,
+                        receipts: std::mem::take(&mut self.receipts),
+                        descriptor: Bytes::copy_from_slice(descriptor),
+                    }),
+                    Record::Stream { .. } | Record::Data { .. } => {}
+                }
+                Ok(())
+            })?;
+        }
+        Ok(runs)
+    }
+}

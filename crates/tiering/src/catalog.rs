@@ -1,0 +1,117 @@
+//! The object `<cluster ID>/cluster.json`, which tells a restore how to read a cluster's prefix.
+//!
+//! Every node writes the same bytes, so writing it also serves as a test of the node's access.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use serde::{Deserialize, Serialize};
+use tailwater_types::{ClusterId, RestoreSource};
+
+use crate::TieringContext;
+use crate::bucket::{RequestError, send_request};
+
+const FORMAT_VERSION: u32 = 1;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct CatalogEntry {
+    version: u32,
+    group_count: u32,
+    /// The epochs whose stream IDs were used by the clusters that this one was restored from.
+    inherited_epoch_count: u32,
+}
+
+/// Why a bucket has no cluster to restore.
+#[derive(Debug, thiserror::Error)]
+pub enum CatalogError {
+    /// The object store did not answer. Retry.
+    #[error("cannot read the object store: {0}")]
+    Unavailable(String),
+    /// The bucket does not have the requested cluster, or has several and none was named.
+    #[error("{cause}; the bucket has the cluster IDs [{}]", .cluster_ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))]
+    Selection {
+        /// What is wrong.
+        cause: &'static str,
+        /// The clusters in the bucket.
+        cluster_ids: Vec<ClusterId>,
+    },
+    /// The cluster's catalog object is missing, damaged or of an unknown version.
+    #[error("cannot use {path}: {cause}")]
+    Invalid {
+        /// The object.
+        path: Path,
+        /// What is wrong.
+        cause: String,
+    },
+}
+
+impl From<RequestError> for CatalogError {
+    fn from(error: RequestError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+fn build_catalog_path(cluster_id: ClusterId) -> Path {
+    Path::from(format!("{cluster_id}/cluster.json"))
+}
+
+impl TieringContext {
+    /// Writes the catalog object and reads it back. Returns whether both succeeded within `timeout`.
+    pub async fn write_catalog(&self, group_count: u32, timeout: Duration) -> bool {
+        let inherited_epoch_count = self.config.restore_source.map_or(0, |source| source.count_used_epochs());
+        let entry = CatalogEntry { version: FORMAT_VERSION, group_count, inherited_epoch_count };
+        let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has only numbers"));
+        let (store, path) = (&self.bucket.store, build_catalog_path(self.bucket.cluster_id));
+        let requests = async {
+            store.put(&path, bytes.into()).await?;
+            store.get(&path).await?.bytes().await
+        };
+        send_request(timeout, requests)
+            .await
+            .inspect_err(|error| tracing::debug!(%error, "probe failed"))
+            .is_ok()
+    }
+}
+
+/// Returns `cluster_id`, or else the bucket's only cluster, and its group count.
+pub async fn find_restore_source(
+    store: &dyn ObjectStore,
+    cluster_id: Option<ClusterId>,
+) -> Result<(RestoreSource, u32), CatalogError> {
+    let cluster_ids = list_directories(store, None, |name| name.parse().ok()).await?;
+    let cluster_id = match (cluster_id, &cluster_ids[..]) {
+        (Some(cluster_id), _) if cluster_ids.contains(&cluster_id) => cluster_id,
+        (None, &[cluster_id]) => cluster_id,
+        (None, [_, _, ..]) => {
+            return Err(CatalogError::Selection { cause: "name the cluster to restore", cluster_ids });
+        }
+        _ => return Err(CatalogError::Selection { cause: "the cluster was not found", cluster_ids }),
+    };
+    let path = build_catalog_path(cluster_id);
+    let reject = |cause| CatalogError::Invalid { path: path.clone(), cause };
+    let bytes = match send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await {
+        Err(error) if error.is_not_found() => return Err(reject(error.to_string())),
+        result => result?,
+    };
+    let CatalogEntry { version, group_count, inherited_epoch_count } =
+        serde_json::from_slice(&bytes).map_err(|error| reject(error.to_string()))?;
+    if version != FORMAT_VERSION {
+        return Err(reject(format!("version is {version}; expected {FORMAT_VERSION}")));
+    }
+    let prefix = Path::from(cluster_id.to_string());
+    let epochs: Vec<u32> = list_directories(store, Some(&prefix), |name| name.parse().ok()).await?;
+    let last_epoch = epochs.into_iter().max().unwrap_or(0);
+    Ok((RestoreSource { cluster_id, last_epoch, inherited_epoch_count }, group_count))
+}
+
+async fn list_directories<T>(
+    store: &dyn ObjectStore,
+    prefix: Option<&Path>,
+    parse_name: impl Fn(&str) -> Option<T>,
+) -> Result<Vec<T>, RequestError> {
+    let listing = send_request(REQUEST_TIMEOUT, store.list_with_delimiter(prefix)).await?;
+    Ok(listing.common_prefixes.iter().filter_map(|path| parse_name(path.filename()?)).collect())
+}

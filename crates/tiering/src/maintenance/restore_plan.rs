@@ -1,0 +1,92 @@
+//! Chooses the objects to restore from those in a lost group's prefix.
+//!
+//! Besides the last manifest's objects, the prefix has replaced and uncommitted ones. Any of them holds
+//! all live bytes of its segments, because only committed segments are uploaded. So any choice without
+//! overlap is correct if it omits no live segment.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use tailwater_types::ObjectDescriptor;
+
+/// Returns objects with disjoint segment ranges, in ascending order.
+pub(super) fn choose_objects(mut objects: Vec<ObjectDescriptor>) -> Vec<ObjectDescriptor> {
+    objects.sort_unstable_by_key(|object| Reverse(object.key));
+    let newest_objects = choose_newest_objects(&objects);
+    let count_segments = |objects: &[ObjectDescriptor]| -> u64 {
+        objects.iter().map(|object| object.last_segment.0 + 1 - object.first_segment.0).sum()
+    };
+    // A repeated upload can be newer than a merge that it overlaps. A newer epoch, however, overrules.
+    let is_single_epoch = objects.iter().all(|object| object.key.epoch == objects[0].key.epoch);
+    let exact_cover = find_exact_cover(objects).filter(|_| is_single_epoch);
+    exact_cover
+        .filter(|cover| count_segments(cover) > count_segments(&newest_objects))
+        .unwrap_or(newest_objects)
+}
+
+/// Takes each object, newest first, unless it overlaps one that was taken.
+fn choose_newest_objects(objects: &[ObjectDescriptor]) -> Vec<ObjectDescriptor> {
+    let mut by_last_segment = BTreeMap::<_, ObjectDescriptor>::new();
+    for &object in objects {
+        let next_object = by_last_segment.range(object.first_segment..).next();
+        if next_object.is_none_or(|(_, next)| next.first_segment > object.last_segment) {
+            by_last_segment.insert(object.last_segment, object);
+        }
+    }
+    by_last_segment.into_values().collect()
+}
+
+/// Returns disjoint objects that hold every segment that any of `objects` holds, if there are such.
+fn find_exact_cover(mut objects: Vec<ObjectDescriptor>) -> Option<Vec<ObjectDescriptor>> {
+    objects.sort_by_key(|object| object.first_segment);
+    // For each end segment, the last object of a cover of everything before it, and the previous end.
+    let mut covers = BTreeMap::from([(0, None)]);
+    let mut union_end = 0;
+    for object in objects {
+        let (previous_end, end) = (object.first_segment.0.min(union_end), object.last_segment.0 + 1);
+        if covers.contains_key(&previous_end) {
+            covers.entry(end).or_insert(Some((object, previous_end)));
+        }
+        union_end = union_end.max(end);
+    }
+    let links = std::iter::successors(*covers.get(&union_end)?, |(_, previous_end)| covers[previous_end]);
+    let mut cover: Vec<_> = links.map(|(object, _)| object).collect();
+    cover.reverse();
+    Some(cover)
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{ObjectKey, SegmentId};
+
+    use super::*;
+
+    /// Takes segment ranges in upload order, and returns the indexes of the chosen ones.
+    fn choose_indexes(ranges: &[(u64, u64)]) -> Vec<u64> {
+        let objects = (0..).zip(ranges).map(|(attempt, &(first, last))| ObjectDescriptor {
+            key: ObjectKey { attempt, ..ObjectKey::default() },
+            first_segment: SegmentId(first),
+            last_segment: SegmentId(last),
+            byte_count: 0,
+            footer_byte_count: 0,
+            footer_checksum: 0,
+        });
+        choose_objects(objects.collect()).iter().map(|object| object.key.attempt).collect()
+    }
+
+    #[test]
+    fn prefer_replacements_and_skip_erased_segments() {
+        assert_eq!(choose_indexes(&[(0, 0), (1, 1), (0, 1), (0, 1), (7, 9), (7, 8), (9, 12)]), [3, 5, 6]);
+        assert!(choose_indexes(&[]).is_empty());
+    }
+
+    #[test]
+    fn keep_merged_object_that_a_repeated_upload_overlaps() {
+        assert_eq!(choose_indexes(&[(2, 5), (4, 5)]), [0]);
+    }
+
+    #[test]
+    fn ignore_abandoned_merge_that_spans_erased_segments() {
+        assert_eq!(choose_indexes(&[(8, 100), (0, 9)]), [1]);
+    }
+}
