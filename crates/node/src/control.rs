@@ -41,6 +41,10 @@ impl AddressBook {
         self.0.read().iter().filter(|(id, _)| **id != own_id).map(|(_, address)| address.clone()).collect()
     }
 
+    pub(crate) fn list_nodes(&self) -> Vec<NodeId> {
+        self.0.read().keys().copied().collect()
+    }
+
     /// Sets the address of `node_id`.
     pub fn set_address(&self, node_id: NodeId, address: &str) {
         self.0.write().insert(node_id, address.to_owned());
@@ -78,6 +82,8 @@ pub(crate) enum ControlRequest {
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
     /// Answered with whether the receiver can write to and read from the object store.
     ProbeStore,
+    /// Answered with a `RecoveryResponse`.
+    Recover(crate::forced_recovery::RecoveryRequest),
 }
 
 impl Node {
@@ -96,6 +102,7 @@ impl Node {
                 codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
             }
             ControlRequest::ProbeStore => codec::encode(&self.probe_store_for_peer().await),
+            ControlRequest::Recover(request) => codec::encode(&self.handle_recovery_request(request).await),
             ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
             ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),
             ControlRequest::GetMapUpdate { cluster_id, base_version } => {

@@ -106,6 +106,7 @@ impl Dispatcher {
                 heartbeat.worker
             }
             Message::Heartbeat(_) | Message::SubscriptionsLost { .. } => return all_workers,
+            Message::Relay { worker, .. } => (usize::from(*worker) % worker_count) as WorkerIndex,
             Message::Ping { .. } => self.own_worker,
             Message::Push { workers, .. } => return WorkerSet(workers.0 & all_workers.0),
             Message::Snapshot(_) | Message::Control(_) => SERVICE_WORKER,

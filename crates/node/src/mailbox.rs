@@ -14,6 +14,8 @@ pub enum Event {
     Message(NodeId, Message),
     /// Messages from or to the given node may have been lost.
     LinkReset(NodeId),
+    /// This worker's direct messages to the given node may have been lost.
+    SendFailure(NodeId),
     /// The WAL is durable through this sequence number.
     WalSynced(u64),
     /// A node-wide task's message to the given node.
@@ -53,7 +55,7 @@ impl Mailboxes {
 
     /// Tells `worker` that some of its messages to `destination` may have been lost.
     pub fn report_send_failure(&self, worker: WorkerIndex, destination: NodeId) {
-        self.push(worker.into(), Event::LinkReset(destination));
+        self.push(worker.into(), Event::SendFailure(destination));
     }
 
     /// Moves `worker`'s events into the empty vector `events`. If there are none, the next one wakes `waker`.

@@ -31,6 +31,7 @@ pub(crate) async fn run_maintenance(
         maintain_disk(node, shared),
         compact_rows(node, shared),
         crate::repair::watch_disk(node, shared),
+        node.retry_fencing().map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

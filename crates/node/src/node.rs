@@ -36,6 +36,8 @@ pub struct Node {
     pub(crate) joined: Notify,
     /// Set by recovery. From then on the workers answer calls.
     pub(crate) shared: OnceLock<Arc<Shared>>,
+    /// Set once the bucket's record of forced recoveries has been applied.
+    pub(crate) are_fences_applied: OnceLock<()>,
     random: Mutex<StdRng>,
 }
 
@@ -51,6 +53,7 @@ impl Node {
             identity_lock: Mutex::new(()),
             joined: Notify::new(),
             shared: OnceLock::new(),
+            are_fences_applied: OnceLock::new(),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::dispatch::SERVICE_WORKER;
 use crate::jobs::start_jobs;
+use crate::relay::RelayingSender;
 use crate::service::Shared;
 use crate::tiering_host::Proposals;
 use crate::wal::WorkerWal;
@@ -67,7 +68,7 @@ impl WorkerParts {
 struct WorkerOutbox<S> {
     node_id: NodeId,
     local: Dispatcher,
-    remote: S,
+    remote: RelayingSender<S>,
 }
 
 impl<S: PeerSender> Outbox for WorkerOutbox<S> {
@@ -142,7 +143,11 @@ impl Worker {
     /// Runs one turn in each poll, and never completes. Other tasks of the thread run between turns.
     pub async fn run(mut self, sender: impl PeerSender) {
         let local = Dispatcher::new(self.node.mailboxes.clone(), self.index);
-        let mut outbox = WorkerOutbox { node_id: self.node.config.node_id, local, remote: sender };
+        let mut outbox = WorkerOutbox {
+            node_id: self.node.config.node_id,
+            local,
+            remote: RelayingSender::new(sender, &self.node, self.index),
+        };
         let mut events = Vec::new();
         let mut tick_timer = pin!(sleep_until(Instant::now()));
         self.context.router.set_waker(poll_fn(|task| Poll::Ready(task.waker().clone())).await);
@@ -154,6 +159,7 @@ impl Worker {
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
                 self.tick(now);
+                outbox.remote.tick(now);
             }
             self.flush(now, &mut events, &mut outbox);
             if self.context.shard.has_pending_work() {
@@ -203,10 +209,11 @@ impl Worker {
         events.drain(..).for_each(|event| self.handle_event(event, now, outbox));
     }
 
-    fn handle_event(&mut self, event: Event, now: Duration, outbox: &mut impl Outbox) {
+    fn handle_event(&mut self, event: Event, now: Duration, outbox: &mut WorkerOutbox<impl PeerSender>) {
         match event {
             Event::Message(source, message) => self.handle_message(source, message, now, outbox),
-            Event::LinkReset(node) => {
+            Event::SendFailure(node) if outbox.remote.is_relayed(node) => {}
+            Event::LinkReset(node) | Event::SendFailure(node) => {
                 self.context.shard.handle_link_reset(node, now);
                 self.context.router.handle_link_reset(node, now);
                 if self.index == SERVICE_WORKER {
@@ -222,7 +229,13 @@ impl Worker {
         }
     }
 
-    fn handle_message(&mut self, source: NodeId, message: Message, now: Duration, outbox: &mut impl Outbox) {
+    fn handle_message(
+        &mut self,
+        source: NodeId,
+        message: Message,
+        now: Duration,
+        outbox: &mut WorkerOutbox<impl PeerSender>,
+    ) {
         let ShardContext { shard, router, .. } = &mut self.context;
         match message {
             Message::Raft { .. }
@@ -242,6 +255,7 @@ impl Worker {
                 shard.receive(source, message.clone(), now);
                 router.receive(source, message, now);
             }
+            Message::Relay { worker, payload } => outbox.remote.receive(source, worker, &payload),
             Message::Snapshot(payload) => self.shared.snapshots.receive(source, payload),
             Message::Control(payload) => drop(self.shared.cluster_messages.try_send((source, payload))),
         }

@@ -26,6 +26,7 @@
 
 mod election;
 mod follower;
+mod forced;
 mod leader;
 mod log;
 mod quorum;
@@ -34,8 +35,9 @@ mod replica;
 mod saved;
 mod verification;
 
+pub use forced::{EpochCheck, get_epoch};
 pub use leader::FollowerStatus;
 pub use log::Log;
-pub use quorum::{get_members, has_quorum, is_member, is_voter};
+pub use quorum::{can_elect_unanimously, get_members, has_quorum, is_member, is_voter};
 pub use replica::{Environment, Replica, Unsaved, requires_saved_state};
 pub use saved::{HardState, SavedReplica};

@@ -1,7 +1,7 @@
 //! Quorum arithmetic over a possibly joint membership.
 
 use smallvec::SmallVec;
-use tailwater_types::{Membership, NodeId, NodeList};
+use tailwater_types::{Membership, NodeId, NodeList, Trust};
 
 fn get_voter_sets(membership: &Membership) -> impl Iterator<Item = &NodeList> {
     let outgoing = (!membership.outgoing_voters.is_empty()).then_some(&membership.outgoing_voters);
@@ -46,6 +46,12 @@ pub(crate) fn has_any_majority(membership: &Membership, predicate: impl Fn(NodeI
 /// Returns whether `predicate` holds for every voter.
 pub(crate) fn is_unanimous(membership: &Membership, predicate: impl Fn(NodeId) -> bool) -> bool {
     get_voter_sets(membership).flatten().all(|&voter| predicate(voter))
+}
+
+/// Returns whether the voters can hold a unanimous election. `get_trust` returns `None` for an absent node.
+pub fn can_elect_unanimously(membership: &Membership, get_trust: impl Fn(NodeId) -> Option<Trust>) -> bool {
+    is_unanimous(membership, |node| get_trust(node).is_some())
+        && !has_any_majority(membership, |node| get_trust(node) == Some(Trust::Lost))
 }
 
 /// Returns the greatest value that a majority of each voter set has reached.

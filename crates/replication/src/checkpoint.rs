@@ -1,5 +1,6 @@
 //! A shard's part in checkpoints, which also install snapshots and remove replicas.
 
+use tailwater_raft::get_epoch;
 use tailwater_streams::{CapturedChanges, GroupHeader};
 use tailwater_types::{Bytes, GroupId, LogIndex};
 
@@ -130,6 +131,7 @@ impl Shard {
                     Replacement::Tombstone => None,
                 };
                 self.context.machines.open_group(group.id, header);
+                group.finish_repair(&mut self.context);
                 group.timers = Timers::new(self.context.now + crate::config::GROUP_TIMEOUT / 2);
                 group.call_replica(&mut self.context, |replica, environment| {
                     replica.acknowledge_commit_index(environment)
@@ -159,6 +161,10 @@ impl Shard {
                 return false;
             }
         };
+        // Logs of different epochs may conflict at committed indexes.
+        if get_epoch(source.hard_state.term) != get_epoch(group.replica.get_term()) {
+            return false;
+        }
         let applied_index = source.applied.index;
         let is_accepted =
             group.is_repaired_by(&source, self.context.now) || group.replica.restore_snapshot(source);

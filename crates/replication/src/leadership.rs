@@ -89,9 +89,13 @@ impl Group {
         mut message: RaftMessage,
         context: &mut Context,
     ) {
+        if !self.admit_epoch(from, &message, context) {
+            return;
+        }
         let is_current = message.term >= self.replica.get_term();
         let now = context.now;
         match &mut message.body {
+            RaftBody::Repaired => return self.handle_peer_repair(from),
             RaftBody::Damaged { index } => return self.handle_peer_damage(from, *index, context),
             RaftBody::Append { entries, commit_index, .. } if is_current => {
                 if self.lacks_space_for_entries(context) {
@@ -208,6 +212,9 @@ impl Group {
         if self.timers.transfer_deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.expire_parked_writes(context);
             self.replica.set_transfer_target(None);
+            // Writes wait during a transfer, so they must get a turn before the next attempt.
+            self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
+            self.replica.request_heartbeat();
         }
         if !self.parked_writes.is_empty() {
             self.expire_parked_writes(context);

@@ -14,6 +14,7 @@
 mod apply;
 mod checkpoint;
 mod config;
+mod forced;
 mod group;
 mod group_table;
 mod job;
@@ -34,6 +35,7 @@ mod writes;
 
 pub use checkpoint::{CheckpointAction, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
+pub use forced::ReplicaReport;
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
 pub use queries::QueryTicket;
 pub use recovery::{

@@ -176,10 +176,12 @@ impl Shard {
             is_disk_stalled: context.is_disk_stalled,
             is_full: context.condition.is_full,
             declines_leadership: context.condition.declines_leadership,
+            is_receiving: true,
         };
-        context
-            .messages
-            .extend(liveness.replication_peers.iter().map(|&node| (node, Message::Heartbeat(heartbeat))));
+        for &node in &liveness.replication_peers {
+            let is_receiving = context.peers.is_up(node);
+            context.messages.push((node, Message::Heartbeat(Heartbeat { is_receiving, ..heartbeat })));
+        }
     }
 
     fn check_subscribers(&mut self) {

@@ -50,7 +50,7 @@ impl PeerTable {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         let previous_run: Option<RunId> = peer.heartbeat.map(|(previous, _)| previous.run_id);
         peer.heartbeat = Some((heartbeat, now));
-        if heartbeat.is_disk_stalled || heartbeat.declines_leadership {
+        if !is_fit_to_lead(&heartbeat) {
             peer.up_since = Some(now);
         }
         previous_run.is_some_and(|run_id| run_id != heartbeat.run_id)
@@ -106,7 +106,7 @@ impl PeerTable {
         else {
             return false;
         };
-        !heartbeat.is_disk_stalled && !heartbeat.declines_leadership && *up_since + duration <= now
+        is_fit_to_lead(heartbeat) && *up_since + duration <= now
     }
 
     pub(crate) fn is_any_full(&self) -> bool {
@@ -150,6 +150,10 @@ impl PeerTable {
         let (earliest, latest) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
         Some(QuorumTime { earliest, spread_ms: (latest - earliest).saturating_add(CLOCK_SLACK_MS) })
     }
+}
+
+fn is_fit_to_lead(heartbeat: &Heartbeat) -> bool {
+    heartbeat.is_receiving && !heartbeat.is_disk_stalled && !heartbeat.declines_leadership
 }
 
 /// Returns the time of a node that shares no group with another node.

@@ -60,10 +60,36 @@ impl Group {
         }
     }
 
+    pub(crate) fn handle_peer_repair(&mut self, node: NodeId) {
+        if let Some(repair) = &mut self.repair {
+            repair.damaged_peers.retain(|(peer, _)| *peer != node);
+        }
+    }
+
+    /// Runs when a checkpoint has replaced the state machine.
+    pub(crate) fn finish_repair(&mut self, context: &mut Context) {
+        if let Some(repair) = self.repair.as_mut().filter(|repair| repair.attempt_count > 0) {
+            (repair.attempt_count, repair.damaged_until) = (0, Duration::ZERO);
+            self.notify_members(RaftBody::Repaired, context);
+        }
+    }
+
+    fn notify_members(&self, body: RaftBody, context: &mut Context) {
+        let members = get_members(self.replica.get_log().get_membership());
+        for node in members.into_iter().filter(|node| *node != context.config.node_id) {
+            let message = RaftMessage { term: 0, body: body.clone() };
+            context.messages.push((node, Message::Raft { group: self.id, message }));
+        }
+    }
+
+    fn list_live_peers(&self, context: &Context) -> NodeList {
+        let voters = self.replica.get_log().get_membership().voters.iter().copied();
+        voters.filter(|node| context.peers.is_up(*node)).collect()
+    }
+
     fn list_intact_peers(&self, context: &Context) -> NodeList {
-        let mut peers = self.replica.get_log().get_membership().voters.clone();
-        peers.retain(|node| context.peers.is_up(*node) && !self.is_peer_damaged(*node, context.now));
-        peers
+        let peers = self.list_live_peers(context).into_iter();
+        peers.filter(|node| !self.is_peer_damaged(*node, context.now)).collect()
     }
 
     /// A damaged leader cannot hand over leadership before enough followers have caught up.
@@ -92,19 +118,15 @@ impl Group {
         repair.attempt_count += 1;
         repair.next_attempt_at =
             now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
-        let message = RaftMessage { term: 0, body: RaftBody::Damaged { index: log.get_base().index } };
-        for node in
-            get_members(log.get_membership()).into_iter().filter(|node| *node != context.config.node_id)
-        {
-            context.messages.push((node, Message::Raft { group: self.id, message: message.clone() }));
-        }
+        self.notify_members(RaftBody::Damaged { index: log.get_base().index }, context);
         self.expedite_leader_duties(now);
         // The first attempt only lets the peers write the checkpoint that later attempts fetch.
-        let sources = self.list_intact_peers(context);
-        if attempt_index > 0
-            && !sources.is_empty()
-            && !self.replica.is_leader()
-            && self.snapshot_source.is_none()
+        let mut sources = self.list_intact_peers(context);
+        if sources.is_empty() {
+            // A peer's read error may have been transient, and a snapshot is verified anyway.
+            sources = self.list_live_peers(context);
+        }
+        if attempt_index > 0 && !sources.is_empty() && !self.replica.is_leader() && self.snapshot_source.is_none()
         {
             self.start_snapshot_fetch(sources[attempt_index as usize % sources.len()], context);
         }

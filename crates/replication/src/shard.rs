@@ -98,7 +98,7 @@ impl Shard {
         shard
     }
 
-    fn open_group(&mut self, recovered: RecoveredGroup) {
+    pub(crate) fn open_group(&mut self, recovered: RecoveredGroup) {
         let config = &self.context.config;
         let replica = Replica::open(config.node_id, config.run_id, recovered.state.replica);
         let mut group = Group::new(recovered.group, replica, self.context.now);

@@ -57,6 +57,7 @@ pub(crate) async fn handle_admin_request(
         "/v1/cluster/restore" if request.method == Method::POST => {
             restore_cluster(&server, &request.body).await
         }
+        "/v1/cluster/recover" => crate::recover::handle_recover_request(&server.node, &request).await,
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
@@ -167,7 +168,7 @@ fn build_text(content_type: &'static str, body: String) -> AdminResponse {
     AdminResponse { status: 200, content_type, body: body.into() }
 }
 
-fn build_json(value: &impl Serialize) -> AdminResponse {
+pub(crate) fn build_json(value: &impl Serialize) -> AdminResponse {
     build_text("application/json", serde_json::to_string(value).expect("all map keys are strings"))
 }
 

@@ -14,6 +14,7 @@ mod listeners;
 mod metrics;
 mod process;
 mod quarantine;
+mod recover;
 mod settings;
 mod startup_http;
 mod transport;
@@ -22,4 +23,4 @@ mod worker_thread;
 
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};
-pub use tailwater_node::{ClusterStatus, NodeState, NodeStatus};
+pub use tailwater_node::{ClusterStatus, NodeState, NodeStatus, RecoveryPlan};

@@ -143,6 +143,7 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     }
     let cluster_id = node.wait_for_cluster().await?.cluster_id;
     let parts = tokio::task::spawn_blocking(move || node.recover()).await??;
+    server.node.fence_outdated_replicas().await;
 
     let mut threads = vec![start_thread("wal", move || run_wal_committer(parts.wal_committer))?];
     for service in parts.services {

@@ -176,6 +176,9 @@ impl Host {
         let time = Instant::now();
         let (stats, groups) = futures::join!(node.get_stats(), node.list_group_statuses());
         let sample = Rc::new(Sample { stats, groups, time });
+        if sample.stats.damaged_replica_count > 0 {
+            count_path("damaged replica found");
+        }
         self.process.sample.replace(Some(sample.clone()));
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
         // A replica that was verified only in memory would be lost again after a crash.

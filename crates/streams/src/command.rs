@@ -71,6 +71,12 @@ pub enum Command {
         /// New stream IDs are above those of this many epochs.
         used_epoch_count: u32,
     },
+    /// Starts an epoch after a forced recovery. Later object keys and stream IDs carry it. Each stream of
+    /// an earlier epoch may have lost its tail, and is closed by the next entry that names it.
+    StartEpoch {
+        /// Above every earlier epoch of the cluster.
+        epoch: u32,
+    },
 }
 
 /// The payload of a log entry.

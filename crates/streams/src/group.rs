@@ -133,6 +133,7 @@ impl Group {
                 self.header.restore.used_epoch_count = Some(*used_epoch_count);
                 true
             }
+            Command::StartEpoch { epoch } => self.header.start_epoch(*epoch),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
             Command::SetClusterMap(cluster_map) => {
                 self.header.cluster_map = cluster_map.clone();
@@ -151,6 +152,9 @@ impl Group {
     ) -> Result<ReadPlan, RowMiss> {
         let slot = self.find_stream_slot(cache, &request.name);
         match cache.get_row(slot) {
+            Row::Stream(Some(stream)) if self.header.is_regressed(stream) => {
+                Ok(ReadPlan::Propose(Command::Renew { name: request.name.clone() }))
+            }
             Row::Stream(Some(stream)) => Ok(plan_stream_read(stream, &self.buffers, request, time)),
             Row::Stream(None) => Ok(ReadPlan::Ready(Err(Rejection::NotFound))),
             _ => Err(RowMiss),
@@ -273,6 +277,7 @@ impl Group {
             is_row_changed: false,
         };
         let (row, producer) = cache.get_stream_rows(slots.stream, slots.producer);
+        transition.close_if_regressed(row);
         let result = change(&mut transition, row, producer);
         let Transition { event, is_row_changed, .. } = transition;
         if is_row_changed {

@@ -10,7 +10,7 @@ use crate::manifest::ErasureProgress;
 use crate::restore::RestoreProgress;
 
 /// Each epoch starts its stream IDs at a multiple of this number.
-const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
+pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 
 /// A group's counters, saved with every checkpoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

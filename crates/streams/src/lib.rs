@@ -14,6 +14,7 @@ mod changes;
 mod command;
 mod cpu_cache;
 mod descriptor;
+mod epoch;
 mod extension;
 mod fork;
 mod garbage;
@@ -35,6 +36,7 @@ pub use cache::{RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
 pub use command::{Applied, ApplyResult, Command, LogRecord, ReceiptQuery};
 pub use descriptor::{Lifecycle, StreamDescriptor};
+pub use epoch::MAX_EPOCH;
 pub use garbage::{
     ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,
     list_objects, list_queued_deletions, list_tombstones,

@@ -165,4 +165,6 @@ pub enum RaftBody {
         /// The sender can use a snapshot that includes this index.
         index: LogIndex,
     },
+    /// Withdraws [`RaftBody::Damaged`]. Its term is always zero.
+    Repaired,
 }

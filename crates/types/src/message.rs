@@ -81,6 +81,8 @@ pub struct Heartbeat {
     pub is_full: bool,
     /// Whether the sender declines leadership, as during shutdown.
     pub declines_leadership: bool,
+    /// Whether the sender gets the receiver's messages. It does not during a one-way partition.
+    pub is_receiving: bool,
 }
 
 /// A message between workers.
@@ -156,6 +158,13 @@ pub enum Message {
     Snapshot(Bytes),
     /// To the node's control service, which defines the encoding.
     Control(Bytes),
+    /// To the relay of worker `worker` modulo the receiver's worker count, which defines the encoding.
+    Relay {
+        /// The worker whose path is probed or relayed.
+        worker: WorkerIndex,
+        /// The content.
+        payload: Bytes,
+    },
 }
 
 /// Accepts outgoing messages without blocking. `destination` may be the sender's own node.

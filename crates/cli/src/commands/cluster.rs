@@ -1,6 +1,7 @@
 //! `tailwater cluster`: operations on a whole cluster.
 
 mod members;
+mod recover;
 mod table;
 
 use std::io::Write;
@@ -71,6 +72,8 @@ enum Operation {
     },
     /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
     Remove(EvacuationArgs),
+    /// Force a new quorum on groups that have lost theirs for good. May lose acknowledged data
+    Recover(recover::RecoverArgs),
 }
 
 /// Runs the operation.
@@ -103,6 +106,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             client.change_members("undrain", &nodes)?;
             format_status(&client.get_status()?)
         }
+        Operation::Recover(args) => client.recover_groups(args)?,
         Operation::Remove(args) => format_status(&client.evacuate_nodes("remove", &args, None)?),
     };
     Ok(writeln!(std::io::stdout(), "{output}")?)

@@ -6,6 +6,8 @@ mod batches;
 mod catch_up;
 mod commands;
 mod dev;
+mod disk_faults;
+mod forced_recovery;
 mod http2;
 mod lifecycle;
 mod main_job;

@@ -1,27 +1,58 @@
 //! Runs whole nodes on one thread, over memory disks and a paused clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::{BoxFuture, poll_fn, try_join_all};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use tailwater_node::*;
 use tailwater_router::RouterHandle;
 use tailwater_storage::{MemoryDisk, MemoryMarker, MemoryRowStore};
-use tailwater_types::{Bytes, InlineExecutor, Message, NodeId, Outbox, RunId};
+use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
 
 const WAL_SYNC_DURATION: Duration = Duration::from_millis(2);
 
+/// Faults that last while they are listed.
+#[derive(Default)]
+pub struct Faults {
+    /// Pairs of source and destination between which messages vanish.
+    pub cut_links: BTreeSet<(u32, u32)>,
+    /// Nodes that run no code.
+    pub paused_nodes: BTreeSet<u32>,
+    /// Nodes whose WAL syncs do not finish.
+    pub hung_wal_nodes: BTreeSet<u32>,
+    /// Nodes whose checkpoints do not finish.
+    pub hung_checkpoint_nodes: BTreeSet<u32>,
+    deferred_tasks: Vec<Box<dyn FnOnce() + Send>>,
+}
+
+struct FaultyExecutor {
+    node_id: u32,
+    network: Network,
+}
+
+impl BlockingExecutor for FaultyExecutor {
+    fn spawn(&self, priority: Priority, task: Box<dyn FnOnce() + Send>) {
+        let mut faults = self.network.1.lock();
+        if priority == Priority::Checkpoint && faults.hung_checkpoint_nodes.contains(&self.node_id) {
+            return faults.deferred_tasks.push(task);
+        }
+        drop(faults);
+        task();
+    }
+}
+
 /// The running nodes, by address.
 #[derive(Clone, Default)]
-pub struct Network(Arc<Mutex<BTreeMap<String, Arc<Node>>>>);
+pub struct Network(Arc<Mutex<BTreeMap<String, Arc<Node>>>>, Arc<Mutex<Faults>>);
 
 impl Network {
     fn find_node(&self, address: &str) -> Option<Arc<Node>> {
@@ -46,6 +77,9 @@ struct MemorySender {
 
 impl Outbox for MemorySender {
     fn send(&mut self, destination: NodeId, message: Message) {
+        if self.network.1.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0)) {
+            return;
+        }
         let address = self.source.get_addresses().find_address(destination).unwrap();
         let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
         if let Some(node) = self.network.find_node(&address).filter(is_same_cluster) {
@@ -109,6 +143,7 @@ pub struct Launcher {
     pub worker_count: usize,
     /// Nodes with different prefixes have different addresses and seeds.
     pub address_prefix: &'static str,
+    pub flush_interval: Duration,
     network: Network,
     object_store: Arc<InMemory>,
     start_time: Instant,
@@ -128,7 +163,7 @@ impl Launcher {
             memory_budget_bytes: 256 << 20,
             hot_budget_bytes: 1 << 30,
             lifecycle: Default::default(),
-            flush_interval: Duration::from_secs(2),
+            flush_interval: self.flush_interval,
             hot_retention: Duration::ZERO,
             wal_file_bytes: 64 << 10,
             tuning: Default::default(),
@@ -139,7 +174,7 @@ impl Launcher {
             rows: machine.rows.clone(),
             marker: machine.marker.clone(),
             object_store: self.object_store.clone(),
-            executor: Arc::new(InlineExecutor),
+            executor: Arc::new(FaultyExecutor { node_id: id, network: self.network.clone() }),
             control_transport: Arc::new(self.network.clone()),
             wall_clock: Arc::new(move || 1_800_000_000_000 + start_time.elapsed().as_millis() as u64),
             run_id: RunId(self.run_count),
@@ -150,6 +185,15 @@ impl Launcher {
         let (router_sender, router) = oneshot::channel();
         let task = spawn_local(run_node(node.clone(), self.network.clone(), router_sender));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
+    }
+
+    pub fn add_faults(&self, change: impl FnOnce(&mut Faults)) {
+        change(&mut self.network.1.lock());
+    }
+
+    pub fn clear_faults(&self) {
+        let faults = std::mem::take(&mut *self.network.1.lock());
+        faults.deferred_tasks.into_iter().for_each(|task| task());
     }
 
     pub fn start_nodes(&mut self, machines: &[Machine; 3]) -> Vec<Process> {
@@ -173,6 +217,7 @@ async fn run_node(
 ) -> Result<(), NodeError> {
     node.wait_for_cluster().await?;
     let NodeParts { workers, services, mut wal_committer } = node.recover()?;
+    node.fence_outdated_replicas().await;
     let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
     router_sender.send(workers[0].get_router()).ok();
     let mut tasks: Vec<_> = services.into_iter().map(|service| service.run().boxed_local()).collect();
@@ -181,14 +226,28 @@ async fn run_node(
             worker.run(MemorySender { source: node.clone(), network: network.clone() }).map(Ok).boxed_local(),
         );
     }
+    let (node_id, faults) = (node.get_config().node_id.0, &network.1);
     let commit_batches = async move {
         loop {
             sleep(WAL_SYNC_DURATION).await;
-            wal_committer.commit_pending()?;
+            if !faults.lock().hung_wal_nodes.contains(&node_id) {
+                wal_committer.commit_pending()?;
+            }
         }
     };
     tasks.push(commit_batches.boxed_local());
-    try_join_all(tasks).await.map(drop)
+    let mut tasks = try_join_all(tasks);
+    let is_paused = || faults.lock().paused_nodes.contains(&node_id);
+    loop {
+        let run_until_paused =
+            poll_fn(
+                |context| if is_paused() { Poll::Ready(None) } else { tasks.poll_unpin(context).map(Some) },
+            );
+        if let Some(result) = run_until_paused.await {
+            return result.map(drop);
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
 }
 
 pub async fn wait_until(condition: impl AsyncFn() -> bool) {
@@ -205,6 +264,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
         let launcher = Launcher {
             worker_count: 2,
             address_prefix: "a",
+            flush_interval: Duration::from_secs(2),
             network: Network::default(),
             object_store: Arc::default(),
             start_time: Instant::now(),

@@ -1,6 +1,9 @@
 //! Founding, restarts and fatal errors of whole nodes.
 
 mod cluster;
+mod disk_faults;
+mod failover;
+mod forced_recovery;
 
 use std::time::Duration;
 

@@ -71,7 +71,7 @@ async fn wait_for_events(
         mailboxes.take_events(worker, &mut events, context.waker());
         results.extend(events.into_iter().map(|event| match event {
             Event::Message(SENDER, message) => Some(message),
-            Event::LinkReset(_) => None,
+            Event::LinkReset(_) | Event::SendFailure(_) => None,
             _ => panic!("unexpected event"),
         }));
         if results.len() >= event_count { Poll::Ready(()) } else { Poll::Pending }

@@ -48,6 +48,10 @@ impl Default for Invariants {
 
 impl Invariants {
     pub fn check_message(&self, sender: &Process, destination: NodeId, message: &Message) {
+        if let Some((destination, message)) = tailwater_node::decode_relayed_message(message) {
+            crate::run_state::count_path("message relayed");
+            return self.check_message(sender, destination, &message);
+        }
         self.0
             .borrow_mut()
             .iter_mut()

@@ -1,0 +1,101 @@
+//! `cluster recover`.
+
+use std::collections::BTreeMap;
+use std::io::{IsTerminal, Write};
+
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+use tailwater_server::RecoveryPlan;
+use tailwater_types::NodeId;
+
+use super::{ClusterClient, read_body};
+
+const CONFIRMATION: &str = "recover";
+
+/// How the plan is confirmed.
+#[derive(clap::Args)]
+pub(super) struct RecoverArgs {
+    /// Carry out the plan with this ID, which an earlier run has shown, without asking
+    #[arg(long, value_name = "PLAN_ID")]
+    confirm: Option<String>,
+}
+
+impl ClusterClient {
+    /// Prints the plan, carries it out once it is confirmed, and returns the result.
+    pub(super) fn recover_groups(&self, args: RecoverArgs) -> anyhow::Result<String> {
+        let url = format!("{}/recover", self.base_url);
+        let body = read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))?;
+        let plan: RecoveryPlan =
+            serde_json::from_str(&body).with_context(|| format!("{url} did not return a plan"))?;
+        if !plan.groups.is_empty() {
+            writeln!(std::io::stdout(), "{}", format_plan(&plan))?;
+            confirm_plan(&plan.plan_id, args.confirm.as_deref())?;
+        }
+        // An empty plan still finishes an interrupted recovery.
+        let request = self.agent.post(&url).content_type("application/json");
+        let body = read_body(request.send(json!({ "plan_id": plan.plan_id }).to_string()));
+        let result: Value = serde_json::from_str(&body.with_context(|| format!("POST {url} failed"))?)?;
+        Ok(match plan.groups.len() {
+            0 => "Every group can elect a leader. There is nothing to recover.".into(),
+            group_count => format!(
+                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.",
+                result["epoch"]
+            ),
+        })
+    }
+}
+
+fn confirm_plan(plan_id: &str, confirmed_id: Option<&str>) -> anyhow::Result<()> {
+    if let Some(confirmed_id) = confirmed_id {
+        ensure!(
+            confirmed_id == plan_id,
+            "nothing was changed: the plan is now {plan_id}, not {confirmed_id}"
+        );
+        return Ok(());
+    }
+    ensure!(std::io::stdin().is_terminal(), "nothing was changed; to proceed, add --confirm {plan_id}");
+    write!(std::io::stderr(), "Type \"{CONFIRMATION}\" to proceed: ")?;
+    let mut answer = String::new();
+    std::io::stdin().read_line(&mut answer)?;
+    ensure!(answer.trim().eq_ignore_ascii_case(CONFIRMATION), "nothing was changed");
+    Ok(())
+}
+
+fn format_nodes(nodes: &[NodeId]) -> String {
+    let names: Vec<_> = nodes.iter().map(NodeId::to_string).collect();
+    if names.is_empty() { "none".into() } else { names.join(",") }
+}
+
+fn format_plan(plan: &RecoveryPlan) -> String {
+    let mut group_counts = BTreeMap::<_, usize>::new();
+    for group in &plan.groups {
+        let mut missing_voters = group.missing_voters.clone();
+        missing_voters.sort_unstable();
+        *group_counts.entry((group.survivor, missing_voters, group.last_entry.index == 0)).or_default() += 1;
+    }
+    let format_row = |[groups, survivor, missing, loss]: [&str; 4]| {
+        format!("{groups:>6}  {survivor:<8}  {missing:<14}  {loss}")
+    };
+    let mut lines = vec![
+        format!("Plan {}: {} groups have no quorum.", plan.plan_id, plan.groups.len()),
+        format!("Unreachable nodes: {}\n", format_nodes(&plan.unreachable_nodes)),
+        format_row(["GROUPS", "SURVIVOR", "MISSING VOTERS", "MAY BE LOST"]),
+    ];
+    for ((survivor, missing_voters, is_empty), group_count) in group_counts {
+        let loss =
+            if is_empty { "ALL STREAMS: no replica survives" } else { "changes that the survivor lacks" };
+        lines.push(format_row([
+            &group_count.to_string(),
+            &survivor.to_string(),
+            &format_nodes(&missing_voters),
+            loss,
+        ]));
+    }
+    lines.push(
+        "\nAcknowledged appends, creations and deletions in these groups may be lost for good, and all of\n\
+         their open streams will be closed. Stop the unreachable nodes first. If they return, they erase\n\
+         their replicas of these groups. If they can be started now, do that instead: it loses nothing.\n"
+            .into(),
+    );
+    lines.join("\n")
+}

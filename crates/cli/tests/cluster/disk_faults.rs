@@ -1,0 +1,102 @@
+//! Damaged files in the data directories of real processes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+
+use crate::support::{
+    RecordedStream, append_to_streams, assert_streams_read_back, create_stream_per_group, get_config_path,
+    run_tailwater, start_cluster,
+};
+
+/// Returns a cluster in which node 0 has checkpointed streams that are in no object.
+fn start_cluster_with_fragments(node_count: u16) -> (TestCluster, Vec<RecordedStream>) {
+    let options = ClusterOptions::default().with_setting("tiering.flush_interval", "1h");
+    let cluster = start_cluster(ClusterOptions { node_count, group_count: 6, ..options });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 3_000);
+    let byte_count = (3_000 * streams.len()) as f64;
+    wait_until("the appends are checkpointed", || {
+        cluster.get_metric(0, "tailwater_untiered_bytes") >= byte_count
+    });
+    (cluster, streams)
+}
+
+/// Returns the files that are not empty, at or below `path`.
+fn list_files(path: &Path) -> Vec<PathBuf> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| list_files(&entry.unwrap().path())).collect(),
+        Err(_) => Vec::from_iter((fs::metadata(path).unwrap().len() > 0).then(|| path.to_owned())),
+    }
+}
+
+fn flip_bits(path: &Path) {
+    let mut content = fs::read(path).unwrap();
+    content.iter_mut().skip(10).step_by(500).for_each(|byte| *byte ^= 4);
+    fs::write(path, content).unwrap();
+}
+
+fn truncate_file(path: &Path) {
+    fs::File::options().write(true).open(path).unwrap().set_len(5).unwrap();
+}
+
+/// Damages all files at `path` on node 0, and expects it to repair itself. Returns its log.
+fn check_repair(path: &str, damage_file: fn(&Path)) -> String {
+    let (mut cluster, mut streams) = start_cluster_with_fragments(3);
+    cluster.kill_node(0);
+    let data_directory = cluster.get_data_directory(0);
+    list_files(&data_directory.join(path)).iter().for_each(|path| damage_file(path));
+    cluster.restart_node(0);
+    assert_streams_read_back(&streams, &[0]);
+    cluster.wait_until_ready();
+    wait_until("the quarantine is deleted", || !data_directory.join("quarantine").exists());
+    wait_until("no replica is damaged", || cluster.get_metric(0, "tailwater_damaged_replicas") == 0.0);
+    cluster.kill_node(1);
+    append_to_streams(&mut streams, 0, 300);
+    assert_streams_read_back(&streams, &[0, 2]);
+    cluster.read_node_log(0)
+}
+
+#[test]
+fn repair_flipped_bits_in_hot_files() {
+    assert!(check_repair("hot", flip_bits).contains("found a damaged fragment"));
+}
+
+#[test]
+fn repair_truncated_hot_files() {
+    assert!(check_repair("hot", truncate_file).contains("found a damaged fragment"));
+}
+
+#[test]
+fn repair_flipped_bits_in_row_tables() {
+    assert!(check_repair("rows/tables", flip_bits).contains("deleted the quarantine"));
+}
+
+#[test]
+fn repair_truncated_row_store() {
+    assert!(check_repair("rows", truncate_file).contains("deleted the quarantine"));
+}
+
+#[test]
+fn repair_truncated_wal() {
+    assert!(check_repair("wal", truncate_file).contains("trust=Lost"));
+}
+
+#[test]
+fn repair_identity_file() {
+    assert!(check_repair("identity", flip_bits).contains("copy of the identity file"));
+}
+
+#[test]
+fn stop_and_keep_damaged_rows_of_only_replica() {
+    let (mut cluster, streams) = start_cluster_with_fragments(1);
+    cluster.kill_node(0);
+    let paths = list_files(&cluster.get_data_directory(0).join("rows/tables"));
+    paths.iter().for_each(|path| flip_bits(path));
+    run_tailwater(&["server", "--config", &get_config_path(&cluster, 0)], &[])
+        .assert_failure(&["no other node has a copy", "corrupt data"]);
+    paths.iter().filter(|path| path.exists()).for_each(|path| flip_bits(path));
+    cluster.restart_node(0);
+    assert_streams_read_back(&streams, &[0]);
+}

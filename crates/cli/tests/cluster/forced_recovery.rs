@@ -1,0 +1,95 @@
+//! `tailwater cluster recover`.
+
+use serde_json::Value;
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+
+use crate::support::{
+    RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
+    create_stream_per_group, run_tailwater, send_once, start_cluster, wait_until_tiered,
+};
+
+/// Recovers through node 0, once the metadata group and all stream groups have lost their quorum.
+fn recover_all_groups(cluster: &TestCluster, group_count: usize) {
+    let url = format!("{}/v1/cluster/recover", cluster.get_node_url(0));
+    let get_plan = || serde_json::from_slice::<Value>(&send_once("GET", &url, &[], &[]).body).unwrap();
+    wait_until("no group has a quorum", || {
+        get_plan()["groups"].as_array().is_some_and(|groups| groups.len() > group_count)
+    });
+    let plan_id = get_plan()["plan_id"].as_str().unwrap().to_owned();
+    let arguments = ["cluster", "recover", "--endpoint", cluster.get_node_url(0)];
+    let run_confirmed =
+        |plan_id: &str| run_tailwater(&[&arguments[..], &["--confirm", plan_id]].concat(), &[]);
+    run_tailwater(&arguments, b"recover\n").assert_failure(&["nothing was changed", &plan_id]);
+    run_confirmed("0").assert_failure(&["nothing was changed"]);
+    let output = String::from_utf8(run_confirmed(&plan_id).expect_success()).unwrap();
+    assert!(output.contains("may be lost") && output.contains("in epoch 1"), "{output}");
+    let output = String::from_utf8(run_confirmed(&plan_id).expect_success()).unwrap();
+    assert!(output.contains("nothing to recover"), "{output}");
+}
+
+fn assert_streams_closed(streams: &mut [RecordedStream], node_index: usize) {
+    for stream in streams {
+        stream.assert_reads_back(node_index);
+        let response =
+            stream.try_append_bytes(node_index, b"other bytes").expect("the stream took an append");
+        assert_eq!((response.status, response.get_header("stream-closed")), (409, Some("true")));
+    }
+}
+
+#[test]
+fn recover_from_dead_majority_and_replicate_to_returning_nodes() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 3_000);
+    wait_until_tiered(&cluster, &[0, 1, 2]);
+    cluster.kill_node(1);
+    // Every quorum now includes node 0.
+    append_to_streams(&mut streams, 0, 300);
+    cluster.kill_node(2);
+
+    recover_all_groups(&cluster, 6);
+    assert_streams_closed(&mut streams, 0);
+    let mut new_streams = [RecordedStream::create(&cluster, 0, "after-recovery")];
+    append_to_streams(&mut new_streams, 0, 3_000);
+    wait_until_tiered(&cluster, &[0]);
+
+    cluster.restart_node(1);
+    cluster.restart_node(2);
+    cluster.wait_until_ready();
+    wait_until("every group has three replicas", || {
+        let status = cluster.get_cluster_status(0);
+        status["groups_under_replicated"] == 0 && status["groups_moving"] == 0
+    });
+    cluster.kill_node(0);
+    append_to_streams(&mut new_streams, 1, 300);
+    assert_streams_read_back(&new_streams, &[1, 2]);
+    assert_streams_closed(&mut streams, 2);
+}
+
+#[test]
+fn recover_rolled_back_single_node() {
+    let mut cluster =
+        start_cluster(ClusterOptions { node_count: 1, group_count: 6, ..build_tiering_options() });
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 300);
+    cluster.kill_node(0);
+    let (data_directory, backup) = (cluster.get_data_directory(0), cluster.get_directory().join("backup"));
+    assert!(
+        std::process::Command::new("cp")
+            .arg("-R")
+            .args([&data_directory, &backup])
+            .status()
+            .unwrap()
+            .success()
+    );
+    cluster.restart_node(0);
+    RecordedStream::create(&cluster, 0, "lost").append_bytes(0, b"lost");
+    cluster.kill_node(0);
+    std::fs::remove_dir_all(&data_directory).unwrap();
+    std::fs::rename(backup, data_directory).unwrap();
+    cluster.restart_node(0);
+
+    recover_all_groups(&cluster, 6);
+    assert_streams_closed(&mut streams, 0);
+    assert_eq!(send_once("GET", &cluster.get_stream_url(0, "lost"), &[], &[]).status, 404);
+}

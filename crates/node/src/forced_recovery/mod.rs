@@ -1,0 +1,183 @@
+//! `cluster recover`: the explicit way out for groups that have lost their quorum for good.
+//!
+//! The steps are: reserve an epoch in the bucket, force one survivor for each group, wait for its
+//! leadership, and record the groups in the bucket. Each step is atomic, and another run plans from
+//! whatever an interrupted one has left. The placement coordinator then adds voters again.
+
+mod plan;
+mod record;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tailwater_replication::ReplicaReport;
+use tailwater_streams::MAX_EPOCH;
+use tailwater_types::{ClusterId, GroupId, LogPosition, NodeId};
+use tokio::time::{Instant, sleep};
+
+use self::plan::Reports;
+pub use self::plan::{GroupRecovery, RecoveryPlan};
+use crate::Node;
+use crate::control::ControlRequest;
+
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Why a recovery was not planned or not finished.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    /// A running node cannot report its replicas yet. Retry.
+    #[error("node {0} has not opened its replicas yet")]
+    NodeStarting(NodeId),
+    /// The cluster has changed since the plan was shown. Nothing was done.
+    #[error("the cluster has changed since plan {0:?} was made; review the new plan")]
+    PlanChanged(String),
+    /// The record of recoveries cannot be read or written. Retry.
+    #[error("cannot use the object `recoveries` in the object store: {0}")]
+    ObjectStore(String),
+    /// Some groups were not recovered. Retry.
+    #[error("{0} groups still have no leader; run the recovery again")]
+    Incomplete(usize),
+    /// Stream IDs have no room for another epoch.
+    #[error("the cluster has used all {MAX_EPOCH} epochs")]
+    EpochsExhausted,
+}
+
+impl RecoveryError {
+    fn from_store(cause: impl ToString) -> Self {
+        Self::ObjectStore(cause.to_string())
+    }
+}
+
+/// Answered with a [`RecoveryResponse`], after the `forced_groups` are forced.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RecoveryRequest {
+    cluster_id: ClusterId,
+    node_id: NodeId,
+    epoch: u32,
+    /// The groups in which the receiver becomes the only voter, each with its expected last entry.
+    forced_groups: Vec<(GroupId, LogPosition)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum RecoveryResponse {
+    /// The address belongs to another node or cluster.
+    WrongNode,
+    Starting,
+    Replicas(Vec<ReplicaReport>),
+}
+
+impl Node {
+    /// Returns what [`Self::force_recovery`] would do. Changes nothing.
+    pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
+        let reports = self.exchange_reports(0, &[]).await?;
+        Ok(RecoveryPlan::compute(&self.get_map(), &reports, self.config.node_id))
+    }
+
+    /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
+    pub async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
+        let mut reports = self.exchange_reports(0, &[]).await?;
+        let plan = RecoveryPlan::compute(&self.get_map(), &reports, self.config.node_id);
+        if plan.plan_id != plan_id {
+            return Err(RecoveryError::PlanChanged(plan_id.into()));
+        }
+        let mut record = self.load_recovery_record().await?;
+        if !plan.groups.is_empty() {
+            let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
+            let last_epoch = epochs.fold(record.last_epoch, u32::max);
+            record.last_epoch =
+                (last_epoch < MAX_EPOCH).then(|| last_epoch + 1).ok_or(RecoveryError::EpochsExhausted)?;
+            self.save_recovery_record(&record).await?;
+            tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
+            reports = self.force_groups(record.last_epoch, &plan.groups).await?;
+        }
+        // This also covers the groups that an interrupted run has forced.
+        let saved_record = record.clone();
+        for leader in reports.values().flat_map(BTreeMap::values).filter(|replica| replica.is_available) {
+            if leader.epoch > record.group_epochs.get(&leader.group).copied().unwrap_or(0) {
+                record.group_epochs.insert(leader.group, leader.epoch);
+            }
+        }
+        if record != saved_record {
+            self.save_recovery_record(&record).await?;
+        }
+        match count_pending_groups(&plan.groups, record.last_epoch, &reports) {
+            0 => Ok(record.last_epoch),
+            group_count => Err(RecoveryError::Incomplete(group_count)),
+        }
+    }
+
+    /// Returns the reports once all `groups` have a leader in `epoch`, or after a timeout.
+    async fn force_groups(&self, epoch: u32, groups: &[GroupRecovery]) -> Result<Reports, RecoveryError> {
+        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        loop {
+            let reports = self.exchange_reports(epoch, groups).await?;
+            if count_pending_groups(groups, epoch, &reports) == 0 || Instant::now() >= deadline {
+                return Ok(reports);
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Sends every node its share of `groups`, and returns the reports of those that answer.
+    async fn exchange_reports(&self, epoch: u32, groups: &[GroupRecovery]) -> Result<Reports, RecoveryError> {
+        let own_node = self.config.node_id;
+        let cluster_id = self.get_descriptor().ok_or(RecoveryError::NodeStarting(own_node))?.cluster_id;
+        let call_node = |node_id: NodeId| async move {
+            let own_groups = groups.iter().filter(|group| group.survivor == node_id);
+            let forced_groups = own_groups.map(|group| (group.group, group.last_entry)).collect();
+            let request = RecoveryRequest { cluster_id, node_id, epoch, forced_groups };
+            if node_id == own_node {
+                return Some((node_id, self.handle_recovery_request(request).await));
+            }
+            let address = self.addresses.find_address(node_id)?;
+            Some((node_id, self.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
+        };
+        let mut nodes: Vec<_> = self.get_map().iter_members().map(|(node, _)| node).collect();
+        if !nodes.contains(&own_node) {
+            nodes.push(own_node);
+        }
+        let mut reports = Reports::new();
+        for (node, response) in join_all(nodes.into_iter().map(call_node)).await.into_iter().flatten() {
+            match response {
+                RecoveryResponse::WrongNode => {}
+                RecoveryResponse::Starting => return Err(RecoveryError::NodeStarting(node)),
+                RecoveryResponse::Replicas(replicas) => {
+                    reports
+                        .insert(node, replicas.into_iter().map(|replica| (replica.group, replica)).collect());
+                }
+            }
+        }
+        Ok(reports)
+    }
+
+    pub(crate) async fn handle_recovery_request(&self, request: RecoveryRequest) -> RecoveryResponse {
+        let RecoveryRequest { cluster_id, node_id, epoch, forced_groups } = request;
+        let descriptor = self.get_descriptor();
+        if node_id != self.config.node_id || descriptor.is_some_and(|own| own.cluster_id != cluster_id) {
+            return RecoveryResponse::WrongNode;
+        }
+        let Some(descriptor) = descriptor.filter(|_| self.shared.get().is_some()) else {
+            return RecoveryResponse::Starting;
+        };
+        for (group, last) in forced_groups.into_iter().filter(|(group, _)| group.0 <= descriptor.group_count)
+        {
+            self.notify_worker(self.get_worker(group), move |context| {
+                context.shard.force_recovery(group, epoch, last)
+            });
+        }
+        RecoveryResponse::Replicas(
+            self.call_workers(|context| context.shard.list_replica_reports()).await.concat(),
+        )
+    }
+}
+
+fn count_pending_groups(groups: &[GroupRecovery], epoch: u32, reports: &Reports) -> usize {
+    let has_leader = |group: &GroupId| {
+        let mut replicas = reports.values().filter_map(|replicas| replicas.get(group));
+        replicas.any(|replica| replica.is_available && replica.epoch >= epoch)
+    };
+    groups.iter().filter(|group| !has_leader(&group.group)).count()
+}

@@ -1,0 +1,88 @@
+//! Decides which groups have lost their quorum, and which replica of each survives.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use serde::{Deserialize, Serialize};
+use tailwater_placement::ClusterMap;
+use tailwater_raft::{can_elect_unanimously, get_members, has_quorum, is_voter};
+use tailwater_replication::ReplicaReport;
+use tailwater_types::{GroupId, LogPosition, NodeId, Trust};
+
+/// The replicas of each reachable node.
+pub(super) type Reports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
+
+/// What a forced recovery would do: the body of `GET /v1/cluster/recover`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryPlan {
+    /// Confirms this plan and no other.
+    pub plan_id: String,
+    /// The nodes that did not answer. Whatever only they hold of `groups` is discarded.
+    pub unreachable_nodes: Vec<NodeId>,
+    /// The groups without a quorum.
+    pub groups: Vec<GroupRecovery>,
+}
+
+/// One group's part of a [`RecoveryPlan`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupRecovery {
+    /// The group. The highest ID is the metadata group.
+    pub group: GroupId,
+    /// The node that becomes the only voter.
+    pub survivor: NodeId,
+    /// The last entry that is kept. With index zero no replica survives, and the group starts empty.
+    pub last_entry: LogPosition,
+    /// The voters that are unreachable or have lost data.
+    pub missing_voters: Vec<NodeId>,
+}
+
+impl RecoveryPlan {
+    /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.
+    pub(super) fn compute(map: &ClusterMap, reports: &Reports, own_node: NodeId) -> Self {
+        let unreachable_nodes: Vec<_> =
+            map.iter_members().map(|(node, _)| node).filter(|node| !reports.contains_key(node)).collect();
+        let groups: Vec<_> = (map.iter_groups())
+            .filter_map(|(group, placement)| plan_group(group, &placement.voters, reports, own_node))
+            .collect();
+        let mut hasher = DefaultHasher::new();
+        unreachable_nodes.hash(&mut hasher);
+        // A leader that has lost its quorum may still extend its log, which does not change the plan.
+        for GroupRecovery { group, survivor, last_entry, missing_voters } in &groups {
+            (group, survivor, last_entry.index == 0, missing_voters).hash(&mut hasher);
+        }
+        Self { plan_id: format!("{:016x}", hasher.finish()), unreachable_nodes, groups }
+    }
+}
+
+/// Returns `None` if the reachable voters can elect a leader by themselves.
+fn plan_group(
+    group: GroupId,
+    placed_voters: &[NodeId],
+    reports: &Reports,
+    own_node: NodeId,
+) -> Option<GroupRecovery> {
+    let replicas = reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&group)?)));
+    let best = (replicas.filter(|(_, replica)| replica.last.index > 0))
+        .max_by_key(|(_, replica)| (replica.last, !replica.is_damaged, std::cmp::Reverse(replica.trust)));
+    let Some((survivor, best)) = best else {
+        let survivor =
+            placed_voters.iter().copied().find(|node| reports.contains_key(node)).unwrap_or(own_node);
+        let missing_voters = placed_voters.to_vec();
+        return Some(GroupRecovery { group, survivor, last_entry: LogPosition::default(), missing_voters });
+    };
+    // An unreachable node has no trust. A reachable one without a current replica has lost it.
+    let get_trust = |node| {
+        let replica = reports.get(&node)?.get(&group).filter(|replica| replica.epoch >= best.epoch);
+        Some(replica.map_or(Trust::Lost, |replica| replica.trust))
+    };
+    let membership = &best.membership;
+    if has_quorum(membership, |node| get_trust(node) == Some(Trust::Verified))
+        || can_elect_unanimously(membership, get_trust)
+    {
+        return None;
+    }
+    let is_missing =
+        |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
+    let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
+    Some(GroupRecovery { group, survivor, last_entry: best.last, missing_voters })
+}

@@ -1,0 +1,85 @@
+//! The object `<cluster ID>/recoveries`, which outlives every disk.
+//!
+//! It keeps an epoch from being used twice, and lets an old voter fence itself at startup even if it
+//! cannot reach the survivor.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use tailwater_types::GroupId;
+use tokio::time::{sleep, timeout};
+
+use super::RecoveryError;
+use crate::Node;
+use crate::file_format::FileFormat;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, damage_message: "it is damaged" };
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Startup waits this long for the object store, and then continues without it.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RecoveryRecord {
+    /// Saved before any replica uses the epoch.
+    pub last_epoch: u32,
+    /// The epoch of each recovered group. Saved once the group has a leader in it.
+    pub group_epochs: BTreeMap<GroupId, u32>,
+}
+
+impl Node {
+    fn get_record_path(&self) -> Path {
+        Path::from(format!(
+            "{}/recoveries",
+            self.get_descriptor().expect("the node has a cluster").cluster_id
+        ))
+    }
+
+    pub(super) async fn load_recovery_record(&self) -> Result<RecoveryRecord, RecoveryError> {
+        let fetch = async { self.environment.object_store.get(&self.get_record_path()).await?.bytes().await };
+        match timeout(REQUEST_TIMEOUT, fetch).await.map_err(RecoveryError::from_store)? {
+            Err(object_store::Error::NotFound { .. }) => Ok(RecoveryRecord::default()),
+            result => {
+                FORMAT.decode(&result.map_err(RecoveryError::from_store)?).map_err(RecoveryError::from_store)
+            }
+        }
+    }
+
+    pub(super) async fn save_recovery_record(&self, record: &RecoveryRecord) -> Result<(), RecoveryError> {
+        let path = self.get_record_path();
+        let put = self.environment.object_store.put(&path, FORMAT.encode(record).into());
+        timeout(REQUEST_TIMEOUT, put)
+            .await
+            .map_err(RecoveryError::from_store)?
+            .map_err(RecoveryError::from_store)?;
+        Ok(())
+    }
+
+    /// Fences the replicas that a forced recovery has left behind. Call it between [`Node::recover`] and
+    /// the start of the workers. If the object store does not answer quickly, a service tries again.
+    pub async fn fence_outdated_replicas(&self) {
+        timeout(STARTUP_TIMEOUT, self.apply_recovery_record()).await.ok();
+    }
+
+    pub(crate) async fn retry_fencing(&self) {
+        while self.are_fences_applied.get().is_none() {
+            if let Err(error) = self.apply_recovery_record().await {
+                tracing::warn!(%error, "cannot check for a forced recovery");
+                sleep(RETRY_INTERVAL).await;
+            }
+        }
+    }
+
+    async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
+        for (group, epoch) in self.load_recovery_record().await?.group_epochs {
+            self.notify_worker(self.get_worker(group), move |context| {
+                context.shard.fence_replica(group, epoch)
+            });
+        }
+        self.are_fences_applied.get_or_init(|| ());
+        Ok(())
+    }
+}

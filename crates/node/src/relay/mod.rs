@@ -1,0 +1,257 @@
+//! Carries a worker's messages through a third node while its direct path to a node is cut.
+//!
+//! Raft survives a partial or one-way partition, but a gateway that cannot reach a healthy leader
+//! would have no path to it. A worker therefore probes each path that it uses. If direct probes go
+//! unanswered while a relayed one returns, all its messages take that relay until the path recovers.
+//!
+//! The transport's contract holds end to end: relayed messages are numbered, and a gap or a change
+//! of path is reported as a link reset.
+
+mod path;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tailwater_types::{Bytes, Message, NodeId, Outbox, RunId, WorkerIndex, codec};
+
+use self::path::{Path, PathAction};
+use crate::{AddressBook, Dispatcher, Event, Mailboxes, Node, PeerSender};
+
+/// The payload of a [`Message::Relay`].
+#[derive(Debug, Serialize, Deserialize)]
+enum Envelope {
+    Direct(Body),
+    /// Asks the receiver to send `body` on as [`Envelope::Forwarded`].
+    Forward {
+        destination: NodeId,
+        body: Body,
+    },
+    Forwarded {
+        source: NodeId,
+        body: Body,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Body {
+    /// Answered over the same path.
+    Probe,
+    Answer,
+    /// An encoded [`Message`]. If empty, it only reveals the loss of earlier ones, or a change of path.
+    Data {
+        position: Position,
+        message: Bytes,
+    },
+}
+
+/// A message's index in the traffic from one worker to one node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Position {
+    run_id: RunId,
+    /// Increases with each change of path.
+    session: u64,
+    sequence: u64,
+}
+
+/// Returns the final destination and the content of a message to a relay, for checks of invariants.
+pub fn decode_relayed_message(message: &Message) -> Option<(NodeId, Message)> {
+    let Message::Relay { payload, .. } = message else { return None };
+    let Ok(Envelope::Forward { destination, body: Body::Data { message, .. } }) = codec::decode(payload)
+    else {
+        return None;
+    };
+    Some((destination, codec::decode(&message).ok()?))
+}
+
+/// A [`PeerSender`] that routes around cut paths.
+pub(crate) struct RelayingSender<S> {
+    transport: S,
+    node_id: NodeId,
+    run_id: RunId,
+    worker: WorkerIndex,
+    addresses: AddressBook,
+    mailboxes: Mailboxes,
+    /// Delivers the relayed messages that arrive here.
+    dispatcher: Dispatcher,
+    paths: BTreeMap<NodeId, Path>,
+    /// The next position from each worker that has relayed to this node.
+    expected_positions: BTreeMap<(NodeId, WorkerIndex), Position>,
+    session_count: u64,
+    /// Rotates the candidates for a relay.
+    search_count: usize,
+    /// The time of the last tick.
+    now: Duration,
+}
+
+impl<S: PeerSender> RelayingSender<S> {
+    pub fn new(transport: S, node: &Node, worker: WorkerIndex) -> Self {
+        Self {
+            transport,
+            node_id: node.config.node_id,
+            run_id: node.environment.run_id,
+            worker,
+            addresses: node.addresses.clone(),
+            mailboxes: node.mailboxes.clone(),
+            dispatcher: Dispatcher::new(node.mailboxes.clone(), worker),
+            paths: BTreeMap::new(),
+            expected_positions: BTreeMap::new(),
+            session_count: 0,
+            search_count: 0,
+            now: Duration::ZERO,
+        }
+    }
+
+    /// Returns whether messages to `node` take a relay, so that a failure of the direct path loses none.
+    pub fn is_relayed(&self, node: NodeId) -> bool {
+        self.paths.get(&node).is_some_and(|path| path.session.is_some())
+    }
+
+    pub fn tick(&mut self, now: Duration) {
+        self.now = now;
+        self.paths.retain(|_, path| !path.is_idle(now));
+        let actions: Vec<_> =
+            self.paths.iter_mut().filter_map(|(node, path)| Some((*node, path.take_action(now)?))).collect();
+        for (node, action) in actions {
+            match action {
+                PathAction::Probe => self.probe_paths(node),
+                PathAction::Start(relay) => self.change_path(node, Some(relay)),
+                PathAction::End => self.change_path(node, None),
+            }
+        }
+    }
+
+    /// Handles a [`Message::Relay`] from `sender`.
+    pub fn receive(&mut self, sender: NodeId, worker: WorkerIndex, payload: &[u8]) {
+        match codec::decode(payload) {
+            Ok(Envelope::Direct(body)) => self.receive_body(sender, None, worker, body),
+            Ok(Envelope::Forwarded { source, body }) => self.receive_body(source, Some(sender), worker, body),
+            Ok(Envelope::Forward { destination, body }) => {
+                self.send_envelope(destination, worker, &Envelope::Forwarded { source: sender, body });
+            }
+            Err(error) => tracing::warn!(%sender, %error, "dropping an invalid relay message"),
+        }
+    }
+
+    fn receive_body(&mut self, source: NodeId, relay: Option<NodeId>, worker: WorkerIndex, body: Body) {
+        match body {
+            Body::Probe => self.send_body(source, relay, worker, Body::Answer),
+            Body::Answer => match (self.paths.get_mut(&source), relay) {
+                (Some(path), Some(relay)) => path.record_relayed_answer(relay, self.now),
+                (Some(path), None) => path.record_direct_answer(self.now),
+                (None, _) => {}
+            },
+            Body::Data { position, message } => self.receive_data(source, worker, position, &message),
+        }
+    }
+
+    fn receive_data(&mut self, source: NodeId, worker: WorkerIndex, position: Position, message: &[u8]) {
+        let expected = self.expected_positions.get(&(source, worker)).copied();
+        let is_outdated = |expected: Position| {
+            expected.run_id == position.run_id
+                && (position.session, position.sequence) < (expected.session, expected.sequence)
+        };
+        if expected.is_some_and(is_outdated) {
+            return;
+        }
+        let next_position = Position { sequence: position.sequence.wrapping_add(1), ..position };
+        self.expected_positions.insert((source, worker), next_position);
+        if expected != Some(position) {
+            self.dispatcher.report_link_reset(source);
+        }
+        match codec::decode(message) {
+            Ok(decoded) => self.dispatcher.dispatch(source, decoded, message.len()),
+            Err(_) if message.is_empty() => {}
+            Err(error) => {
+                tracing::warn!(%source, %error, "dropping an invalid relayed message");
+                self.dispatcher.report_link_reset(source);
+            }
+        }
+    }
+
+    fn probe_paths(&mut self, node: NodeId) {
+        self.send_body(node, None, self.worker, Body::Probe);
+        let relays = match self.paths[&node].session {
+            Some(session) => {
+                self.send_data(node, Bytes::new());
+                vec![session.relay]
+            }
+            None => self.choose_candidates(node),
+        };
+        relays.into_iter().for_each(|relay| self.send_body(node, Some(relay), self.worker, Body::Probe));
+    }
+
+    /// Returns one node with a working path and one other node, in rotation.
+    fn choose_candidates(&mut self, destination: NodeId) -> Vec<NodeId> {
+        self.search_count += 1;
+        let is_working = |node: &NodeId| self.paths.get(node).is_some_and(|path| path.is_working(self.now));
+        let nodes = self.addresses.list_nodes().into_iter();
+        let (working_nodes, other_nodes): (Vec<_>, Vec<_>) =
+            nodes.filter(|node| ![self.node_id, destination].contains(node)).partition(is_working);
+        // A multiplicative hash keeps concurrent searches from each seeing only some of the candidates.
+        let index = ((self.search_count as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
+        let choose_node = |nodes: Vec<NodeId>| Some(nodes[index.checked_rem(nodes.len())?]);
+        [working_nodes, other_nodes].into_iter().filter_map(choose_node).collect()
+    }
+
+    /// Messages on the previous path may be lost or late, so both ends get a link reset.
+    fn change_path(&mut self, node: NodeId, relay: Option<NodeId>) {
+        tracing::info!(peer = %node, relay = relay.map(|relay| relay.0), worker = self.worker, "changing the path to a peer");
+        self.session_count += 1;
+        let path = self.paths.get_mut(&node).expect("an action belongs to a path");
+        match relay {
+            Some(relay) => {
+                path.start_session(relay, self.session_count, self.now);
+                self.send_data(node, Bytes::new());
+            }
+            None => {
+                path.session = None;
+                let position = Position { run_id: self.run_id, session: self.session_count, sequence: 0 };
+                self.send_body(node, None, self.worker, Body::Data { position, message: Bytes::new() });
+            }
+        }
+        self.mailboxes.push(self.worker.into(), Event::LinkReset(node));
+    }
+
+    fn send_data(&mut self, destination: NodeId, message: Bytes) {
+        let session = self.paths.get_mut(&destination).and_then(|path| path.session.as_mut());
+        let session = session.expect("data is relayed only within a session");
+        let position =
+            Position { run_id: self.run_id, session: session.number, sequence: session.next_sequence };
+        session.next_sequence += 1;
+        let relay = session.relay;
+        self.send_body(destination, Some(relay), self.worker, Body::Data { position, message });
+    }
+
+    fn send_body(&mut self, destination: NodeId, relay: Option<NodeId>, worker: WorkerIndex, body: Body) {
+        match relay {
+            Some(relay) => self.send_envelope(relay, worker, &Envelope::Forward { destination, body }),
+            None => self.send_envelope(destination, worker, &Envelope::Direct(body)),
+        }
+    }
+
+    fn send_envelope(&mut self, destination: NodeId, worker: WorkerIndex, envelope: &Envelope) {
+        self.transport.send(destination, Message::Relay { worker, payload: codec::encode(envelope).into() });
+    }
+}
+
+impl<S: PeerSender> Outbox for RelayingSender<S> {
+    fn send(&mut self, destination: NodeId, message: Message) {
+        let path = self.paths.entry(destination).or_default();
+        let needs_probe = path.record_use(self.now);
+        if path.session.is_some() {
+            return self.send_data(destination, codec::encode(&message).into());
+        }
+        self.transport.send(destination, message);
+        if needs_probe {
+            self.send_body(destination, None, self.worker, Body::Probe);
+        }
+    }
+}
+
+impl<S: PeerSender> PeerSender for RelayingSender<S> {
+    fn flush(&mut self) {
+        self.dispatcher.flush();
+        self.transport.flush();
+    }
+}

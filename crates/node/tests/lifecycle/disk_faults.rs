@@ -1,0 +1,217 @@
+//! Damaged files, failed and hung syncs, and full disks.
+
+use std::time::Duration;
+
+use tailwater_node::NodeError;
+use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_storage::{Disk, DiskOperation};
+use tailwater_types::*;
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::failover::build_append;
+use crate::{build_name, check_streams, create_streams};
+
+const STREAM_COUNT: usize = 40;
+
+/// Returns a cluster whose streams are checkpointed and in no object.
+async fn create_cluster_with_fragments(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    launcher.flush_interval = Duration::from_secs(3600);
+    let (machines, processes) = launcher.create_cluster().await;
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    sleep(Duration::from_secs(11)).await;
+    (machines, processes)
+}
+
+fn list_paths(machine: &Machine, directory: &str) -> Vec<String> {
+    machine.disk.list_files(directory).unwrap().iter().map(|name| format!("{directory}/{name}")).collect()
+}
+
+/// Flips a bit in every fragment.
+fn damage_hot_files(machine: &Machine) {
+    for path in list_paths(machine, "hot") {
+        let bit_count = 8 * machine.disk.open_file(&path).unwrap().get_length().unwrap();
+        (0..bit_count).step_by(401).for_each(|bit_index| machine.disk.flip_bit(&path, bit_index).unwrap());
+    }
+}
+
+async fn count_snapshots(process: &Process) -> u64 {
+    process.node.get_stats().await.shards.iter().map(|shard| shard.installed_snapshot_count).sum()
+}
+
+async fn count_leaders(process: &Process) -> usize {
+    process.node.get_stats().await.shards.iter().map(|shard| shard.leader_count).sum()
+}
+
+/// Reads every stream from the first node's own files: the others have lost theirs.
+async fn check_streams_on_first_node(machines: &[Machine], processes: &[Process]) {
+    machines[1..].iter().for_each(damage_hot_files);
+    check_streams(&processes[0], STREAM_COUNT).await;
+}
+
+#[test]
+fn answer_reads_from_peers_and_repair_two_damaged_nodes() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
+        machines[..2].iter().for_each(damage_hot_files);
+        check_streams(&processes[0], STREAM_COUNT).await;
+        create_streams(&processes[1], STREAM_COUNT..2 * STREAM_COUNT).await;
+        wait_until(async || count_snapshots(&processes[0]).await == 8).await;
+        check_streams_on_first_node(&machines, &processes).await;
+        check_streams(&processes[2], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn find_and_repair_latent_damage_without_reads() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
+        damage_hot_files(&machines[0]);
+        wait_until(async || count_snapshots(&processes[0]).await == 8).await;
+        wait_until(async || processes[0].node.get_stats().await.damaged_replica_count == 0).await;
+        check_streams_on_first_node(&machines, &processes).await;
+    });
+}
+
+#[test]
+fn report_corruption_and_keep_data_when_every_copy_is_damaged() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
+        machines.iter().for_each(damage_hot_files);
+        let request = ReadRequest {
+            name: build_name(0),
+            start: ReadStart::Beginning,
+            max_bytes: 100,
+            renews_ttl: false,
+            subscribes: false,
+        };
+        let result = processes[0].wait_for_router().await.read(request).await;
+        assert!(matches!(result, Err(RouteError::Corrupt)), "{result:?}");
+        sleep(Duration::from_secs(10)).await;
+        // Flipping the same bits again restores the files, which must all still exist.
+        damage_hot_files(&machines[1]);
+        sleep(Duration::from_secs(70)).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn recover_from_flipped_bit_truncation_or_removal_of_any_file() {
+    let faults: [fn(&Machine, &str, u64); 4] = [
+        |machine, path, _| machine.disk.flip_bit(path, 8 * 20).unwrap(),
+        |machine, path, length| machine.disk.flip_bit(path, 4 * length).unwrap(),
+        |machine, path, _| machine.disk.open_file(path).unwrap().set_length(10).unwrap(),
+        |machine, path, _| machine.disk.remove_file(path).unwrap(),
+    ];
+    for (fault, directory) in
+        faults.into_iter().flat_map(|fault| ["", "wal", "hot"].map(|directory| (fault, directory)))
+    {
+        for file_index in 0.. {
+            let mut has_file = false;
+            run_test(async |mut launcher| {
+                let (machines, mut processes) = create_cluster_with_fragments(&mut launcher).await;
+                create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+                processes.remove(0);
+                let mut paths = list_paths(&machines[0], directory);
+                paths.retain(|path| !path.ends_with("initialized"));
+                let Some(path) = paths.get(file_index).map(|path| path.trim_start_matches('/')) else {
+                    return;
+                };
+                has_file = true;
+                fault(&machines[0], path, machines[0].disk.open_file(path).unwrap().get_length().unwrap());
+                processes.insert(0, launcher.start_node(1, &machines[0]).unwrap());
+                sleep(Duration::from_secs(10)).await;
+                assert!(processes[0].is_ready().await, "{path}");
+                check_streams_on_first_node(&machines, &processes).await;
+                check_streams(&processes[0], 2 * STREAM_COUNT).await;
+            });
+            if !has_file {
+                assert!(file_index > 0, "directory {directory:?} has no files");
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn stop_after_failed_checkpoint_sync_and_rejoin() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, mut processes) = launcher.create_cluster().await;
+        launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([3]));
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(6)).await;
+        machines[2].disk.inject_error(DiskOperation::Sync, 0);
+        launcher.clear_faults();
+        let error = (&mut processes[2].task).await.unwrap().unwrap_err();
+        assert!(matches!(error, NodeError::Disk { .. }), "{error}");
+        processes.pop();
+        machines[2].disk.lose_power(1);
+        processes.push(launcher.start_node(3, &machines[2]).unwrap());
+        wait_until(async || processes[2].is_ready().await).await;
+        processes.remove(0);
+        check_streams(&processes[1], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn hand_over_leadership_while_checkpoint_hangs() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([1]));
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        assert!(count_leaders(&processes[0]).await > 0);
+        wait_until(async || count_leaders(&processes[0]).await == 0).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+        launcher.clear_faults();
+        wait_until(async || count_leaders(&processes[0]).await > 0).await;
+    });
+}
+
+/// Leaves less free space than the reserve.
+fn fill_disk(machine: &Machine, process: &Process) {
+    let reserved_bytes = process.node.get_config().get_budgets().reserved_disk_bytes;
+    machine.disk.set_capacity(machine.disk.get_used_bytes() + reserved_bytes / 2);
+}
+
+#[test]
+fn refuse_appends_on_full_disks_drain_and_resume() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        machines.iter().zip(&processes).for_each(|(machine, process)| fill_disk(machine, process));
+        sleep(Duration::from_millis(300)).await;
+        let result = processes[0].wait_for_router().await.write(build_name(0), build_append("x")).await;
+        assert!(
+            matches!(result, Err(RouteError::Unavailable(UnavailableCause::HotBudgetExhausted))),
+            "{result:?}"
+        );
+        sleep(Duration::from_secs(10)).await;
+        for process in &processes {
+            assert_eq!(process.node.get_stats().await.store.live_bytes, 0);
+        }
+        check_streams(&processes[1], STREAM_COUNT).await;
+        machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
+        sleep(Duration::from_millis(300)).await;
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn skip_ahead_on_full_follower_while_appends_continue() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        fill_disk(&machines[0], &processes[0]);
+        sleep(Duration::from_millis(300)).await;
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        assert_eq!(count_leaders(&processes[0]).await, 0);
+        wait_until(async || count_snapshots(&processes[0]).await >= 8).await;
+        wait_until(async || processes[0].node.get_stats().await.store.live_bytes == 0).await;
+        machines[0].disk.set_capacity(u64::MAX);
+        processes.pop();
+        sleep(Duration::from_millis(300)).await;
+        create_streams(&processes[0], 2 * STREAM_COUNT..3 * STREAM_COUNT).await;
+        check_streams(&processes[0], 3 * STREAM_COUNT).await;
+    });
+}

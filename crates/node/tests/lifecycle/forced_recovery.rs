@@ -1,0 +1,184 @@
+//! `cluster recover` after the loss of a quorum.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tailwater_node::RecoveryError;
+use tailwater_types::*;
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::failover::build_append;
+use crate::{build_name, check_streams, create_streams};
+
+/// The stream groups and the metadata group.
+const GROUP_COUNT: usize = 9;
+const STREAM_COUNT: usize = 24;
+
+/// Only the nodes 1 and 2 hold an append to each stream, and as many more streams. Only node 3 runs.
+async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
+    let (machines, mut processes) = launcher.create_cluster().await;
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    sleep(Duration::from_secs(1)).await;
+    processes.pop();
+    let router = processes[0].wait_for_router().await;
+    for name in (0..STREAM_COUNT).map(build_name) {
+        assert!(matches!(router.write(name, build_append("lost")).await, Ok(Outcome::Appended(_))));
+    }
+    create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    sleep(Duration::from_secs(6)).await;
+    processes.clear();
+    let survivor = launcher.start_node(3, &machines[2]).unwrap();
+    sleep(Duration::from_secs(2)).await;
+    (machines, survivor)
+}
+
+async fn recover_groups(process: &Process) -> u32 {
+    let plan = process.node.plan_recovery().await.unwrap();
+    assert_eq!(plan.groups.len(), GROUP_COUNT);
+    process.node.force_recovery(&plan.plan_id).await.unwrap()
+}
+
+/// Checks that the streams at `indexes` hold only their names, and take no more bytes.
+async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
+    let router = process.wait_for_router().await;
+    for name in indexes.map(build_name) {
+        let result = router.write(name.clone(), build_append("other")).await;
+        let Ok(Outcome::Rejected(Rejection::Closed { end, reason })) = result else { panic!("{result:?}") };
+        assert_eq!((end.offset, reason), (name.as_str().len() as u64, CloseReason::Failed));
+    }
+}
+
+async fn get_stream_info(process: &Process, index: usize) -> StreamInfo {
+    let (name, start) = (build_name(index), ReadStart::Tail);
+    let request = ReadRequest { name, start, max_bytes: 0, renews_ttl: false, subscribes: false };
+    process.wait_for_router().await.read(request).await.unwrap().unwrap().info
+}
+
+async fn wait_until_replicated(processes: &[&Process]) {
+    wait_until(async || {
+        let mut is_replicated = true;
+        for process in processes {
+            let statuses = process.node.list_group_statuses().await;
+            is_replicated &= statuses.len() == GROUP_COUNT
+                && statuses.iter().all(|status| {
+                    let voters = (status.membership.voters.len(), status.membership.outgoing_voters.len());
+                    status.term >> 32 > 0 && status.trust == Trust::Verified && voters == (3, 0)
+                });
+        }
+        is_replicated
+    })
+    .await;
+}
+
+#[test]
+fn recover_from_dead_majority_and_erase_returning_voters() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        let plan = survivor.node.plan_recovery().await.unwrap();
+        assert_eq!(plan.unreachable_nodes, [NodeId(1), NodeId(2)]);
+        assert!(
+            plan.groups.iter().all(|group| group.survivor == NodeId(3) && group.missing_voters.len() == 2)
+        );
+        assert!(matches!(survivor.node.force_recovery("0").await, Err(RecoveryError::PlanChanged(_))));
+
+        assert_eq!(recover_groups(&survivor).await, 1);
+        assert_eq!(get_stream_info(&survivor, 0).await.close_reason, Some(CloseReason::Failed));
+        check_streams_closed(&survivor, 0..STREAM_COUNT).await;
+        create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
+        assert!(get_stream_info(&survivor, STREAM_COUNT).await.stream_id.0 > 10_000_000_000_000);
+        let empty_plan = survivor.node.plan_recovery().await.unwrap();
+        assert!(empty_plan.groups.is_empty());
+        assert_eq!(survivor.node.force_recovery(&empty_plan.plan_id).await.unwrap(), 1);
+
+        let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        wait_until_replicated(&[&returned[0], &returned[1], &survivor]).await;
+        drop(survivor);
+        check_streams(&returned[0], 2 * STREAM_COUNT).await;
+        check_streams_closed(&returned[1], 0..STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn fence_old_majority_that_cannot_reach_survivor() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        recover_groups(&survivor).await;
+        drop(survivor);
+        let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(returned[0].node.get_cluster_status().await.groups_available, 0);
+
+        // The survivor has rebooted, and still is the only voter.
+        machines[2].disk.lose_power(1);
+        machines[2].marker.clear_position();
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        wait_until_replicated(&[&returned[0], &returned[1], &survivor]).await;
+        check_streams_closed(&returned[0], 0..STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn keep_most_complete_log_when_majority_of_disks_is_lost() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        drop(survivor);
+        let processes = launcher.start_nodes(&[Machine::default(), machines[1].clone(), Machine::default()]);
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 0);
+        recover_groups(&processes[0]).await;
+        wait_until_replicated(&processes.iter().collect::<Vec<_>>()).await;
+        let expected_length = build_name(0).as_str().len() + "lost".len();
+        assert_eq!(get_stream_info(&processes[2], 0).await.tail_offset, expected_length as u64);
+        check_streams_closed(&processes[2], STREAM_COUNT..2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn use_new_epoch_after_each_rollback_of_survivor() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        drop(survivor);
+        let mut stream_ids = Vec::new();
+        for epoch in 1..=2 {
+            let survivor = launcher.start_node(3, &machines[2].copy_disk()).unwrap();
+            survivor.wait_for_router().await;
+            assert_eq!(recover_groups(&survivor).await, epoch);
+            create_streams(&survivor, STREAM_COUNT..STREAM_COUNT + 1).await;
+            stream_ids.push(get_stream_info(&survivor, STREAM_COUNT).await.stream_id);
+        }
+        assert!(stream_ids[0] < stream_ids[1]);
+    });
+}
+
+#[test]
+fn finish_recovery_after_power_loss_at_any_moment() {
+    for delay_ms in [0, 1, 2, 3, 5, 100, 260, 280, 300, 400] {
+        run_test(async |mut launcher| {
+            let (machines, survivor) = lose_majority(&mut launcher).await;
+            let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
+            let recovery = survivor.node.force_recovery(&plan_id);
+            tokio::time::timeout(Duration::from_millis(delay_ms), recovery).await.ok();
+            drop(survivor);
+            machines[2].disk.lose_power(delay_ms);
+            machines[2].marker.clear_position();
+
+            let survivor = launcher.start_node(3, &machines[2]).unwrap();
+            survivor.wait_for_router().await;
+            let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
+            survivor.node.force_recovery(&plan_id).await.unwrap();
+            check_streams(&survivor, STREAM_COUNT).await;
+            check_streams_closed(&survivor, 0..STREAM_COUNT).await;
+        });
+    }
+}
+
+#[test]
+fn plan_nothing_while_quorum_can_form() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        processes.pop();
+        let plan = processes[0].node.plan_recovery().await.unwrap();
+        assert_eq!((plan.unreachable_nodes, plan.groups), (vec![NodeId(3)], vec![]));
+    });
+}

@@ -1,0 +1,80 @@
+//! Forced recovery: an operator makes one replica the only voter of a group that has lost its quorum.
+//!
+//! It may discard committed entries, so other replicas' logs can conflict with the survivor's below
+//! their commit index. The upper 32 bits of a term are therefore its *epoch*, which only a forced
+//! recovery increases, and a replica erases itself before it takes part in a later epoch.
+
+use tailwater_types::{Bytes, LogPosition, Membership, Payload, RaftBody, RaftMessage, Term, Trust};
+
+use crate::replica::Role;
+use crate::{Replica, SavedReplica};
+
+const EPOCH_SHIFT: u32 = 32;
+
+/// Returns the epoch of `term`.
+pub fn get_epoch(term: Term) -> u32 {
+    (term >> EPOCH_SHIFT) as u32
+}
+
+/// What a replica's owner does with a message before [`Replica::receive`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EpochCheck {
+    /// Pass it on.
+    Accept,
+    /// Drop it.
+    Ignore,
+    /// Drop it and call [`Replica::fence`]. The sender knows of a later epoch but may lack its log.
+    Fence,
+    /// Call [`Replica::erase`]. The sender holds the log of a later epoch.
+    Erase,
+}
+
+impl Replica {
+    /// Makes this replica the only voter, in the first term of `epoch`, with `command` as its last entry.
+    pub fn force_recovery(&mut self, epoch: u32, command: Bytes) {
+        assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
+        self.adopt_term(Term::from(epoch) << EPOCH_SHIFT);
+        self.update_hard_state(|hard_state| {
+            (hard_state.trust, hard_state.has_voted) = (Trust::Verified, true);
+            (hard_state.removed_at, hard_state.vote_floor) = (None, LogPosition::default());
+        });
+        let membership = Membership { voters: [self.node][..].into(), ..Membership::default() };
+        self.append_payload(Payload::Membership(Box::new(membership)));
+        self.append_payload(Payload::Command(command));
+    }
+
+    /// Compares the epochs of `message` and of this replica.
+    #[inline]
+    pub fn check_epoch(&self, message: &RaftMessage) -> EpochCheck {
+        let (epoch, own_epoch) = (get_epoch(message.term), get_epoch(self.get_term()));
+        if epoch == own_epoch {
+            return EpochCheck::Accept;
+        }
+        let is_empty = self.log.get_last().index == 0 && self.hard_state.removed_at.is_none();
+        match &message.body {
+            // Terms protect against all other messages of earlier epochs.
+            RaftBody::Removed { .. } if epoch < own_epoch => EpochCheck::Ignore,
+            _ if epoch < own_epoch || is_empty => EpochCheck::Accept,
+            RaftBody::Append { .. } | RaftBody::Removed { .. } => EpochCheck::Erase,
+            RaftBody::VoteRequest { last, .. } if get_epoch(last.term) == epoch => EpochCheck::Erase,
+            _ => EpochCheck::Fence,
+        }
+    }
+
+    /// Keeps the log, but stops counting toward a quorum, so that the old voters cannot elect a leader.
+    pub fn fence(&mut self) {
+        self.role = Role::Follower { leader: None };
+        if self.hard_state.trust != Trust::Lost {
+            self.update_hard_state(|hard_state| hard_state.trust = Trust::Lost);
+        }
+    }
+
+    /// Makes this an empty replica in the epoch of `term`.
+    ///
+    /// The owner must then durably discard its state machine together with [`Replica::save`].
+    pub fn erase(&mut self, term: Term) {
+        let mut saved = SavedReplica::create_empty();
+        saved.hard_state.term = term >> EPOCH_SHIFT << EPOCH_SHIFT;
+        *self = Self::open(self.node, self.run_id, saved);
+    }
+}

@@ -1,0 +1,36 @@
+//! `/v1/cluster/recover`: GET returns the plan of a forced recovery, and POST carries it out.
+
+use http::Method;
+use serde::Deserialize;
+use serde_json::json;
+use tailwater_gateway::{AdminRequest, AdminResponse};
+use tailwater_node::{Node, RecoveryError};
+
+use crate::admin::{build_json, build_problem};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Confirmation {
+    plan_id: String,
+}
+
+pub(crate) async fn handle_recover_request(node: &Node, request: &AdminRequest) -> AdminResponse {
+    let result = match request.method {
+        Method::GET => node.plan_recovery().await.map(|plan| build_json(&plan)),
+        Method::POST => match serde_json::from_slice(&request.body) {
+            Ok(Confirmation { plan_id }) => {
+                node.force_recovery(&plan_id).await.map(|epoch| build_json(&json!({ "epoch": epoch })))
+            }
+            Err(error) => return build_problem(400, "invalid_confirmation", error),
+        },
+        _ => {
+            let detail = format!("{} does not support {}", request.path, request.method);
+            return build_problem(405, "method_not_allowed", detail);
+        }
+    };
+    result.unwrap_or_else(|error| match error {
+        RecoveryError::PlanChanged(_) => build_problem(409, "plan_changed", error),
+        RecoveryError::EpochsExhausted => build_problem(409, "epochs_exhausted", error),
+        _ => build_problem(503, "recovery_unavailable", error),
+    })
+}

@@ -1,0 +1,44 @@
+//! The start of an epoch, after a forced recovery that may have discarded committed entries.
+//!
+//! A client may hold offsets beyond a surviving stream's tail, so no stream of an earlier epoch takes
+//! another byte. A stream's ID tells its epoch, so each is closed when it is next used, without a scan.
+
+use tailwater_types::CloseReason;
+use tailwater_types::limits::MAX_TOKEN_NUMBER;
+
+use crate::header::{GroupHeader, STREAM_IDS_PER_EPOCH};
+use crate::rows::StreamRow;
+use crate::transition::Transition;
+
+/// The last epoch whose stream IDs fit in an offset token.
+pub const MAX_EPOCH: u32 = (MAX_TOKEN_NUMBER / STREAM_IDS_PER_EPOCH) as u32;
+
+impl GroupHeader {
+    /// Returns whether `epoch` is a later one, and was therefore started.
+    pub(crate) fn start_epoch(&mut self, epoch: u32) -> bool {
+        let is_accepted = self.epoch < epoch && epoch <= MAX_EPOCH;
+        if is_accepted {
+            self.epoch = epoch;
+            self.manifest_version += 1;
+        }
+        is_accepted
+    }
+
+    /// Returns whether `stream` is from an earlier epoch and still open.
+    #[inline]
+    pub(crate) fn is_regressed(&self, stream: &StreamRow) -> bool {
+        stream.stream_id.0 <= u64::from(self.epoch) * STREAM_IDS_PER_EPOCH
+            && stream.lifecycle.close_reason.is_none()
+    }
+}
+
+impl Transition<'_> {
+    /// Runs before every other change. The stream has no subscriber, because a read closes it first.
+    #[inline]
+    pub fn close_if_regressed(&mut self, row: &mut Option<StreamRow>) {
+        if let Some(stream) = row.as_mut().filter(|stream| self.header.is_regressed(stream)) {
+            stream.lifecycle.close_reason = Some(CloseReason::Failed);
+            self.record_change(stream, &[]);
+        }
+    }
+}

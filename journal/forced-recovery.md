@@ -1,0 +1,44 @@
+# Forced recovery
+
+## Problem
+
+A group whose quorum is gone for good stays unavailable by design. The way out must not give an offset two meanings, and
+must survive the return of the old voters. The options were reasoned about and the chosen ones tested with whole nodes in
+memory and as processes. The protocol is not model-checked, and the simulator does not run it.
+
+## Membership
+
+Forcing all reachable nodes as voters needs agreement between several disks, and those that lost data cannot count
+toward a quorum anyway. Forcing one survivor is one WAL batch on one node, so it is atomic. The price is a period with
+one voter.
+
+## Fencing
+
+A higher term is not enough. A returning voter has committed entries that the survivor lacks, and a follower never
+compares entries below its commit index, so it would keep them and diverge silently.
+
+| Option | Verdict |
+|---|---|
+| An epoch field in every message and saved state | Changes every format for a rare event. |
+| Refuse the old nodes by ID | Their other groups are healthy, and reachable replicas can conflict too. |
+| The epoch is the upper 32 bits of the term (chosen) | Every message carries it already, and it is above all earlier terms, reported or not. A recovered group's terms take 4 more bytes. |
+
+A replica erases itself only for a message that proves that its sender holds the new log. Any other message of a later
+epoch only takes away its vote.
+
+Two old voters that return together are a quorum without the survivor. The bucket is the only other place that all nodes
+share, so it holds a record that they read at startup. Reading it periodically would not close the gap for a running
+majority, only shorten it. The record also holds the last epoch: a single node that is rolled back twice would otherwise
+use the same epoch, and so the same object keys and stream IDs, twice.
+
+## Closing streams
+
+Nobody knows which streams lost bytes, so all open ones are closed. A scan of millions of rows inside one log entry would
+stall the shard. Stream IDs already tell their epoch, so the first entry that names an old stream closes it, and a read
+proposes such an entry.
+
+## Wrong guess
+
+The plan ID first covered each survivor's last log position. The process test then failed to confirm its own plan: the
+ID changed between two requests, as it does when a leader that has just lost its quorum appends an entry. The ID now
+covers only the survivors and the missing nodes.
