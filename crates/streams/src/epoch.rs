@@ -3,8 +3,8 @@
 //! A client may hold offsets beyond a surviving stream's tail, so no stream of an earlier epoch takes
 //! another byte. A stream's ID tells its epoch, so each is closed when it is next used, without a scan.
 
-use tailwater_types::CloseReason;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
+use tailwater_types::{CloseReason, Visibility};
 
 use crate::header::{GroupHeader, STREAM_IDS_PER_EPOCH};
 use crate::rows::StreamRow;
@@ -29,6 +29,7 @@ impl GroupHeader {
     pub(crate) fn is_regressed(&self, stream: &StreamRow) -> bool {
         stream.stream_id.0 <= u64::from(self.epoch) * STREAM_IDS_PER_EPOCH
             && stream.lifecycle.close_reason.is_none()
+            && stream.get_visibility() != Visibility::SoftDeleted
     }
 }
 
@@ -36,9 +37,14 @@ impl Transition<'_> {
     /// Runs before every other change. The stream has no subscriber, because a read closes it first.
     #[inline]
     pub fn close_if_regressed(&mut self, row: &mut Option<StreamRow>) {
-        if let Some(stream) = row.as_mut().filter(|stream| self.header.is_regressed(stream)) {
-            stream.lifecycle.close_reason = Some(CloseReason::Failed);
-            self.record_change(stream, &[]);
+        let Some(stream) = row.as_mut().filter(|stream| self.header.is_regressed(stream)) else { return };
+        if stream.get_visibility() == Visibility::Copying {
+            // The lost entries may have completed this fork and appended to it.
+            self.remove_stream(row);
+            return;
         }
+        stream.lifecycle.close_reason = Some(CloseReason::Failed);
+        self.record_change(stream, &[]);
+        self.update_timer(stream);
     }
 }
