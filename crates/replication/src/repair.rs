@@ -126,7 +126,10 @@ impl Group {
             // A peer's read error may have been transient, and a snapshot is verified anyway.
             sources = self.list_live_peers(context);
         }
-        if attempt_index > 0 && !sources.is_empty() && !self.replica.is_leader() && self.snapshot_source.is_none()
+        if attempt_index > 0
+            && !sources.is_empty()
+            && !self.replica.is_leader()
+            && self.snapshot_source.is_none()
         {
             self.start_snapshot_fetch(sources[attempt_index as usize % sources.len()], context);
         }

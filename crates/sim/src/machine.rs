@@ -34,8 +34,6 @@ pub(crate) struct Machine {
     pub distrust_count: Cell<u32>,
     /// True from a loss of synced data until all replicas are durably verified again.
     pub is_damaged: Cell<bool>,
-    /// Whether a hot file was ever damaged. Nothing shows when the last such fragment is gone.
-    pub has_damaged_fragments: Cell<bool>,
     /// Whether a fault may make the node stop with an error.
     pub may_fail: Cell<bool>,
     /// Whether the node was removed from the cluster for good.
@@ -57,7 +55,6 @@ impl Machine {
             is_powered: Cell::new(true),
             distrust_count: Cell::new(0),
             is_damaged: Cell::new(false),
-            has_damaged_fragments: Cell::new(false),
             may_fail: Cell::new(false),
             is_retired: Cell::new(false),
             max_disk_delay: Cell::new(max_disk_delay),

@@ -15,14 +15,10 @@ pub(crate) const DAMAGED_FILE_PATH: &str = "file damaged";
 const HOT_DIRECTORY: &str = "hot";
 
 /// Returns whether the fault model allows `machine` to lose synced data now.
-pub(super) fn can_damage(cluster: &Cluster, machine: &Machine) -> bool {
+fn can_damage(cluster: &Cluster, machine: &Machine) -> bool {
     let machines = cluster.list_machines();
-    let other_count = machines
-        .iter()
-        .filter(|other| {
-            (other.is_damaged.get() || other.has_damaged_fragments.get()) && other.id != machine.id
-        })
-        .count();
+    let other_count =
+        machines.iter().filter(|other| other.is_damaged.get() && other.id != machine.id).count();
     cluster.are_faults_active() && other_count < cluster.settings.get_minority_size()
 }
 

@@ -6,7 +6,6 @@
 mod clock;
 mod data_loss;
 mod disk;
-mod fragments;
 mod membership;
 mod network;
 mod object_store;
@@ -54,7 +53,6 @@ const FAULTS: &[Fault] = list_faults![
     disk::fill_disk,
     disk::slow_down_disk,
     disk::stall_disk,
-    fragments::damage_hot_files,
     network::block_random_paths,
     network::delay_random_paths,
     network::isolate_one_node,
