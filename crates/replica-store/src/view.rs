@@ -137,7 +137,8 @@ impl GroupView {
 
     fn get_local_generation(&self, segment_id: SegmentId) -> Option<Generation> {
         let machine = self.get_machine()?;
-        let local_segments = machine.first_local_segment.max(machine.header.restore.next_segment)..=machine.header.open_segment;
+        let local_segments = machine.first_local_segment.max(machine.header.restore.next_segment)
+            ..=machine.header.open_segment;
         local_segments.contains(&segment_id).then_some(machine.generation)
     }
 

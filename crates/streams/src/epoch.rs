@@ -14,6 +14,11 @@ use crate::transition::Transition;
 pub const MAX_EPOCH: u32 = (MAX_TOKEN_NUMBER / STREAM_IDS_PER_EPOCH) as u32;
 
 impl GroupHeader {
+    /// Returns the highest stream ID of the earlier epochs, those of a restored cluster's source included.
+    pub(crate) fn get_epoch_base(&self) -> u64 {
+        (u64::from(self.restore.used_epoch_count.unwrap_or(0)) + u64::from(self.epoch)) * STREAM_IDS_PER_EPOCH
+    }
+
     /// Returns whether `epoch` is a later one, and was therefore started.
     pub(crate) fn start_epoch(&mut self, epoch: u32) -> bool {
         let is_accepted = self.epoch < epoch && epoch <= MAX_EPOCH;
@@ -27,7 +32,8 @@ impl GroupHeader {
     /// Returns whether `stream` is from an earlier epoch and still open.
     #[inline]
     pub(crate) fn is_regressed(&self, stream: &StreamRow) -> bool {
-        stream.stream_id.0 <= u64::from(self.epoch) * STREAM_IDS_PER_EPOCH
+        self.epoch > 0
+            && stream.stream_id.0 <= self.get_epoch_base()
             && stream.lifecycle.close_reason.is_none()
             && stream.get_visibility() != Visibility::SoftDeleted
     }

@@ -58,9 +58,7 @@ pub struct GroupHeader {
 impl GroupHeader {
     /// Returns a new stream ID that is above `floor` and above every earlier one.
     pub fn allocate_stream_id(&mut self, floor: StreamId) -> StreamId {
-        let used_epoch_count = self.restore.used_epoch_count.unwrap_or(0);
-        let epoch_base = (u64::from(used_epoch_count) + u64::from(self.epoch)) * STREAM_IDS_PER_EPOCH;
-        let previous_id = self.last_stream_id.0.max(epoch_base).max(floor.0);
+        let previous_id = self.last_stream_id.0.max(self.get_epoch_base()).max(floor.0);
         assert!(previous_id < MAX_TOKEN_NUMBER, "no stream ID is left above {previous_id}");
         self.last_stream_id = StreamId(previous_id + 1);
         self.last_stream_id
