@@ -19,6 +19,7 @@ const WAIT_TIMEOUT_MS = 120_000;
 const FIRST_PORT = 31_000;
 const LAST_PORT = 32_000;
 const PORTS_PER_CLUSTER = 20;
+const TIERING_SETTINGS = ["node.threads=2", "tiering.flush_interval=1s", "tiering.hot_retention=0s"];
 
 export const TEST_OPTIONS = { timeout: 300_000 };
 
@@ -44,14 +45,21 @@ async function reservePorts() {
   throw new Error(`no free port range between ${FIRST_PORT} and ${LAST_PORT}`);
 }
 
-/** Three nodes that upload bytes after a second and then drop their local copy. */
+/** Three nodes. By default, they upload bytes after a second and then drop their local copy. */
 export class DevCluster {
   /** Starts a cluster that stops when the test of `context` ends. */
-  static async start(context) {
+  static async start(context, { groupCount = 24, settings = TIERING_SETTINGS } = {}) {
     const directory = await mkdtemp(join(tmpdir(), "tailwater-"));
     const { port, lock } = await reservePorts();
-    const settings = ["node.threads=2", "tiering.flush_interval=1s", "tiering.hot_retention=0s"];
-    const options = ["--port", `${port}`, "--groups", "24", "--data-dir", directory, "--exit-with-stdin"];
+    const options = [
+      "--port",
+      `${port}`,
+      "--groups",
+      `${groupCount}`,
+      "--data-dir",
+      directory,
+      "--exit-with-stdin",
+    ];
     const child = spawn(PROGRAM, ["dev", ...options, ...settings.flatMap((setting) => ["--set", setting])], {
       detached: true,
       stdio: ["pipe", "ignore", "inherit"],

@@ -2,7 +2,9 @@
 
 pub mod batch;
 pub mod cursor;
+pub mod extended;
 pub mod json;
+pub mod metadata;
 pub mod problem;
 pub mod request;
 pub mod request_headers;

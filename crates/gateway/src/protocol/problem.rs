@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use bytes::Bytes;
-use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_router::{ProcedureError, RouteError, UnavailableCause};
 use tailwater_types::{ByteString, Rejection};
 
 use super::response::{CachePolicy, ResponseHead};
@@ -182,6 +182,15 @@ impl From<Rejection> for Problem {
                 Self::new(Code::OffsetInsideMessage, "offset is inside a JSON message")
             }
             Rejection::SessionExpired => RouteError::Unknown.into(),
+        }
+    }
+}
+
+impl From<ProcedureError> for Problem {
+    fn from(error: ProcedureError) -> Self {
+        match error {
+            ProcedureError::Rejected(rejection) => rejection.into(),
+            ProcedureError::Route(error) => error.into(),
         }
     }
 }

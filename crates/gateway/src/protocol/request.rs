@@ -7,6 +7,7 @@ use percent_encoding::percent_decode_str;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{Append, ByteString, Create, MediaType, OffsetToken, ReadStart, StreamName};
 
+use super::extended::{ExtendedRequest, parse_fork, parse_purge};
 use super::json;
 use super::problem::{ErrorCode, Problem};
 use super::request_headers::{RequestHeaders, reject_header};
@@ -35,6 +36,7 @@ pub enum StreamRequest {
     Head(StreamName),
     Read(ReadQuery),
     Preflight,
+    Extended(Box<ExtendedRequest>),
 }
 
 /// An append without its body.
@@ -74,6 +76,8 @@ impl StreamRequest {
             "GET" => ReadQuery::parse(head).map(Self::Read),
             "PUT" => parse_create(head),
             "HEAD" => parse_name(head.encoded_name).map(Self::Head),
+            "DELETE" if parse_purge(head.query)? => parse_name(head.encoded_name)
+                .map(|name| Self::Extended(Box::new(ExtendedRequest::Purge(name)))),
             "DELETE" => parse_name(head.encoded_name).map(Self::Delete),
             "OPTIONS" => Ok(Self::Preflight),
             method => Err(Problem::new(
@@ -84,7 +88,10 @@ impl StreamRequest {
     }
 
     pub fn uses_body(&self) -> bool {
-        matches!(self, Self::Create { .. } | Self::Append(_))
+        match self {
+            Self::Extended(request) => matches!(**request, ExtendedRequest::Fork { .. }),
+            _ => matches!(self, Self::Create { .. } | Self::Append(_)),
+        }
     }
 }
 
@@ -149,25 +156,25 @@ pub fn reject_body_size(limit_bytes: usize) -> Problem {
 fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
     let headers = &head.headers;
     let name = parse_name(head.encoded_name)?;
-    if headers.has_fork_header {
-        return Err(Problem::new(ErrorCode::NotImplemented, "forks are not supported"));
-    }
     let default_type = ByteString::from_static("application/octet-stream");
     let create = Create {
         content_type: headers.parse_content_type()?.map_or(default_type, ByteString::from),
         expiry: headers.parse_expiry()?,
         data: Bytes::new(),
         close: headers.parse_close()?,
-        writer_timeout_seconds: None,
+        writer_timeout_seconds: headers.parse_writer_timeout()?,
     };
     let is_https = headers.forwarded_protocol.is_some_and(|value| value.eq_ignore_ascii_case(b"https"));
     let scheme = if is_https { "https://" } else { "http://" };
     let host = headers.host.and_then(|host| str::from_utf8(host).ok());
     let location = host.map(|host| [scheme, host, STREAM_PATH_PREFIX, head.encoded_name].concat());
-    Ok(StreamRequest::Create { name, create, location })
+    Ok(match parse_fork(&name, &create, headers)? {
+        Some(request) => StreamRequest::Extended(Box::new(ExtendedRequest::Fork { request, location })),
+        None => StreamRequest::Create { name, create, location },
+    })
 }
 
-fn parse_name(encoded_name: &str) -> Result<StreamName, Problem> {
+pub fn parse_name(encoded_name: &str) -> Result<StreamName, Problem> {
     let encoded_name = encoded_name.strip_suffix('/').unwrap_or(encoded_name);
     let name = if encoded_name.contains('%') {
         percent_decode_str(encoded_name)
@@ -230,7 +237,7 @@ impl ReadQuery {
 }
 
 /// Returns the decoded value of each of `keys`. Other parameters are ignored.
-fn find_parameters<'a, const N: usize>(
+pub fn find_parameters<'a, const N: usize>(
     query: &'a str,
     keys: [&str; N],
 ) -> Result<[Option<Cow<'a, str>>; N], Problem> {
@@ -244,7 +251,7 @@ fn find_parameters<'a, const N: usize>(
     Ok(values)
 }
 
-fn parse_start(parameter: &str, text: &str) -> Result<ReadStart, Problem> {
+pub fn parse_start(parameter: &str, text: &str) -> Result<ReadStart, Problem> {
     match text {
         "-1" => Ok(ReadStart::Beginning),
         "now" => Ok(ReadStart::Tail),
@@ -255,6 +262,6 @@ fn parse_start(parameter: &str, text: &str) -> Result<ReadStart, Problem> {
     }
 }
 
-fn reject_query(detail: impl Into<Cow<'static, str>>) -> Problem {
+pub fn reject_query(detail: impl Into<Cow<'static, str>>) -> Problem {
     Problem::new(ErrorCode::InvalidQuery, detail)
 }

@@ -9,6 +9,7 @@ use super::response::get_close_reason_name;
 
 /// 100 years. It keeps deadline arithmetic far from overflow.
 const MAX_TTL_SECONDS: u64 = 100 * 365 * 86_400;
+const _: () = assert!(MAX_TTL_SECONDS <= u32::MAX as u64);
 
 /// Raw header values, borrowed from the request.
 #[derive(Debug, Default)]
@@ -17,7 +18,10 @@ pub struct RequestHeaders<'a> {
     pub forwarded_protocol: Option<&'a [u8]>,
     pub if_none_match: Option<&'a [u8]>,
     pub last_event_id: Option<&'a [u8]>,
-    pub has_fork_header: bool,
+    pub forked_from: Option<&'a [u8]>,
+    pub fork_offset: Option<&'a [u8]>,
+    pub fork_sub_offset: Option<&'a [u8]>,
+    writer_timeout: Option<&'a [u8]>,
     content_type: Option<&'a [u8]>,
     closed: Option<&'a [u8]>,
     close_reason: Option<&'a [u8]>,
@@ -46,10 +50,10 @@ impl<'a> RequestHeaders<'a> {
             "host" => (&mut self.host, false),
             "if-none-match" => (&mut self.if_none_match, true),
             "x-forwarded-proto" => (&mut self.forwarded_protocol, true),
-            "stream-forked-from" | "stream-fork-offset" | "stream-fork-sub-offset" => {
-                self.has_fork_header = true;
-                return Ok(());
-            }
+            "stream-forked-from" => (&mut self.forked_from, false),
+            "stream-fork-offset" => (&mut self.fork_offset, false),
+            "stream-fork-sub-offset" => (&mut self.fork_sub_offset, false),
+            "stream-writer-timeout" => (&mut self.writer_timeout, false),
             _ => return Ok(()),
         };
         let value = value.trim_ascii();
@@ -94,11 +98,20 @@ impl<'a> RequestHeaders<'a> {
             (Some(_), Some(_)) => {
                 Err(reject_header("Stream-TTL", "cannot be combined with Stream-Expires-At"))
             }
-            (Some([b'0', _, ..]), None) => Err(reject_header("Stream-TTL", "must not have leading zeros")),
-            (Some(ttl), None) => parse_number("Stream-TTL", ttl, MAX_TTL_SECONDS).map(Expiry::IdleSeconds),
+            (Some(ttl), None) => {
+                parse_canonical_number("Stream-TTL", ttl, MAX_TTL_SECONDS).map(Expiry::IdleSeconds)
+            }
             (None, Some(time)) => DateTime::parse_from_rfc3339(parse_text("Stream-Expires-At", time)?)
                 .map(|time| Expiry::At(time.timestamp_millis().try_into().unwrap_or(0)))
                 .map_err(|_| reject_header("Stream-Expires-At", "must be an RFC 3339 timestamp")),
+        }
+    }
+
+    pub fn parse_writer_timeout(&self) -> Result<Option<u32>, Problem> {
+        let Some(value) = self.writer_timeout else { return Ok(None) };
+        match parse_canonical_number("Stream-Writer-Timeout", value, MAX_TTL_SECONDS)? {
+            0 => Err(reject_header("Stream-Writer-Timeout", "must be at least 1")),
+            seconds => Ok(Some(seconds as u32)),
         }
     }
 
@@ -135,6 +148,13 @@ fn check_length<'a>(name: &str, value: &'a [u8]) -> Result<&'a [u8], Problem> {
 
 fn parse_text<'a>(name: &str, value: &'a [u8]) -> Result<&'a str, Problem> {
     str::from_utf8(check_length(name, value)?).map_err(|_| reject_header(name, "must be UTF-8"))
+}
+
+pub fn parse_canonical_number(name: &str, value: &[u8], maximum: u64) -> Result<u64, Problem> {
+    match value {
+        [b'0', _, ..] => Err(reject_header(name, "must not have leading zeros")),
+        _ => parse_number(name, value, maximum),
+    }
 }
 
 fn parse_number(name: &str, value: &[u8], maximum: u64) -> Result<u64, Problem> {

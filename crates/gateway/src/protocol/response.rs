@@ -43,6 +43,7 @@ define_headers! {
     StartOffset = "stream-start-offset",
     Ttl = "stream-ttl",
     UpToDate = "stream-up-to-date",
+    WriterTimeout = "stream-writer-timeout",
 }
 
 const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
@@ -55,7 +56,7 @@ pub const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
         Header::AllowHeaders,
         "Authorization, Content-Type, If-None-Match, Last-Event-ID, Producer-Id, Producer-Epoch, \
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
-         Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset",
+         Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout",
     ),
 ];
 
@@ -86,6 +87,7 @@ pub struct ResponseHead {
     pub is_up_to_date: bool,
     pub close_reason: Option<CloseReason>,
     pub expiry: Expiry,
+    pub writer_timeout_seconds: Option<u32>,
     pub cursor: Option<u64>,
     pub producer_epoch: Option<u64>,
     pub producer_sequence: Option<u64>,
@@ -107,6 +109,7 @@ impl ResponseHead {
             start_offset: Some(build_token(&info, info.start_offset)),
             close_reason: info.close_reason,
             expiry: info.expiry,
+            writer_timeout_seconds: info.writer_timeout_seconds,
             content_type: Some(info.content_type),
             ..Self::new(status)
         }
@@ -157,6 +160,7 @@ impl ResponseHead {
         write_number(sink, Header::ProducerSequence, self.producer_sequence);
         write_number(sink, Header::ExpectedSequence, self.expected_sequence);
         write_number(sink, Header::ReceivedSequence, self.received_sequence);
+        write_number(sink, Header::WriterTimeout, self.writer_timeout_seconds.map(u64::from));
         if self.is_up_to_date {
             sink.add_static(Header::UpToDate, "true");
         }
@@ -168,13 +172,18 @@ impl ResponseHead {
             Expiry::Retention => {}
             Expiry::IdleSeconds(seconds) => write_number(sink, Header::Ttl, Some(seconds)),
             Expiry::At(millis) => {
-                if let Some(time) = i64::try_from(millis).ok().and_then(DateTime::from_timestamp_millis) {
-                    let text = time.to_rfc3339_opts(SecondsFormat::AutoSi, true);
+                if let Some(text) = format_time(millis) {
                     sink.add_bytes(Header::ExpiresAt, text.as_bytes());
                 }
             }
         }
     }
+}
+
+/// Returns `time` in RFC 3339 format, unless it is out of range.
+pub fn format_time(time: tailwater_types::UnixMillis) -> Option<String> {
+    let time = DateTime::from_timestamp_millis(time.try_into().ok()?)?;
+    Some(time.to_rfc3339_opts(SecondsFormat::AutoSi, true))
 }
 
 fn write_token(sink: &mut impl HeaderSink, header: Header, token: Option<OffsetToken>) {

@@ -8,7 +8,7 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use bytes::Bytes;
 use tailwater_router::Chunk;
-use tailwater_types::{CloseReason, MediaType, OffsetToken, StreamId, StreamOffset};
+use tailwater_types::{CloseReason, Lineage, MediaType, OffsetToken, StreamId, StreamOffset};
 
 use super::json;
 use super::response::get_close_reason_name;
@@ -98,6 +98,7 @@ struct Control {
 #[derive(Debug)]
 pub struct EventEncoder {
     stream_id: StreamId,
+    lineage: Lineage,
     framing: Framing,
     /// The incomplete character or JSON message that ended the previous chunk.
     held_bytes: Vec<u8>,
@@ -105,7 +106,12 @@ pub struct EventEncoder {
 
 impl EventEncoder {
     pub fn new(stream_id: StreamId, framing: Framing) -> Self {
-        Self { stream_id, framing, held_bytes: Vec::new() }
+        Self { stream_id, lineage: Lineage::EMPTY, framing, held_bytes: Vec::new() }
+    }
+
+    /// Gives the inherited positions of a fork the tokens of its ancestors.
+    pub fn with_lineage(self, lineage: Lineage) -> Self {
+        Self { lineage, ..self }
     }
 
     /// Returns the control event for a reader that starts at `tail_offset` of an open stream.
@@ -168,7 +174,7 @@ impl EventEncoder {
     }
 
     fn build_frame(&self, data: &[u8], control: &Control) -> Bytes {
-        let token = OffsetToken { stream_id: self.stream_id, offset: control.next_offset }.to_ascii();
+        let token = self.lineage.build_token(self.stream_id, control.next_offset).to_ascii();
         let mut frame = Vec::with_capacity(data.len().div_ceil(3) * 4 + FRAME_OVERHEAD_BYTES);
         if !data.is_empty() {
             frame.extend_from_slice(b"event: data\n");

@@ -8,6 +8,7 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
+use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{RequestHead, STREAM_PATH_PREFIX, StreamRequest};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -129,6 +130,9 @@ fn parse_route<'a>(
     let Some(encoded_name) = path.strip_prefix(STREAM_PATH_PREFIX) else {
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
             return Ok(Route::Batch);
+        }
+        if let Some(request) = ExtendedRequest::parse(method, path, query) {
+            return Ok(Route::Stream(StreamRequest::Extended(Box::new(request?))));
         }
         let method = method
             .parse()

@@ -69,7 +69,7 @@ impl StreamService {
             json::check_message_start(&chunk.data)?;
         }
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
-        let encoder = EventEncoder::new(info.stream_id, framing);
+        let encoder = EventEncoder::new(info.stream_id, framing).with_lineage(info.lineage.clone());
         let cursors = CursorGenerator::new(query.cursor);
         let events = EventStream::new(&self.config, tail, permit, encoder, cursors, first_chunk);
         let head = ResponseHead {

@@ -4,6 +4,7 @@ mod batch;
 mod catch_up;
 pub mod dispatch;
 mod event_stream;
+mod extended;
 mod live;
 mod page_stream;
 mod write;
@@ -32,6 +33,7 @@ pub struct StreamService {
     pub request_budget: Budget,
     response_budget: Budget,
     tail_budget: Budget,
+    listing_permits: tokio::sync::Semaphore,
 }
 
 impl StreamService {
@@ -42,6 +44,7 @@ impl StreamService {
             request_budget: Budget::new(&metrics, |metrics| &metrics.buffered_request_bytes, body_bytes),
             response_budget: Budget::new(&metrics, |metrics| &metrics.buffered_response_bytes, body_bytes),
             tail_budget: Budget::new(&metrics, |metrics| &metrics.open_tails, config.max_tail_count),
+            listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             config,
             metrics,
             router,
@@ -63,6 +66,7 @@ impl StreamService {
                 ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query)).await,
                 ReadMode::Sse => Box::pin(self.open_event_stream(&query)).await,
             },
+            StreamRequest::Extended(request) => Box::pin(self.execute_extended_request(*request, body)).await,
             StreamRequest::Preflight => {
                 Ok(ResponseHead { static_headers: PREFLIGHT_HEADERS, ..ResponseHead::new(204) }.into())
             }

@@ -2,12 +2,15 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tailwater_types::{Create, MediaType, Operation, Outcome, StreamName};
+use tailwater_types::{Create, ForkOutcome, MediaType, Operation, Outcome, StreamName};
 
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, convert_to_stored_form};
 use crate::protocol::response::ResponseHead;
+
+/// How long the deletion of a fork waits for the release of its source.
+const RELEASE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
 impl StreamService {
     /// Submits an append at once, so that a caller's appends keep their order.
@@ -60,21 +63,28 @@ impl StreamService {
         body: Bytes,
     ) -> Result<Response, Problem> {
         create.data = convert_to_stored_form(&MediaType::parse(&create.content_type), body)?;
-        match self.router.write(name, Operation::Create(create)).await? {
-            Outcome::Created(info) => {
-                Ok(ResponseHead { location, ..ResponseHead::from_info(201, info) }.into())
-            }
-            Outcome::Exists(info) => Ok(ResponseHead::from_info(200, info).into()),
-            Outcome::Rejected(rejection) => Err(rejection.into()),
-            outcome => unreachable!("a create had outcome {outcome:?}"),
-        }
+        respond_to_creation(self.router.write(name, Operation::Create(create)).await?, location)
     }
 
     pub(super) async fn delete_stream(&self, name: StreamName) -> Result<Response, Problem> {
         match self.router.write(name, Operation::Delete).await? {
+            Outcome::Fork(ForkOutcome::Removed(release)) => {
+                // The fork's group has queued the release too, and performs it if this does not finish.
+                Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();
+                Ok(ResponseHead::new(204).into())
+            }
             Outcome::Deleted => Ok(ResponseHead::new(204).into()),
             Outcome::Rejected(rejection) => Err(rejection.into()),
             outcome => unreachable!("a delete had outcome {outcome:?}"),
         }
+    }
+}
+
+pub(super) fn respond_to_creation(outcome: Outcome, location: Option<String>) -> Result<Response, Problem> {
+    match outcome {
+        Outcome::Created(info) => Ok(ResponseHead { location, ..ResponseHead::from_info(201, info) }.into()),
+        Outcome::Exists(info) => Ok(ResponseHead::from_info(200, info).into()),
+        Outcome::Rejected(rejection) => Err(rejection.into()),
+        outcome => unreachable!("a create had outcome {outcome:?}"),
     }
 }

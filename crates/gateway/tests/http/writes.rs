@@ -88,7 +88,7 @@ fn reject_malformed_requests_without_storing() {
             ("PUT", "t", &[("stream-ttl", "18446744073709551615")], "", 400, "invalid_header"),
             ("PUT", "t", &[("stream-expires-at", "2030-01-01")], "", 400, "invalid_header"),
             ("PUT", "t", &[("content-type", "text")], "", 400, "invalid_header"),
-            ("PUT", "t", &[("stream-forked-from", "/v1/stream/s")], "", 501, "not_implemented"),
+            ("PUT", "t", &[("stream-forked-from", "s")], "", 400, "invalid_header"),
             ("PUT", &long_value, &[], "", 400, "invalid_name"),
             ("PUT", "a%0Ab", &[], "", 400, "invalid_name"),
             ("PUT", "%FF", &[], "", 400, "invalid_name"),

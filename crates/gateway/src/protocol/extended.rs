@@ -1,0 +1,104 @@
+//! Requests that take several steps: forks, and the extensions for trimming, purging and inspection.
+
+use tailwater_router::{ForkRequest, MAX_LISTING_COUNT};
+use tailwater_types::limits::MAX_NAME_BYTES;
+use tailwater_types::{ByteString, Create, Expiry, OffsetToken, ReadStart, StreamName};
+
+use super::problem::{ErrorCode, Problem};
+use super::request::{STREAM_PATH_PREFIX, find_parameters, parse_name, parse_start, reject_query};
+use super::request_headers::{RequestHeaders, parse_canonical_number, reject_header};
+
+const LIST_PATH: &str = "/v1/streams";
+const TRIM_PATH_PREFIX: &str = "/v1/trim/";
+const INSPECT_PATH_PREFIX: &str = "/v1/inspect/";
+
+/// A valid request, without its body.
+#[derive(Debug)]
+pub enum ExtendedRequest {
+    Fork { request: ForkRequest, location: Option<String> },
+    Trim { name: StreamName, end: ReadStart },
+    Purge(StreamName),
+    Inspect(StreamName),
+    List { prefix: ByteString, after: Option<StreamName>, limit: usize },
+}
+
+impl ExtendedRequest {
+    /// Parses a request outside [`STREAM_PATH_PREFIX`]. Returns `None` unless it is an extension's.
+    pub fn parse(method: &str, path: &str, query: &str) -> Option<Result<Self, Problem>> {
+        match method {
+            "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query)),
+            "GET" if path.strip_suffix('/').unwrap_or(path) == LIST_PATH => Some(parse_list(query)),
+            "GET" => path.strip_prefix(INSPECT_PATH_PREFIX).map(|name| parse_name(name).map(Self::Inspect)),
+            _ => None,
+        }
+    }
+}
+
+fn parse_trim(encoded_name: &str, query: &str) -> Result<ExtendedRequest, Problem> {
+    let [offset] = find_parameters(query, ["offset"])?;
+    let offset = offset.ok_or_else(|| reject_query("a trim requires offset, the first byte to keep"))?;
+    Ok(ExtendedRequest::Trim { name: parse_name(encoded_name)?, end: parse_start("offset", &offset)? })
+}
+
+fn parse_list(query: &str) -> Result<ExtendedRequest, Problem> {
+    let [prefix, after, limit] = find_parameters(query, ["prefix", "after", "limit"])?;
+    let prefix = prefix.unwrap_or_default();
+    if prefix.len() > MAX_NAME_BYTES {
+        return Err(reject_query(format!(
+            "prefix has {} bytes; expected at most {MAX_NAME_BYTES}",
+            prefix.len()
+        )));
+    }
+    let after = after.filter(|name| !name.is_empty()).map(|name| StreamName::parse(&name)).transpose();
+    let after = after.map_err(|error| reject_query(format!("after is invalid: {error}")))?;
+    let limit = limit.map_or(Some(MAX_LISTING_COUNT), |text| text.parse().ok());
+    let limit = (limit.filter(|limit| (1..=MAX_LISTING_COUNT).contains(limit)))
+        .ok_or_else(|| reject_query(format!("limit must be an integer from 1 to {MAX_LISTING_COUNT}")))?;
+    Ok(ExtendedRequest::List { prefix: (*prefix).into(), after, limit })
+}
+
+/// Returns whether the `query` of a `DELETE` asks for the stream's forks to be deleted too.
+pub fn parse_purge(query: &str) -> Result<bool, Problem> {
+    let [purge] = find_parameters(query, ["purge"])?;
+    match purge.map(|value| value.to_ascii_lowercase()).as_deref() {
+        None | Some("false") => Ok(false),
+        Some("true") => Ok(true),
+        Some(_) => Err(reject_query("purge must be true or false")),
+    }
+}
+
+/// Returns the fork that a `PUT` describes, if any. `create` holds its other headers.
+pub fn parse_fork(
+    name: &StreamName,
+    create: &Create,
+    headers: &RequestHeaders<'_>,
+) -> Result<Option<ForkRequest>, Problem> {
+    let Some(source_path) = headers.forked_from else {
+        return match (headers.fork_offset, headers.fork_sub_offset) {
+            (None, None) => Ok(None),
+            (Some(_), _) => Err(reject_header("Stream-Fork-Offset", "requires Stream-Forked-From")),
+            (None, Some(_)) => Err(reject_header("Stream-Fork-Sub-Offset", "requires Stream-Forked-From")),
+        };
+    };
+    let encoded_source =
+        str::from_utf8(source_path).ok().and_then(|path| path.strip_prefix(STREAM_PATH_PREFIX));
+    let encoded_source = encoded_source.ok_or_else(|| {
+        reject_header("Stream-Forked-From", &format!("must be a path that starts with {STREAM_PATH_PREFIX}"))
+    })?;
+    let parse_offset = |value| {
+        str::from_utf8(value).ok().and_then(OffsetToken::parse).ok_or_else(|| {
+            let detail = "Stream-Fork-Offset must be an offset token or a decimal byte position";
+            Problem::new(ErrorCode::InvalidOffset, detail)
+        })
+    };
+    let parse_sub_offset = |value| parse_canonical_number("Stream-Fork-Sub-Offset", value, u64::MAX);
+    Ok(Some(ForkRequest {
+        offset: headers.fork_offset.map(parse_offset).transpose()?,
+        sub_offset: headers.fork_sub_offset.map_or(Ok(0), parse_sub_offset)?,
+        content_type: headers.parse_content_type()?.map(ByteString::from),
+        expiry: Some(create.expiry).filter(|&expiry| expiry != Expiry::Retention),
+        close: create.close,
+        writer_timeout_seconds: create.writer_timeout_seconds,
+        ..ForkRequest::new(name.clone(), parse_name(encoded_source)?)
+    }))
+}

@@ -1,0 +1,61 @@
+//! Fork, trim, purge, inspect and list.
+
+use bytes::Bytes;
+use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_types::ByteString;
+
+use super::write::respond_to_creation;
+use super::{Response, ResponseBody, StreamService};
+use crate::protocol::extended::ExtendedRequest;
+use crate::protocol::metadata::{describe_listing, describe_report};
+use crate::protocol::problem::Problem;
+use crate::protocol::request::convert_to_stored_form;
+use crate::protocol::response::{CachePolicy, ResponseHead};
+
+/// Listings that one worker executes at a time. Each queries every group.
+pub const MAX_CONCURRENT_LISTING_COUNT: usize = 2;
+/// A listing that waits this long for its turn is refused.
+const LISTING_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+
+impl StreamService {
+    pub(super) async fn execute_extended_request(
+        &self,
+        request: ExtendedRequest,
+        body: Bytes,
+    ) -> Result<Response, Problem> {
+        match request {
+            ExtendedRequest::Fork { request, location } => {
+                let encode_body = |media_type: &_| convert_to_stored_form(media_type, body.clone());
+                respond_to_creation(self.router.fork_stream(&request, encode_body).await?, location)
+            }
+            ExtendedRequest::Trim { name, end } => {
+                let head = ResponseHead::from_info(204, self.router.trim_stream(&name, end).await?);
+                Ok(ResponseHead { content_type: None, ..head }.into())
+            }
+            ExtendedRequest::Purge(name) => {
+                self.router.purge_stream(&name).await?;
+                Ok(ResponseHead::new(204).into())
+            }
+            ExtendedRequest::Inspect(name) => {
+                Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))
+            }
+            ExtendedRequest::List { prefix, after, limit } => {
+                let _permit = tokio::time::timeout(LISTING_QUEUE_TIMEOUT, self.listing_permits.acquire())
+                    .await
+                    .map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?;
+                Ok(respond_with_json(&describe_listing(
+                    &self.router.list_streams(prefix, after, limit).await?,
+                )))
+            }
+        }
+    }
+}
+
+fn respond_with_json(value: &serde_json::Value) -> Response {
+    let head = ResponseHead {
+        content_type: Some(ByteString::from_static("application/json")),
+        cache_policy: Some(CachePolicy::NoStore),
+        ..ResponseHead::new(200)
+    };
+    Response { head, body: ResponseBody::Complete(format!("{value}\n").into()) }
+}

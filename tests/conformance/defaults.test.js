@@ -1,0 +1,3 @@
+import { registerSuite } from "./suite.js";
+
+await registerSuite({ groupCount: 3072 });
