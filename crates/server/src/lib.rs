@@ -12,6 +12,7 @@ mod admin;
 mod blocking;
 mod listeners;
 mod metrics;
+mod pacing;
 mod process;
 mod quarantine;
 mod recover;

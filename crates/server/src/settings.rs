@@ -13,6 +13,10 @@ use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
 
+/// An append crosses about seven worker cycles, so this adds about 5 ms to its latency under load.
+const DEFAULT_BATCH_DELAY: Duration = Duration::from_micros(1500);
+/// A worker must still tick every 20 ms.
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
 const VARIABLE_PREFIX: &str = "TAILWATER_";
 /// Variables of the client commands, which may share an environment with a server.
 const CLIENT_VARIABLES: [&str; 2] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN"];
@@ -65,6 +69,7 @@ pub struct Settings {
     pub(crate) long_poll_timeout: Duration,
     /// Zero never ends an SSE response.
     pub(crate) sse_rotation_interval: Duration,
+    pub(crate) max_batch_delay: Duration,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
     pub(crate) peer_advertise: Option<String>,
@@ -117,6 +122,8 @@ impl Settings {
             memory_budget_bytes: values.take("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64(),
             http_listen: values.take("http.listen")?.unwrap_or(loopback_address(4437)),
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
+            max_batch_delay: (values.take::<humantime::Duration>("node.max_batch_delay")?)
+                .map_or(DEFAULT_BATCH_DELAY, Into::into),
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 60)?,
             peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
             peer_advertise: values.take("peer.advertise")?,
@@ -148,6 +155,12 @@ impl Settings {
 
     fn validate(&self) -> Result<(), SettingsError> {
         let reject = |key, cause: String| Err(SettingsError::Value { key, cause });
+        if self.max_batch_delay > MAX_BATCH_DELAY {
+            return reject(
+                "node.max_batch_delay",
+                format!("{:?} is above {MAX_BATCH_DELAY:?}", self.max_batch_delay),
+            );
+        }
         if !(1..=MAX_WORKER_COUNT).contains(&self.worker_count) {
             return reject(
                 "node.threads",

@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use crate::admin::handle_admin_request;
+use crate::pacing::run_cycles;
 use crate::process::{Phase, Server};
 use crate::transport::{InboundConnection, OutboundConfig, TcpPeerSender, receive_connections};
 
@@ -64,8 +65,8 @@ pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
-        let tasks = LocalSet::new();
-        tasks.spawn_local(async move {
+        let max_cycle = server.settings.max_batch_delay;
+        let run_worker = async move {
             let worker = Worker::new(parts);
             let gateway = Gateway::new(
                 worker.get_router(),
@@ -89,8 +90,8 @@ pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io
                 gateway.begin_drain();
             });
             worker.run(sender).await;
-        });
-        runtime.block_on(tasks);
+        };
+        runtime.block_on(run_cycles(LocalSet::new(), run_worker, max_cycle));
     })?;
     Ok(handle)
 }

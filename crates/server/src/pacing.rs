@@ -1,0 +1,159 @@
+//! A worker thread's cycle, and its load-adaptive batching.
+//!
+//! A cycle reads every ready socket, runs one turn of the worker, and writes the responses. A wake-up,
+//! a packet and a WAL sync cost about the same for one message as for a hundred, so a busy thread
+//! sleeps until its cycle has lasted a minimum time. That minimum follows the thread's utilization
+//! and is zero under light load. See `journal/worker-pacing.md`.
+
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll, Wake, Waker};
+use std::time::{Duration, Instant};
+
+use futures::future::poll_fn;
+use tokio::task::LocalSet;
+
+/// Utilization is measured, and the minimum cycle changes by one step, once in this interval.
+const CONTROL_INTERVAL: Duration = Duration::from_millis(10);
+/// The minimum cycle takes this many steps from zero to its limit.
+const STEP_COUNT: u32 = 16;
+/// The minimum cycle grows above this utilization.
+const HIGH_UTILIZATION: f64 = 0.3;
+/// The minimum cycle shrinks below this utilization.
+const LOW_UTILIZATION: f64 = 0.2;
+/// The worker gets its turn after this long, even if connection tasks have more work.
+const MAX_TASK_TIME: Duration = Duration::from_millis(2);
+
+/// Chooses the minimum cycle from the utilization.
+struct Pacer {
+    max_cycle: Duration,
+    step_index: u32,
+    interval_start: Instant,
+    busy_time: Duration,
+}
+
+impl Pacer {
+    fn new(max_cycle: Duration, now: Instant) -> Self {
+        Self { max_cycle, step_index: 0, interval_start: now, busy_time: Duration::ZERO }
+    }
+
+    /// Records a cycle whose work lasted from `start` to `now`, and returns how long to sleep.
+    fn finish_cycle(&mut self, start: Instant, now: Instant) -> Duration {
+        self.busy_time += now - start;
+        let interval = now - self.interval_start;
+        if interval >= CONTROL_INTERVAL {
+            let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(interval);
+            self.interval_start = now;
+            self.step_index = match utilization {
+                HIGH_UTILIZATION.. => STEP_COUNT.min(self.step_index + 1),
+                LOW_UTILIZATION.. => self.step_index,
+                _ => self.step_index * 3 / 4,
+            };
+        }
+        (self.max_cycle * self.step_index / STEP_COUNT).saturating_sub(now - start)
+    }
+}
+
+/// Records wake-ups of one future, and passes them on to the runtime.
+struct WakeRecorder {
+    is_woken: AtomicBool,
+    runtime_waker: Waker,
+}
+
+impl Wake for WakeRecorder {
+    fn wake(self: Arc<Self>) {
+        self.wake_by_ref();
+    }
+
+    fn wake_by_ref(self: &Arc<Self>) {
+        if !self.is_woken.swap(true, Ordering::AcqRel) {
+            self.runtime_waker.wake_by_ref();
+        }
+    }
+}
+
+/// A future that is polled only after it was woken.
+struct Phase<F> {
+    future: F,
+    recorder: Arc<WakeRecorder>,
+    waker: Waker,
+}
+
+impl<F: Future + Unpin> Phase<F> {
+    fn new(future: F, runtime_waker: Waker) -> Self {
+        let recorder = Arc::new(WakeRecorder { is_woken: AtomicBool::new(true), runtime_waker });
+        Self { future, waker: Waker::from(recorder.clone()), recorder }
+    }
+
+    /// Returns whether the future was woken, and therefore polled.
+    fn poll_if_woken(&mut self) -> bool {
+        let is_woken = self.recorder.is_woken.swap(false, Ordering::AcqRel);
+        if is_woken {
+            _ = Pin::new(&mut self.future).poll(&mut Context::from_waker(&self.waker));
+        }
+        is_woken
+    }
+
+    /// Polls until the future has no more work or its time is used. Returns whether work remains.
+    fn poll_until_idle(&mut self) -> bool {
+        let deadline = Instant::now() + MAX_TASK_TIME;
+        while self.poll_if_woken() {
+            if Instant::now() >= deadline {
+                return self.recorder.is_woken.load(Ordering::Acquire);
+            }
+        }
+        false
+    }
+}
+
+/// Runs `tasks` and `worker` in cycles, and never completes. Neither of them may complete. They
+/// must be all that the thread runs, because it blocks for up to `max_cycle` at a time.
+pub(crate) async fn run_cycles(tasks: LocalSet, worker: impl Future, max_cycle: Duration) {
+    let _spawn_guard = tasks.enter();
+    let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    let mut tasks = Phase::new(tasks, runtime_waker.clone());
+    let worker = pin!(worker);
+    let mut worker = Phase::new(worker, runtime_waker);
+    let mut pacer = Pacer::new(max_cycle, Instant::now());
+    poll_fn(|_| {
+        let start = Instant::now();
+        tasks.poll_until_idle();
+        worker.poll_if_woken();
+        let has_more_work = tasks.poll_until_idle();
+        let pause = pacer.finish_cycle(start, Instant::now());
+        if !has_more_work && !pause.is_zero() {
+            std::thread::sleep(pause);
+        }
+        Poll::Pending
+    })
+    .await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_CYCLE: Duration = Duration::from_millis(2);
+
+    /// Runs cycles of `work_time` at least `period` apart for a second, and returns the last pause.
+    fn run_load(pacer: &mut Pacer, now: &mut Instant, work_time: Duration, period: Duration) -> Duration {
+        let (end, mut pause) = (*now + Duration::from_secs(1), Duration::ZERO);
+        while *now < end {
+            pause = pacer.finish_cycle(*now, *now + work_time);
+            *now += period.max(work_time + pause);
+        }
+        pause
+    }
+
+    #[test]
+    fn pause_only_while_utilization_is_high() {
+        let mut now = Instant::now();
+        let mut pacer = Pacer::new(MAX_CYCLE, now);
+        let (short_time, long_time) = (Duration::from_micros(20), Duration::from_micros(900));
+        assert_eq!(run_load(&mut pacer, &mut now, short_time, short_time * 10), Duration::ZERO);
+        assert_eq!(run_load(&mut pacer, &mut now, long_time, long_time), MAX_CYCLE - long_time);
+        assert_eq!(run_load(&mut pacer, &mut now, MAX_CYCLE, MAX_CYCLE), Duration::ZERO);
+        assert_eq!(run_load(&mut pacer, &mut now, short_time, short_time * 10), Duration::ZERO);
+    }
+}
