@@ -1,13 +1,11 @@
 //! The `tailwater` command.
 
+mod allocator;
 mod commands;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Stores millions of small, durable, append-only byte streams.
 #[derive(Parser)]
@@ -34,6 +32,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::configure_allocator();
     let result = match CommandLine::parse().command {
         Command::Dev(args) => commands::dev::run(args),
         Command::Server(args) => commands::server::run(args),

@@ -16,6 +16,7 @@ mod pacing;
 mod process;
 mod quarantine;
 mod recover;
+mod scheduling;
 mod settings;
 mod startup_http;
 mod transport;

@@ -15,6 +15,7 @@ use tokio::task::{LocalSet, spawn_local};
 use crate::admin::handle_admin_request;
 use crate::pacing::run_cycles;
 use crate::process::{Phase, Server};
+use crate::scheduling::pin_worker_thread;
 use crate::transport::{InboundConnection, OutboundConfig, TcpPeerSender, receive_connections};
 
 /// Accepted connections that may wait for one worker.
@@ -65,6 +66,7 @@ pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+        pin_worker_thread(index.into(), server.settings.worker_count);
         let max_cycle = server.settings.max_batch_delay;
         let run_worker = async move {
             let worker = Worker::new(parts);

@@ -4,10 +4,6 @@ use std::path::PathBuf;
 
 use tailwater_server::{Settings, run_server};
 
-/// Freed memory returns to the system after this long. It exceeds the checkpoint interval, so that
-/// each checkpoint reuses the previous one's pages instead of faulting new ones in.
-const PURGE_DELAY_MS: std::ffi::c_long = 10_000;
-
 /// Arguments of `tailwater server`.
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,8 +17,6 @@ pub struct Args {
 
 /// Runs the node until SIGTERM, SIGINT or a fatal error.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    // SAFETY: mimalloc's options may be set at any time, and no other thread is running.
-    unsafe { libmimalloc_sys::mi_option_set_default(libmimalloc_sys::mi_option_purge_delay, PURGE_DELAY_MS) };
     let variables = std::env::vars_os()
         .map(|(name, value)| (name.to_string_lossy().into_owned(), value.to_string_lossy().into_owned()));
     run_server(Settings::load(args.config.as_deref(), variables, &args.assignments)?)

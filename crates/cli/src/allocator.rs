@@ -1,0 +1,22 @@
+//! The memory allocator. In a virtual machine, the first touch of a huge page can take 8 ms.
+
+use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Freed memory returns to the system after this long. It far exceeds the checkpoint interval, so
+/// that each checkpoint reuses the previous one's pages instead of faulting new ones in.
+const PURGE_DELAY_MS: std::ffi::c_long = 300_000;
+
+/// Must run before any other thread starts.
+pub fn configure_allocator() {
+    // SAFETY: Setting an option is safe while no other thread uses the allocator.
+    unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
+}
+
+/// For a process with many short-lived threads, each of which would touch new huge pages.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).ok();
+}
