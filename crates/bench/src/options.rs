@@ -64,7 +64,7 @@ pub struct ClientOptions {
     #[arg(long = "endpoint", env = "TAILWATER_ENDPOINT", value_name = "URL", value_delimiter = ',',
           default_value = "http://127.0.0.1:4437", value_parser = parse_endpoint)]
     pub(crate) endpoints: Vec<Endpoint>,
-    /// HTTP version; HTTP/2 is cleartext with prior knowledge
+    /// HTTP version; without TLS, HTTP/2 uses prior knowledge
     #[arg(long, default_value = "2")]
     pub(crate) http: HttpVersion,
     /// Path that precedes stream names
@@ -94,6 +94,12 @@ pub struct ClientOptions {
     /// Generator threads [default: from the load, at most one per core]
     #[arg(long)]
     pub(crate) threads: Option<NonZeroU16>,
+    /// The access token for every request.
+    #[arg(skip)]
+    pub token: Option<String>,
+    /// The certificate authorities to trust, as PEM. By default, the system's.
+    #[arg(skip)]
+    pub authorities: Option<Vec<u8>>,
 }
 
 /// What load to offer. Rates and counts are totals over all shards.
@@ -215,11 +221,26 @@ impl ClientOptions {
         require(!self.request_timeout.is_zero(), "--request-timeout must not be zero")?;
         let default_headers = [("user-agent", "tailwater-bench"), ("accept", "*/*")];
         let default_headers = default_headers.map(|(name, value)| (name.to_owned(), value.to_owned()));
+        let authorization =
+            self.token.iter().map(|token| ("authorization".to_owned(), format!("Bearer {token}")));
+        require(
+            self.token.iter().all(|token| http::HeaderValue::from_str(token).is_ok()),
+            "--token is not a JWT",
+        )?;
+        let mut tls = tailwater_tls::load_authorities(self.authorities.as_deref())
+            .and_then(tailwater_tls::build_client_config)
+            .map_err(|error| BenchError::InvalidOptions(format!("--ca-file: {error}")))?;
+        tls.alpn_protocols = vec![if self.http == HttpVersion::Http2 { "h2" } else { "http/1.1" }.into()];
         Ok(ClientConfig {
+            tls: tls.into(),
             endpoints: self.endpoints.clone(),
             is_http2: self.http == HttpVersion::Http2,
             streams_per_connection: self.streams_per_connection.get(),
-            common_headers: default_headers.into_iter().chain(self.headers.iter().cloned()).collect(),
+            common_headers: default_headers
+                .into_iter()
+                .chain(authorization)
+                .chain(self.headers.iter().cloned())
+                .collect(),
         })
     }
 }
@@ -276,13 +297,19 @@ pub fn require(condition: bool, message: &str) -> Result<(), BenchError> {
 
 fn parse_endpoint(url: &str) -> Result<Endpoint, String> {
     let uri: http::Uri = url.trim().parse().map_err(|error| format!("{error}"))?;
-    let (Some("http"), Some(authority), "/") = (uri.scheme_str(), uri.authority(), uri.path()) else {
-        return Err("expected http://HOST[:PORT]; give a path with --path-prefix".to_owned());
+    let (Some(scheme @ ("http" | "https")), Some(authority), "/") =
+        (uri.scheme_str(), uri.authority(), uri.path())
+    else {
+        return Err("expected http[s]://HOST[:PORT]; give a path with --path-prefix".to_owned());
     };
-    let host_and_port = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(80));
+    let is_tls = scheme == "https";
+    let host_and_port =
+        format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(if is_tls { 443 } else { 80 }));
     let addresses = host_and_port.to_socket_addrs().map_err(|error| error.to_string())?;
     let address = addresses.min_by_key(|address| address.is_ipv6()).ok_or("the host has no address")?;
-    Ok(Endpoint { authority: authority.to_string(), address })
+    let tls_name = is_tls.then(|| authority.host().trim_matches(['[', ']']).to_owned().try_into());
+    let tls_name = tls_name.transpose().map_err(|_| "the host is not a valid name")?;
+    Ok(Endpoint { authority: authority.to_string(), address, tls_name })
 }
 
 fn parse_header(header: &str) -> Result<(String, String), String> {

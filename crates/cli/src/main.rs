@@ -2,14 +2,24 @@
 
 mod allocator;
 mod commands;
+mod credentials;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// Stores millions of small, durable, append-only byte streams.
 #[derive(Parser)]
-#[command(name = "tailwater", version)]
+#[command(
+    name = "tailwater",
+    version,
+    after_help = "To try it:
+  tailwater dev                          # in one terminal
+  tailwater create chat/42 --content-type text/plain
+  echo Hello | tailwater append chat/42
+  tailwater tail chat/42"
+)]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
@@ -29,6 +39,22 @@ enum Command {
     Bench(Box<commands::bench::Args>),
     /// Create or inspect a cluster
     Cluster(commands::cluster::Args),
+    /// Generate token keys and TLS certificates
+    Keys(commands::keys::Args),
+    /// Sign an access token
+    Token(commands::token::Args),
+    /// Print a shell completion script
+    Completions {
+        /// The shell. For bash: source <(tailwater completions bash)
+        shell: clap_complete::Shell,
+    },
+}
+
+fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
+    // The generator panics if its output is closed.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut CommandLine::command(), "tailwater", &mut script);
+    Ok(std::io::stdout().write_all(&script)?)
 }
 
 fn main() -> ExitCode {
@@ -40,6 +66,9 @@ fn main() -> ExitCode {
         Command::Stream(command) => commands::stream::run(command),
         Command::Bench(args) => commands::bench::run(*args),
         Command::Cluster(args) => commands::cluster::run(args),
+        Command::Keys(args) => commands::keys::run(args),
+        Command::Token(args) => commands::token::run(args),
+        Command::Completions { shell } => print_completions(shell),
     };
     match result {
         Ok(()) => ExitCode::SUCCESS,

@@ -6,11 +6,14 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use http::{StatusCode, Uri};
+use http::header::AUTHORIZATION;
+use http::{HeaderValue, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
+use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::RwLock;
 use tailwater_types::StreamName;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -48,6 +51,15 @@ impl Default for ClientConfig {
     }
 }
 
+/// How a [`Client`] and its cluster authenticate each other.
+#[derive(Clone, Default)]
+pub struct Credentials {
+    /// The access token. See [`Client::set_token`].
+    pub token: Option<String>,
+    /// The certificate authorities to trust for `https://`, as PEM. Default: the operating system's.
+    pub authorities: Option<Vec<u8>>,
+}
+
 /// A connection pool for one cluster. Clones share it.
 ///
 /// Requests go to one endpoint until it fails, then to the next. If the client has never reached any
@@ -57,7 +69,9 @@ pub struct Client(Arc<ClientState>);
 
 #[derive(Debug)]
 pub(crate) struct ClientState {
-    pool: legacy::Client<HttpConnector, Full<Bytes>>,
+    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    /// Marked as sensitive, so that `Debug` omits it.
+    authorization: RwLock<Option<HeaderValue>>,
     /// Base URLs without a trailing slash.
     endpoints: Vec<String>,
     endpoint_index: AtomicUsize,
@@ -83,11 +97,11 @@ impl AttemptFailure {
 }
 
 fn parse_endpoint(url: &str) -> Result<String, ClientError> {
-    let is_valid =
-        url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("http")) && !url.contains(['?', '#']);
+    let is_valid = url.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
+        && !url.contains(['?', '#']);
     if !is_valid {
         return Err(ClientError::InvalidArgument(format!(
-            "endpoint is {url:?}; expected http://HOST[:PORT]"
+            "endpoint is {url:?}; expected http[s]://HOST[:PORT]"
         )));
     }
     Ok(url.trim_end_matches('/').to_owned())
@@ -99,6 +113,15 @@ impl Client {
         endpoints: impl IntoIterator<Item = impl AsRef<str>>,
         config: ClientConfig,
     ) -> Result<Self, ClientError> {
+        Self::with_credentials(endpoints, config, &Credentials::default())
+    }
+
+    /// Like [`Self::new`], for a cluster that requires tokens or has its own certificate authority.
+    pub fn with_credentials(
+        endpoints: impl IntoIterator<Item = impl AsRef<str>>,
+        config: ClientConfig,
+        credentials: &Credentials,
+    ) -> Result<Self, ClientError> {
         let endpoints = endpoints
             .into_iter()
             .map(|url| parse_endpoint(url.as_ref().trim()))
@@ -109,20 +132,44 @@ impl Client {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
         connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        connector.enforce_http(false);
+        let authorities = match endpoints.iter().any(|url| url.starts_with("https")) {
+            true => tailwater_tls::load_authorities(credentials.authorities.as_deref()),
+            false => Ok(Vec::new()),
+        };
+        let mut tls_config = authorities.and_then(tailwater_tls::build_client_config).map_err(|error| {
+            ClientError::InvalidArgument(format!("invalid certificate authorities: {error}"))
+        })?;
+        tls_config.alpn_protocols = vec![if config.uses_http2 { "h2" } else { "http/1.1" }.into()];
+        let connector = HttpsConnector::from((connector, tls_config));
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .http2_only(config.uses_http2)
             .build(connector);
-        let (endpoint_index, has_connected) = Default::default();
+        let (authorization, endpoint_index, has_connected) = Default::default();
         let batch_queues = endpoints.iter().map(|_| BatchQueue::default()).collect();
-        Ok(Self(Arc::new(ClientState {
+        let client = Self(Arc::new(ClientState {
             pool,
+            authorization,
             endpoints,
             endpoint_index,
             has_connected,
             batch_queues,
             config,
-        })))
+        }));
+        credentials.token.iter().try_for_each(|token| client.set_token(token))?;
+        Ok(client)
+    }
+
+    /// Replaces the token of all later attempts, also those of existing producers and readers.
+    ///
+    /// After an error with status 401, a reader continues with `read_page` and a producer with `retry_append`.
+    pub fn set_token(&self, token: &str) -> Result<(), ClientError> {
+        let mut value = HeaderValue::try_from(format!("Bearer {token}"))
+            .map_err(|_| ClientError::InvalidArgument("the token is not a JWT".to_owned()))?;
+        value.set_sensitive(true);
+        *self.0.authorization.write() = Some(value);
+        Ok(())
     }
 
     /// Returns a handle for the stream `name`, which need not exist.
@@ -200,6 +247,9 @@ impl ClientState {
             .map_err(|error| ClientError::InvalidArgument(format!("URL {url:?} is invalid: {error}")))?;
         *http_request.method_mut() = request.method.clone();
         *http_request.headers_mut() = request.headers.clone();
+        http_request
+            .headers_mut()
+            .extend(self.authorization.read().clone().map(|value| (AUTHORIZATION, value)));
         Ok(http_request)
     }
 

@@ -31,7 +31,7 @@ mod producer;
 mod reader;
 mod stream;
 
-pub use client::{Client, ClientConfig};
+pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;
 pub use producer::Producer;
 pub use reader::{Page, Reader};

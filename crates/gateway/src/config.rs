@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use crate::AccessConfig;
+
 /// Settings of one worker's gateway.
 #[derive(Debug, Clone)]
 pub struct GatewayConfig {
+    /// Who may send requests.
+    pub access: AccessConfig,
     /// How long a long-poll waits for bytes before it is answered with 204.
     pub long_poll_timeout: Duration,
     /// Age at which an SSE response is ended so that the client reconnects. `None` never ends it.
@@ -26,6 +30,7 @@ pub struct GatewayConfig {
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
+            access: AccessConfig::default(),
             long_poll_timeout: Duration::from_secs(20),
             sse_rotation_interval: Some(Duration::from_secs(60)),
             sse_heartbeat_interval: Duration::from_secs(15),

@@ -9,6 +9,7 @@
 mod admin;
 mod budget;
 mod config;
+mod guard;
 mod metrics;
 mod protocol;
 mod service;
@@ -16,5 +17,6 @@ mod transport;
 
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};
 pub use config::GatewayConfig;
+pub use guard::{AccessConfig, AccessGuard, Credentials};
 pub use metrics::{GatewayMetrics, Metric};
 pub use transport::Gateway;

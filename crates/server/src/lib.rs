@@ -6,10 +6,13 @@
 //! | `wal` | Group commit |
 //! | `service` | Listeners, control calls and the object store's connections |
 //! | `maintenance`, `stored-reads`, `tiering`, `cluster` | One [`tailwater_node::Service`] each |
+//! | `credentials` | Reloads keys and certificates |
 //! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
 mod admin;
 mod blocking;
+mod client_tls;
+mod credentials;
 mod listeners;
 mod metrics;
 mod pacing;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -17,6 +18,8 @@ use crate::transport::{MessageRoute, serve_peer_connection};
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Most client connections of a node that has no workers yet. Further ones are closed.
+const MAX_STARTUP_CONNECTIONS: usize = 512;
 /// Most peer connections that are in their handshake or a control call.
 const MAX_PENDING_PEER_CONNECTIONS: usize = 1024;
 /// How long a message connection waits for this node's workers. Founders start almost together,
@@ -50,11 +53,15 @@ async fn accept_connection(listener: &TcpListener) -> TcpStream {
 
 /// Gives each client connection to the worker that has the fewest.
 pub(crate) async fn accept_clients(listener: TcpListener, server: Arc<Server>) {
+    let startup_permits = Arc::new(Semaphore::new(MAX_STARTUP_CONNECTIONS));
     loop {
         let stream = accept_connection(&listener).await;
         match server.get_workers().iter().min_by_key(|worker| worker.get_connection_count()) {
             Some(worker) => worker.add_client(stream).await,
-            None => drop(tokio::spawn(serve_startup_connection(stream, server.clone()))),
+            None => {
+                let Ok(permit) = startup_permits.clone().try_acquire_owned() else { continue };
+                tokio::spawn(serve_startup_connection(stream, server.clone()).map(|()| drop(permit)));
+            }
         }
     }
 }
@@ -68,8 +75,15 @@ pub(crate) async fn accept_peers(listener: TcpListener, server: Arc<Server>) {
         tokio::spawn(async move {
             let node = &server.node;
             let handle_control = |request: Bytes| async move { node.handle_control_request(&request).await };
-            serve_peer_connection(stream, find_route(&server), handle_control, &server.transport_metrics)
-                .await;
+            let security = server.get_peer_security();
+            serve_peer_connection(
+                stream,
+                &security,
+                find_route(&server),
+                handle_control,
+                &server.transport_metrics,
+            )
+            .await;
             drop(permit);
         });
     }

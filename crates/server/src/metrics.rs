@@ -33,6 +33,12 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     if let Some(byte_count) = read_resident_bytes() {
         output.add("resident_memory_bytes", "Resident memory of the process.", byte_count);
     }
+    let invalid_file_count = server.credentials.invalid_file_count.load(Ordering::Relaxed) as u64;
+    output.add(
+        "invalid_credential_files",
+        "Key or certificate files that cannot be reloaded.",
+        invalid_file_count,
+    );
     output.add("memory_budget_bytes", "The setting node.memory_budget.", server.settings.memory_budget_bytes);
     output.add("hot_budget_bytes", "The setting storage.hot_budget.", server.settings.hot_budget_bytes);
     output.0

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use futures::future::select_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tailwater_gateway::AccessConfig;
 use tailwater_node::{Node, NodeError, WalCommitter};
 use tailwater_storage::LocalDisk;
 use tokio::signal::unix::{SignalKind, signal};
@@ -15,13 +16,17 @@ use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
 use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
+use crate::credentials::Credentials;
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
-use crate::transport::TransportMetrics;
+use crate::settings::LogFormat;
+use crate::transport::{PeerSecurity, TransportMetrics};
 use crate::worker_thread::{WorkerHandle, start_worker_thread};
 use crate::{Settings, quarantine, wiring};
 
 /// The libraries log routine work, such as each flush of the row store, at the level `info`.
 const DEFAULT_LOG_FILTER: &str = "warn,tailwater=info";
+/// Verified tokens use one part in this many of the memory budget.
+const TOKEN_CACHE_DIVISOR: usize = 64;
 const SERVICE_THREAD_COUNT: usize = 2;
 /// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -40,6 +45,7 @@ pub(crate) enum Phase {
 pub(crate) struct Server {
     pub node: Arc<Node>,
     pub settings: Settings,
+    pub credentials: Credentials,
     pub transport_metrics: Arc<TransportMetrics>,
     pub phase: watch::Sender<Phase>,
     /// Set before `phase` leaves [`Phase::Starting`].
@@ -48,6 +54,22 @@ pub(crate) struct Server {
 }
 
 impl Server {
+    pub fn get_peer_security(&self) -> PeerSecurity {
+        PeerSecurity(self.credentials.peer_tls.clone())
+    }
+
+    pub fn build_access_config(&self) -> AccessConfig {
+        let settings = &self.settings;
+        AccessConfig {
+            keys: self.credentials.token_keys.clone(),
+            token_cache_bytes: settings.memory_budget_bytes as usize
+                / TOKEN_CACHE_DIVISOR
+                / settings.worker_count,
+            allowed_origins: settings.security.allowed_origins.clone(),
+            allows_any_host: settings.security.is_insecure,
+        }
+    }
+
     pub async fn wait_for_workers(&self) -> &[WorkerHandle] {
         self.phase
             .subscribe()
@@ -66,7 +88,8 @@ impl Server {
 /// Runs a node until SIGTERM, SIGINT or a fatal error. Its threads end with the process, so the
 /// caller must then exit. Also installs the process's logger and panic hook.
 pub fn run_server(settings: Settings) -> anyhow::Result<()> {
-    configure_process();
+    configure_process(settings.log_format);
+    settings.check_exposure()?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(SERVICE_THREAD_COUNT)
         .thread_name("service")
@@ -80,10 +103,14 @@ pub fn run_server(settings: Settings) -> anyhow::Result<()> {
     result.map_err(|error| quarantine::restart_after_damage(error, &disk))
 }
 
-fn configure_process() {
+fn configure_process(log_format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).try_init().ok();
+    let logger = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
+    match log_format {
+        LogFormat::Text => logger.try_init().ok(),
+        LogFormat::Json => logger.json().flatten_event(true).try_init().ok(),
+    };
 
     // A node with a dead thread would still send heartbeats, so a panic stops the process in every build.
     let print_panic = std::panic::take_hook();
@@ -100,14 +127,21 @@ fn configure_process() {
 
 async fn serve_until_stopped(settings: Settings, disk: Arc<LocalDisk>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let credentials = Credentials::load(&settings.security)?;
     let client_listener = bind_listener("http.listen", settings.http_listen)?;
     let peer_listener = bind_listener("peer.listen", settings.peer_listen)?;
     let (http_address, peer_address) = (client_listener.local_addr()?, peer_listener.local_addr()?);
     let describe_node = format!("node {} in {}", settings.node_id, settings.data_directory.display());
     let server = Arc::new(Server {
-        node: wiring::open_node(&settings, disk.clone(), peer_address)
-            .with_context(|| format!("cannot start {describe_node}"))?,
+        node: wiring::open_node(
+            &settings,
+            disk.clone(),
+            peer_address,
+            PeerSecurity(credentials.peer_tls.clone()),
+        )
+        .with_context(|| format!("cannot start {describe_node}"))?,
         settings,
+        credentials,
         transport_metrics: Arc::default(),
         phase: watch::Sender::new(Phase::Starting),
         workers: OnceLock::new(),

@@ -1,5 +1,7 @@
 //! Settings from a TOML file, `TAILWATER_*` variables and `--set`, in ascending order of precedence.
 
+mod security;
+
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
@@ -13,13 +15,15 @@ use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
 
+pub(crate) use self::security::SecuritySettings;
+
 /// An append crosses about seven worker cycles, so this adds about 5 ms to its latency under load.
 const DEFAULT_BATCH_DELAY: Duration = Duration::from_micros(1500);
 /// A worker must still tick every 20 ms.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
 const VARIABLE_PREFIX: &str = "TAILWATER_";
 /// Variables of the client commands, which may share an environment with a server.
-const CLIENT_VARIABLES: [&str; 2] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN"];
+const CLIENT_VARIABLES: [&str; 3] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN", "TAILWATER_CA_FILE"];
 const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
 /// Longer lifecycle intervals would overflow timers.
 const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
@@ -57,6 +61,26 @@ pub enum SettingsError {
     },
 }
 
+/// How log records are written.
+#[derive(Clone, Copy)]
+pub(crate) enum LogFormat {
+    Text,
+    /// One object per line.
+    Json,
+}
+
+impl FromStr for LogFormat {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.to_ascii_lowercase().as_str() {
+            "text" => Ok(Self::Text),
+            "json" => Ok(Self::Json),
+            _ => Err("expected text or json"),
+        }
+    }
+}
+
 /// The settings of one node. `docs/configuration.md` describes each key.
 #[derive(Clone)]
 pub struct Settings {
@@ -73,6 +97,8 @@ pub struct Settings {
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
     pub(crate) peer_advertise: Option<String>,
+    pub(crate) security: SecuritySettings,
+    pub(crate) log_format: LogFormat,
     pub(crate) seeds: Vec<String>,
     pub(crate) planner: PlannerConfig,
     pub(crate) hot_budget_bytes: u64,
@@ -127,6 +153,8 @@ impl Settings {
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 60)?,
             peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
             peer_advertise: values.take("peer.advertise")?,
+            security: SecuritySettings::parse(values)?,
+            log_format: values.take("log.format")?.unwrap_or(LogFormat::Text),
             seeds: split_list(&values.take::<String>("cluster.seeds")?.unwrap_or_default()),
             planner: PlannerConfig {
                 repair_timeout: values

@@ -12,18 +12,30 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use tailwater_gateway::{AdminRequest, AdminResponse};
+use tailwater_gateway::{AccessGuard, AdminRequest, AdminResponse, Credentials};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::admin::{build_problem, describe_startup, handle_admin_request};
+use crate::client_tls::accept_tls_client;
 use crate::process::Server;
 
 const MAX_BODY_BYTES: usize = 64 << 10;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(30);
 
+pub(crate) async fn serve_startup_connection(socket: TcpStream, server: Arc<Server>) {
+    let Some(config) = &server.credentials.http_tls else { return serve_one_request(socket, server).await };
+    if let Some(stream) = accept_tls_client(config, socket).await {
+        serve_one_request(stream, server).await;
+    }
+}
+
 /// Ends the connection as early as possible, so that the client's next one reaches a worker.
-pub(crate) async fn serve_startup_connection(stream: TcpStream, server: Arc<Server>) {
+async fn serve_one_request(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    server: Arc<Server>,
+) {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().keep_alive(false);
     let has_request = tokio::sync::Notify::new();
@@ -42,13 +54,28 @@ pub(crate) async fn serve_startup_connection(stream: TcpStream, server: Arc<Serv
     timeout(CONNECTION_TIMEOUT, serve).await.ok();
 }
 
+/// A stream request is authorized like an administrative one, and gets 503 instead of the denial.
+fn find_denial(server: &Server, request: &http::request::Parts) -> Option<AdminResponse> {
+    let uri = &request.uri;
+    let headers = request.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+    let authority = uri.authority().map(|authority| authority.as_str().as_bytes());
+    let credentials = Credentials::collect(authority, uri.query().unwrap_or_default(), headers);
+    let denial = AccessGuard::new(&server.build_access_config())
+        .check_admin_request(uri.path(), &credentials)
+        .err()?;
+    let is_administrative = uri.path().starts_with("/v1/cluster/") || uri.path() == "/metrics";
+    Some(if is_administrative { denial } else { build_problem(503, "not_ready", describe_startup(server)) })
+}
+
 async fn handle_request(
     server: Arc<Server>,
     request: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     let (parts, body) = request.into_parts();
-    let mut response = None;
-    if let Ok(body) = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(drop) {
+    let mut response = find_denial(&server, &parts);
+    if response.is_none()
+        && let Ok(body) = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(drop)
+    {
         let (path, query) = (parts.uri.path().into(), parts.uri.query().unwrap_or_default().into());
         let request = AdminRequest { method: parts.method, path, query, body: body.to_bytes() };
         response = handle_admin_request(server.clone(), request).await;

@@ -16,7 +16,7 @@ use tailwater_types::{RunId, UnixMillis};
 
 use crate::Settings;
 use crate::blocking::ThreadPools;
-use crate::transport::TcpControlTransport;
+use crate::transport::{PeerSecurity, TcpControlTransport};
 
 pub(crate) fn lock_data_directory(settings: &Settings) -> anyhow::Result<LocalDisk> {
     LocalDisk::open(&settings.data_directory)
@@ -27,6 +27,7 @@ pub(crate) fn open_node(
     settings: &Settings,
     disk: Arc<LocalDisk>,
     peer_address: SocketAddr,
+    peer_security: PeerSecurity,
 ) -> anyhow::Result<Arc<Node>> {
     let config = NodeConfig {
         node_id: settings.node_id,
@@ -51,7 +52,7 @@ pub(crate) fn open_node(
         marker: open_marker(root)?,
         object_store: open_object_store(settings, root)?,
         executor: Arc::new(ThreadPools::start(settings.worker_count)?),
-        control_transport: Arc::new(TcpControlTransport),
+        control_transport: Arc::new(TcpControlTransport(peer_security)),
         wall_clock: Arc::new(read_wall_clock),
         run_id: RunId(rand::random()),
         seed: rand::random(),

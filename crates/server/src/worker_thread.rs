@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use crate::admin::handle_admin_request;
+use crate::client_tls::accept_tls_client;
 use crate::pacing::run_cycles;
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
@@ -83,10 +84,11 @@ pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io
                 max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes,
                 addresses: server.node.get_addresses().clone(),
                 mailboxes: server.node.get_mailboxes().clone(),
+                security: server.get_peer_security(),
                 metrics: server.transport_metrics.clone(),
             });
             spawn_local(receive_connections(peer_receiver, server.node.get_mailboxes().clone(), index));
-            spawn_local(serve_clients(client_receiver, gateway.clone(), counters));
+            spawn_local(serve_clients(client_receiver, gateway.clone(), counters, server.clone()));
             spawn_local(async move {
                 server.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await.ok();
                 gateway.begin_drain();
@@ -102,15 +104,30 @@ async fn serve_clients(
     mut streams: mpsc::Receiver<std::net::TcpStream>,
     gateway: Gateway,
     counters: Arc<WorkerCounters>,
+    server: Arc<Server>,
 ) {
+    let max_connection_count = build_gateway_config(&server).max_connection_count;
     while let Some(stream) = streams.recv().await {
+        let is_full = counters.connection_count.load(Ordering::Relaxed) > max_connection_count;
         let counters = counters.clone();
         let release_connection = move || counters.connection_count.fetch_sub(1, Ordering::Relaxed);
-        match TcpStream::from_std(stream) {
-            Ok(stream) => {
+        match (TcpStream::from_std(stream), server.credentials.http_tls.clone()) {
+            // The gateway's limit does not count handshakes, and its 503 would need one.
+            (Ok(_), Some(_)) if is_full => drop(release_connection()),
+            // A separate future, so that plaintext connections keep no space for TLS.
+            (Ok(stream), Some(config)) => {
+                let gateway = gateway.clone();
+                spawn_local(async move {
+                    if let Some(stream) = accept_tls_client(&config, stream).await {
+                        gateway.serve_tls_connection(stream).await;
+                    }
+                    release_connection();
+                });
+            }
+            (Ok(stream), None) => {
                 drop(spawn_local(gateway.clone().serve_connection(stream).map(move |_| release_connection())))
             }
-            Err(error) => {
+            (Err(error), _) => {
                 tracing::warn!(%error, "cannot register a client connection");
                 release_connection();
             }
@@ -124,6 +141,7 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
     let max_connection_count =
         (file_limit * CLIENT_FILE_PERCENT / 100) as usize / server.settings.worker_count;
     GatewayConfig {
+        access: server.build_access_config(),
         long_poll_timeout: server.settings.long_poll_timeout,
         sse_rotation_interval: Some(server.settings.sse_rotation_interval)
             .filter(|interval| !interval.is_zero()),

@@ -1,13 +1,16 @@
 //! Connection pools over one epoll instance.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
 use slab::Slab;
+use tailwater_tls::rustls;
 
 use super::connection::{Connection, Session};
+use super::socket::Socket;
 use super::{Endpoint, Event, EventBatch, Request, RequestId, TransportError};
 
 const READ_BUFFER_BYTES: usize = 256 << 10;
@@ -18,6 +21,7 @@ const INITIAL_STREAM_LIMIT: usize = 100;
 pub struct ClientConfig {
     pub endpoints: Vec<Endpoint>,
     pub is_http2: bool,
+    pub tls: Arc<rustls::ClientConfig>,
     pub streams_per_connection: usize,
     /// Sent with every request. Names are in lower case.
     pub common_headers: Vec<(String, String)>,
@@ -210,6 +214,10 @@ impl Client {
         socket.set_nodelay(true)?;
         let index = self.connections.vacant_key();
         self.poll.registry().register(&mut socket, Token(index), Interest::READABLE | Interest::WRITABLE)?;
+        let tls_name = self.config.endpoints[endpoint_index].tls_name.clone();
+        let tls =
+            tls_name.map(|name| rustls::ClientConnection::new(self.config.tls.clone(), name).map(Box::new));
+        let socket = Socket { stream: socket, tls: tls.transpose().map_err(io::Error::other)? };
         self.connections.insert(Connection::new(socket, self.config.is_http2, endpoint_index, pool_index));
         self.peak_connection_count = self.peak_connection_count.max(self.connections.len());
         if self.config.is_http2 {
@@ -235,7 +243,7 @@ impl Client {
 
     fn queue_flush(&mut self, index: usize) {
         if let Some(connection) = self.connections.get_mut(index)
-            && !connection.output.is_empty()
+            && (!connection.output.is_empty() || connection.socket.has_buffered_output())
             && !std::mem::replace(&mut connection.is_flush_queued, true)
         {
             self.flush_queue.push(index);

@@ -1,11 +1,10 @@
 //! One non-blocking socket with its buffers and its HTTP session.
 
-use std::io::{ErrorKind, Read, Write};
-
-use mio::net::TcpStream;
+use std::io::ErrorKind;
 
 use super::http1::Http1Session;
 use super::http2::Http2Session;
+use super::socket::Socket;
 use super::{Event, EventBatch, TransportError};
 
 const MAX_UNPARSED_BYTES: usize = 64 << 10;
@@ -16,7 +15,7 @@ pub enum Session {
 }
 
 pub struct Connection {
-    pub socket: TcpStream,
+    pub socket: Socket,
     pub session: Session,
     pub endpoint_index: usize,
     pub pool_index: usize,
@@ -27,10 +26,10 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(socket: TcpStream, is_http2: bool, endpoint_index: usize, pool_index: usize) -> Self {
+    pub fn new(socket: Socket, is_http2: bool, endpoint_index: usize, pool_index: usize) -> Self {
         let mut output = Vec::new();
         let session = if is_http2 {
-            Session::Http2(Box::new(Http2Session::new(&mut output)))
+            Session::Http2(Box::new(Http2Session::new(socket.tls.is_some(), &mut output)))
         } else {
             Session::Http1(Http1Session::default())
         };
@@ -49,7 +48,7 @@ impl Connection {
 
     /// Makes one write. After a partial write, the socket reports when it is writable again.
     pub fn write_output(&mut self) -> Result<(), TransportError> {
-        match self.socket.write(&self.output[self.written_bytes..]) {
+        match self.socket.write_bytes(&self.output[self.written_bytes..]) {
             Ok(length) => self.written_bytes += length,
             Err(error) if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::NotConnected) => {}
             Err(error) => return Err(error.into()),
@@ -61,7 +60,7 @@ impl Connection {
     }
 
     /// Reads and parses what has arrived. A short read proves that the socket is drained, unless the peer
-    /// has closed it (`is_closed`).
+    /// has closed it (`is_closed`) or it uses TLS.
     pub fn read_input(
         &mut self,
         buffer: &mut [u8],
@@ -70,7 +69,7 @@ impl Connection {
     ) -> Result<(), TransportError> {
         while !matches!(&self.session, Session::Http1(session) if session.is_reading_suspended()) {
             let prefix_length = self.unparsed_input.len();
-            let length = match self.socket.read(&mut buffer[prefix_length..]) {
+            let length = match self.socket.read_bytes(&mut buffer[prefix_length..]) {
                 Ok(length) => length,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 Err(error) => return Err(error.into()),
@@ -83,7 +82,7 @@ impl Connection {
             }
             buffer[..prefix_length].copy_from_slice(&self.unparsed_input);
             self.parse_input(&buffer[..prefix_length + length], batch)?;
-            if prefix_length + length < buffer.len() && !is_closed {
+            if prefix_length + length < buffer.len() && !is_closed && self.socket.tls.is_none() {
                 break;
             }
         }

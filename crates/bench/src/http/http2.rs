@@ -26,6 +26,7 @@ struct Upload {
 }
 
 pub struct Http2Session {
+    scheme: &'static [u8],
     encoder: RequestEncoder,
     decoder: Decoder,
     fields: FieldList,
@@ -43,11 +44,12 @@ pub struct Http2Session {
 }
 
 impl Http2Session {
-    pub fn new(output: &mut Vec<u8>) -> Self {
+    pub fn new(is_tls: bool, output: &mut Vec<u8>) -> Self {
         output.extend_from_slice(PREFACE);
         write_settings(output, &[(SETTINGS_ENABLE_PUSH, 0)]);
         write_window_update(output, 0, CONNECTION_WINDOW_BYTES);
         Self {
+            scheme: if is_tls { b"https" } else { b"http" },
             encoder: RequestEncoder::default(),
             decoder: Decoder::default(),
             fields: FieldList::default(),
@@ -80,7 +82,7 @@ impl Http2Session {
         self.next_stream_id += 2;
         write_headers(output, stream_id, request.body.is_empty(), |output| {
             self.encoder.encode_field(":method", request.method.as_bytes(), output);
-            self.encoder.encode_field(":scheme", b"http", output);
+            self.encoder.encode_field(":scheme", self.scheme, output);
             self.encoder.encode_field(":authority", authority.as_bytes(), output);
             self.encoder.encode_field(":path", request.path, output);
             headers.for_each(|(name, value)| self.encoder.encode_field(name, value, output));

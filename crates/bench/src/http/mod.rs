@@ -8,6 +8,7 @@ mod client;
 mod connection;
 mod http1;
 mod http2;
+mod socket;
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -26,6 +27,8 @@ pub type RequestId = u64;
 pub struct Endpoint {
     pub authority: String,
     pub address: SocketAddr,
+    /// The name to verify, if the endpoint uses TLS.
+    pub tls_name: Option<tailwater_tls::rustls::pki_types::ServerName<'static>>,
 }
 
 /// How a response body is consumed.

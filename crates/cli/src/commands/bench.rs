@@ -5,6 +5,9 @@ use std::path::PathBuf;
 
 use clap::Subcommand;
 use tailwater_bench::{ClientOptions, Report, WorkloadOptions, run_workload, verify_record};
+use tailwater_client::Credentials;
+
+use crate::credentials::CredentialArgs;
 
 #[derive(clap::Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -18,6 +21,8 @@ pub struct Args {
     workload: WorkloadOptions,
     #[command(flatten)]
     client: ClientOptions,
+    #[command(flatten)]
+    credentials: CredentialArgs,
 }
 
 #[derive(Subcommand)]
@@ -38,9 +43,15 @@ enum Command {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let Credentials { token, authorities } = args.credentials.load_credentials()?;
+    let add_credentials = |client: &ClientOptions| {
+        let mut client = client.clone();
+        (client.token, client.authorities) = (token, authorities);
+        client
+    };
     let report = match &args.command {
-        None => run_workload(&args.client, &args.workload)?,
-        Some(Command::Verify { record, client }) => verify_record(client, record)?,
+        None => run_workload(&add_credentials(&args.client), &args.workload)?,
+        Some(Command::Verify { record, client }) => verify_record(&add_credentials(client), record)?,
         Some(Command::Merge { reports }) => Report::merge_files(reports)?,
     };
     let save_result = args.json.as_deref().map_or(Ok(()), |path| report.save(path));

@@ -15,6 +15,7 @@ use ureq::{Agent, Body};
 
 use self::members::EvacuationArgs;
 use self::table::format_status;
+use crate::credentials::{CredentialArgs, build_agent};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -25,6 +26,8 @@ pub struct Args {
     /// URL of any node
     #[arg(long, global = true, env = "TAILWATER_ENDPOINT", default_value = "http://127.0.0.1:4437")]
     endpoint: String,
+    #[command(flatten)]
+    credentials: CredentialArgs,
     #[command(subcommand)]
     operation: Operation,
 }
@@ -80,9 +83,8 @@ enum Operation {
 pub fn run(args: Args) -> anyhow::Result<()> {
     // Of a list of endpoints, as the stream commands accept, the first is used.
     let endpoint = args.endpoint.split(',').next().unwrap_or_default().trim_end_matches('/');
-    let config =
-        Agent::config_builder().timeout_global(Some(REQUEST_TIMEOUT)).http_status_as_error(false).proxy(None);
-    let client = ClusterClient { agent: config.build().into(), base_url: format!("{endpoint}/v1/cluster") };
+    let agent = build_agent(&args.credentials.load_credentials()?, REQUEST_TIMEOUT)?;
+    let client = ClusterClient { agent, base_url: format!("{endpoint}/v1/cluster") };
     let output = match args.operation {
         Operation::Init { groups, replicas, timeout } => {
             let start_time = Instant::now();

@@ -3,6 +3,8 @@
 pub mod bench;
 pub mod cluster;
 pub mod dev;
+pub mod keys;
 pub mod object_store;
 pub mod server;
 pub mod stream;
+pub mod token;

@@ -1,6 +1,6 @@
 //! `tailwater server`: runs one node.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tailwater_server::{Settings, run_server};
 
@@ -13,11 +13,23 @@ pub struct Args {
     /// Overrides one setting, such as node.threads=4; repeatable
     #[arg(long = "set", value_name = "KEY=VALUE")]
     assignments: Vec<String>,
+    /// Listen beyond loopback without authentication. Whoever can connect can read and change all data
+    #[arg(long)]
+    insecure: bool,
 }
 
 /// Runs the node until SIGTERM, SIGINT or a fatal error.
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let mut settings = load_settings(args.config.as_deref(), &args.assignments)?;
+    if args.insecure {
+        settings.allow_insecure_access();
+    }
+    run_server(settings)
+}
+
+/// Merges the file at `path`, this process's environment and `assignments`.
+pub fn load_settings(path: Option<&Path>, assignments: &[String]) -> anyhow::Result<Settings> {
     let variables = std::env::vars_os()
         .map(|(name, value)| (name.to_string_lossy().into_owned(), value.to_string_lossy().into_owned()));
-    run_server(Settings::load(args.config.as_deref(), variables, &args.assignments)?)
+    Ok(Settings::load(path, variables, assignments)?)
 }

@@ -14,7 +14,7 @@ use crate::support::{
 };
 
 const APPEND_HEAD: &str =
-    "POST /v1/stream/chat HTTP/1.1\r\nHost: test\r\nContent-Type: application/octet-stream\r\n";
+    "POST /v1/stream/chat HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/octet-stream\r\n";
 
 /// Runs `send_bad_input` while the stream `chat` has 5 bytes and an open tail. Both must be unaffected.
 fn check_input_is_harmless(send_bad_input: impl FnOnce(&TestCluster)) {
@@ -173,7 +173,7 @@ fn close_peer_connection_that_sends_garbage() {
     check_input_is_harmless(|cluster| {
         let inputs = [
             generate_bytes(1, 100_000),
-            b"GET / HTTP/1.1\r\nHost: test\r\n\r\n".to_vec(),
+            b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n".to_vec(),
             b"TWPR\xff\0\0\0".to_vec(),
             // A frame with an excessive length, one with a wrong checksum, and a truncated one.
             [PREAMBLE, &[0xff; 8]].concat(),

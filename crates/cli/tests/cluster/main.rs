@@ -1,5 +1,6 @@
 //! End-to-end tests. Each one starts real `tailwater` processes and uses only their public interfaces.
 
+mod access;
 mod bad_requests;
 mod bad_startup;
 mod batches;
@@ -17,3 +18,4 @@ mod streams;
 mod support;
 mod tails;
 mod tiering;
+mod tls;

@@ -4,8 +4,10 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
+use tailwater_access::{Action, Denial};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{Append, ByteString, Create, MediaType, OffsetToken, ReadStart, StreamName};
+use tokio::time::Instant;
 
 use super::extended::{ExtendedRequest, parse_fork, parse_purge};
 use super::json;
@@ -42,8 +44,10 @@ pub enum StreamRequest {
 /// An append without its body.
 #[derive(Debug)]
 pub struct AppendHead {
-    name: StreamName,
-    append: Append,
+    pub name: StreamName,
+    pub append: Append,
+    /// False if the token may close the stream, but not append to it.
+    pub allows_body: bool,
     /// Reported only if there is a body: a close without bytes ignores `Content-Type`.
     content_type_problem: Option<Problem>,
 }
@@ -65,6 +69,8 @@ pub struct ReadQuery {
     pub cursor: Option<u64>,
     pub requests_base64: bool,
     pub if_none_match: Option<Box<[u8]>>,
+    /// When the token expires, which ends a live read.
+    pub token_deadline: Option<Instant>,
 }
 
 impl StreamRequest {
@@ -79,7 +85,6 @@ impl StreamRequest {
             "DELETE" if parse_purge(head.query)? => parse_name(head.encoded_name)
                 .map(|name| Self::Extended(Box::new(ExtendedRequest::Purge(name)))),
             "DELETE" => parse_name(head.encoded_name).map(Self::Delete),
-            "OPTIONS" => Ok(Self::Preflight),
             method => Err(Problem::new(
                 ErrorCode::MethodNotAllowed,
                 format!("method {method} is not supported on streams"),
@@ -111,12 +116,12 @@ impl AppendHead {
             stream_sequence: headers.parse_stream_sequence()?.map(Bytes::copy_from_slice),
             close: headers.parse_close()?,
         };
-        Ok(Self { name: parse_name()?, append, content_type_problem })
+        Ok(Self { name: parse_name()?, append, allows_body: true, content_type_problem })
     }
 
     /// Completes the append with the request's `body`.
     pub fn attach_body(self, body: Bytes) -> Result<(StreamName, Append), Problem> {
-        let Self { name, mut append, content_type_problem } = self;
+        let Self { name, mut append, allows_body, content_type_problem } = self;
         if body.is_empty() {
             if append.close.is_none() {
                 let detail = "the body is empty and Stream-Closed is not true";
@@ -124,6 +129,9 @@ impl AppendHead {
             }
             append.media_type = None;
             return Ok((name, append));
+        }
+        if !allows_body {
+            return Err(Denial::Insufficient(Action::Write).into());
         }
         let Some(media_type) = &append.media_type else {
             return Err(content_type_problem
@@ -224,6 +232,7 @@ impl ReadQuery {
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
             requests_base64: encoding.is_some(),
             if_none_match: head.headers.if_none_match.map(Box::from),
+            token_deadline: None,
         })
     }
 

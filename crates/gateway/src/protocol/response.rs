@@ -1,5 +1,7 @@
 //! Response heads.
 
+use std::sync::LazyLock;
+
 use chrono::{DateTime, SecondsFormat};
 use tailwater_types::{ByteString, CloseReason, Expiry, OffsetToken, StreamInfo, StreamOffset};
 
@@ -22,6 +24,8 @@ define_headers! {
     Allow = "allow",
     AllowHeaders = "access-control-allow-headers",
     AllowMethods = "access-control-allow-methods",
+    AllowOrigin = "access-control-allow-origin",
+    Authenticate = "www-authenticate",
     CacheControl = "cache-control",
     CloseReason = "stream-close-reason",
     Closed = "stream-closed",
@@ -33,7 +37,9 @@ define_headers! {
     EntityTag = "etag",
     ExpectedSequence = "producer-expected-seq",
     ExpiresAt = "stream-expires-at",
+    ExposeHeaders = "access-control-expose-headers",
     Location = "location",
+    MaxAge = "access-control-max-age",
     NextOffset = "stream-next-offset",
     ProducerEpoch = "producer-epoch",
     ProducerSequence = "producer-seq",
@@ -43,15 +49,17 @@ define_headers! {
     StartOffset = "stream-start-offset",
     Ttl = "stream-ttl",
     UpToDate = "stream-up-to-date",
+    Vary = "vary",
     WriterTimeout = "stream-writer-timeout",
 }
 
 const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 
-/// Headers of the answer to `OPTIONS`. It allows no origin, so browsers refuse cross-origin calls.
+/// Headers of the answer to `OPTIONS`. Browsers ignore them unless the origin is allowed too.
 pub const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
     (Header::Allow, ALLOWED_METHODS),
     (Header::AllowMethods, ALLOWED_METHODS),
+    (Header::MaxAge, "7200"),
     (
         Header::AllowHeaders,
         "Authorization, Content-Type, If-None-Match, Last-Event-ID, Producer-Id, Producer-Epoch, \
@@ -59,6 +67,16 @@ pub const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
          Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout",
     ),
 ];
+
+/// The response headers that pages of an allowed origin can read.
+static EXPOSED_HEADERS: LazyLock<String> = LazyLock::new(|| {
+    let is_exposed = |name: &&str| {
+        name.starts_with("stream-")
+            || name.starts_with("producer-")
+            || ["etag", "location", "retry-after"].contains(name)
+    };
+    Header::NAMES.iter().copied().filter(is_exposed).collect::<Vec<_>>().join(", ")
+});
 
 /// Receives a response's headers. Values contain no control characters other than tabs.
 pub trait HeaderSink {
@@ -93,6 +111,8 @@ pub struct ResponseHead {
     pub producer_sequence: Option<u64>,
     pub expected_sequence: Option<u64>,
     pub received_sequence: Option<u64>,
+    /// The value of `Access-Control-Allow-Origin`.
+    pub allowed_origin: Option<ByteString>,
     pub static_headers: &'static [(Header, &'static str)],
 }
 
@@ -123,7 +143,13 @@ impl ResponseHead {
         for &(header, value) in self.static_headers {
             sink.add_static(header, value);
         }
+        if let Some(origin) = &self.allowed_origin {
+            sink.add_bytes(Header::AllowOrigin, origin.as_bytes());
+            sink.add_static(Header::ExposeHeaders, &EXPOSED_HEADERS);
+            sink.add_static(Header::Vary, "Origin");
+        }
         match self.status {
+            401 => sink.add_static(Header::Authenticate, "Bearer"),
             405 => sink.add_static(Header::Allow, ALLOWED_METHODS),
             503 => sink.add_static(Header::RetryAfter, "1"),
             _ => {}

@@ -3,16 +3,18 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use tailwater_access::Grant;
 use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
+use super::authorization::{authorize_batch, authorize_route};
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{RequestHead, STREAM_PATH_PREFIX, StreamRequest};
 use crate::protocol::response::{CachePolicy, ResponseHead};
-use crate::{AdminHandler, AdminRequest};
+use crate::{AdminHandler, AdminRequest, Credentials};
 
 /// Largest body of a request outside `/v1/stream/`.
 const MAX_ADMIN_BODY_BYTES: usize = 1 << 20;
@@ -32,11 +34,14 @@ pub struct RawHead<'a> {
 /// What remains of a request's head while its body arrives.
 pub struct ParsedRequest {
     route: Result<Route, Problem>,
+    /// The index of the request's origin, if it is allowed.
+    origin_index: Option<usize>,
 }
 
-enum Route {
+pub(super) enum Route {
     Stream(StreamRequest),
-    Batch,
+    /// The grant authorizes each item. It is `None` until the route is authorized.
+    Batch(Option<Rc<Grant>>),
     Admin(Box<AdminRequest>),
 }
 
@@ -45,7 +50,7 @@ impl ParsedRequest {
     pub fn get_body_limit(&self) -> Option<usize> {
         match self.route.as_ref().ok()? {
             Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
-            Route::Batch => Some(MAX_APPEND_BYTES),
+            Route::Batch(_) => Some(MAX_APPEND_BYTES),
             Route::Admin(_) => Some(MAX_ADMIN_BODY_BYTES),
         }
     }
@@ -54,7 +59,7 @@ impl ParsedRequest {
 /// A request whose head cannot be parsed.
 impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
-        Self { route: Err(problem) }
+        Self { route: Err(problem), origin_index: None }
     }
 }
 
@@ -71,7 +76,15 @@ impl Dispatcher {
         head: RawHead<'a>,
         headers: impl Iterator<Item = (&'a str, &'a [u8])> + Clone,
     ) -> ParsedRequest {
-        ParsedRequest { route: parse_route(head, headers) }
+        let guard = &self.service.guard;
+        let credentials = Credentials::collect(head.authority, head.query, headers.clone());
+        let mut route = parse_route(head, headers);
+        if let Ok(valid_route) = &mut route
+            && let Err(problem) = authorize_route(guard, &credentials, valid_route)
+        {
+            route = Err(problem);
+        }
+        ParsedRequest { route, origin_index: guard.find_origin(&credentials) }
     }
 
     /// Answers `request`. `body` is the complete body, or why it was not received.
@@ -83,14 +96,16 @@ impl Dispatcher {
         let result = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => Err(problem),
             (Ok(Route::Stream(request)), Ok(body)) => self.service.execute_request(request, body).await,
-            (Ok(Route::Batch), Ok(body)) => {
-                Box::pin(async { self.execute_batch(parse_batch(&body)?).await }).await
+            (Ok(Route::Batch(grant)), Ok(body)) => {
+                Box::pin(async { self.execute_batch(authorize_batch(grant, parse_batch(&body)?)?).await })
+                    .await
             }
             (Ok(Route::Admin(request)), Ok(body)) => {
                 Box::pin(self.execute_admin_request(request, body)).await
             }
         };
-        let response = result.unwrap_or_else(Response::from);
+        let mut response = result.unwrap_or_else(Response::from);
+        response.head.allowed_origin = request.origin_index.map(|index| self.service.guard.get_origin(index));
         self.count_errors(response.head.status);
         response
     }
@@ -127,9 +142,12 @@ fn parse_route<'a>(
     headers: impl Iterator<Item = (&'a str, &'a [u8])>,
 ) -> Result<Route, Problem> {
     let RawHead { method, path, query, .. } = raw;
+    if method == "OPTIONS" {
+        return Ok(Route::Stream(StreamRequest::Preflight));
+    }
     let Some(encoded_name) = path.strip_prefix(STREAM_PATH_PREFIX) else {
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
-            return Ok(Route::Batch);
+            return Ok(Route::Batch(None));
         }
         if let Some(request) = ExtendedRequest::parse(method, path, query) {
             return Ok(Route::Stream(StreamRequest::Extended(Box::new(request?))));

@@ -50,10 +50,12 @@ impl EventStream {
         encoder: EventEncoder,
         cursors: CursorGenerator,
         first_chunk: Option<Rc<Chunk>>,
+        token_deadline: Option<Instant>,
     ) -> Self {
         let now = Instant::now();
         let add_jitter =
             |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
+        let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
         let mut stream = Self {
             phase: Phase::Starting(first_chunk),
             tail,
@@ -62,7 +64,7 @@ impl EventStream {
             timer: Box::pin(tokio::time::sleep_until(now)),
             heartbeat_interval: config.sse_heartbeat_interval,
             earliest_end: now + MIN_RESPONSE_DURATION,
-            rotation_time: config.sse_rotation_interval.map(|interval| now + add_jitter(interval)),
+            rotation_time: rotation_time.into_iter().chain(token_deadline).min(),
             permit,
         };
         stream.schedule_timer(now);

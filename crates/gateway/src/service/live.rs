@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use tailwater_router::{Chunk, Tail, TailItem};
 use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, Rejection, StreamInfo, StreamOffset};
+use tokio::time::{Instant, timeout_at};
 
 use super::event_stream::EventStream;
 use super::page_stream::PART_BYTES;
@@ -39,12 +40,17 @@ impl StreamService {
         Ok(response)
     }
 
+    fn get_poll_deadline(&self, query: &ReadQuery) -> Instant {
+        let deadline = Instant::now() + self.config.long_poll_timeout;
+        query.token_deadline.map_or(deadline, |token_deadline| token_deadline.min(deadline))
+    }
+
     async fn wait_for_bytes(&self, query: &ReadQuery) -> Result<Response, Problem> {
         let (mut tail, _permit) = self.open_tail(query).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_sub(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
-            0 => match tokio::time::timeout(self.config.long_poll_timeout, wait_for_item(&mut tail)).await {
+            0 => match timeout_at(self.get_poll_deadline(query), wait_for_item(&mut tail)).await {
                 Err(_) | Ok(TailItem::Draining) => return Ok(build_empty_poll_response(info, offset)),
                 Ok(item) => item,
             },
@@ -71,7 +77,8 @@ impl StreamService {
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
         let encoder = EventEncoder::new(info.stream_id, framing).with_lineage(info.lineage.clone());
         let cursors = CursorGenerator::new(query.cursor);
-        let events = EventStream::new(&self.config, tail, permit, encoder, cursors, first_chunk);
+        let events =
+            EventStream::new(&self.config, tail, permit, encoder, cursors, first_chunk, query.token_deadline);
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("text/event-stream")),
             cache_policy: Some(CachePolicy::EventStream),

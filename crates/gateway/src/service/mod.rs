@@ -1,5 +1,6 @@
 //! Executes valid requests through the router. Independent of the HTTP library.
 
+mod authorization;
 mod batch;
 mod catch_up;
 pub mod dispatch;
@@ -23,11 +24,12 @@ use crate::budget::Budget;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{ReadMode, StreamRequest};
 use crate::protocol::response::{PREFLIGHT_HEADERS, ResponseHead};
-use crate::{GatewayConfig, GatewayMetrics};
+use crate::{AccessGuard, GatewayConfig, GatewayMetrics};
 
 /// One worker's implementation of the stream operations.
 pub struct StreamService {
     pub config: GatewayConfig,
+    pub guard: AccessGuard,
     pub metrics: Arc<GatewayMetrics>,
     pub router: RouterHandle,
     pub request_budget: Budget,
@@ -45,6 +47,7 @@ impl StreamService {
             response_budget: Budget::new(&metrics, |metrics| &metrics.buffered_response_bytes, body_bytes),
             tail_budget: Budget::new(&metrics, |metrics| &metrics.open_tails, config.max_tail_count),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
+            guard: AccessGuard::new(&config.access),
             config,
             metrics,
             router,

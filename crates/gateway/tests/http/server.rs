@@ -31,7 +31,8 @@ pub fn run_test(test: impl AsyncFnOnce(TestServer)) {
     run_test_with_config(GatewayConfig::default(), test);
 }
 
-pub fn run_test_with_config(config: GatewayConfig, test: impl AsyncFnOnce(TestServer)) {
+pub fn run_test_with_config(mut config: GatewayConfig, test: impl AsyncFnOnce(TestServer)) {
+    config.access.allows_any_host = true;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     LocalSet::new().block_on(&runtime, async {
         tokio::time::timeout(TEST_TIMEOUT, test(start_server(config).await)).await.expect("the test hangs");

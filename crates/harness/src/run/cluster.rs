@@ -135,7 +135,7 @@ impl Cluster {
             "object_store.secret_access_key=harness".into(),
         ];
         let mut command = Command::new(&self.config.program);
-        command.arg("server");
+        command.args(["server", "--insecure"]);
         command
             .args(node_settings.iter().chain(&self.config.settings).flat_map(|setting| ["--set", setting]));
         let process = Process::start(&mut command, &data_directory.with_extension("log"))?;

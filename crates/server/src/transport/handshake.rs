@@ -7,12 +7,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, NodeId, WorkerIndex, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 
-use super::configure_socket;
 use super::frame::{FrameReader, FrameWriter, build_protocol_error};
+use super::stream::{PeerSecurity, PeerStream};
 
 const MAGIC: [u8; 4] = *b"TWPR";
+/// How a TLS listener answers plaintext.
+const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
 /// Covers the handshake, the frames and every message type.
 const WIRE_VERSION: u32 = 1;
 const MAX_HANDSHAKE_BYTES: usize = 1 << 20;
@@ -40,17 +41,23 @@ pub(super) enum Hello {
 /// The accepting side's frame: the control response (empty for a message connection), or a refusal.
 pub(super) type HelloResponse = Result<Bytes, String>;
 
-pub(super) async fn write_handshake(stream: &mut TcpStream, value: &impl Serialize) -> io::Result<()> {
+pub(super) async fn write_handshake(stream: &mut PeerStream, value: &impl Serialize) -> io::Result<()> {
     let mut writer = FrameWriter::default();
     writer.push(value);
     writer.finish_frame();
-    stream.write_all(&[&MAGIC, &WIRE_VERSION.to_le_bytes(), writer.get_unsent_bytes()].concat()).await
+    stream.write_all(&[&MAGIC, &WIRE_VERSION.to_le_bytes(), writer.get_unsent_bytes()].concat()).await?;
+    stream.flush().await
 }
 
 /// Reads the other side's handshake. Nothing follows it until this side has acted on it.
-pub(super) async fn read_handshake<T: DeserializeOwned>(stream: &mut TcpStream) -> io::Result<T> {
+pub(super) async fn read_handshake<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<T> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
+    if magic.starts_with(&TLS_ALERT_PREFIX) {
+        return Err(build_protocol_error(
+            "the other side requires TLS, but peer.tls_certificate is not set here",
+        ));
+    }
     if magic != MAGIC {
         return Err(build_protocol_error("the other side does not speak the Tailwater peer protocol"));
     }
@@ -70,9 +77,12 @@ pub(super) async fn read_handshake<T: DeserializeOwned>(stream: &mut TcpStream) 
 }
 
 /// Connects to `address`, sends `hello` and returns the connection with the response.
-pub(super) async fn connect_to_peer(address: &str, hello: &Hello) -> io::Result<(TcpStream, Bytes)> {
-    let mut stream = TcpStream::connect(address).await?;
-    configure_socket(&stream)?;
+pub(super) async fn connect_to_peer(
+    security: &PeerSecurity,
+    address: &str,
+    hello: &Hello,
+) -> io::Result<(PeerStream, Bytes)> {
+    let mut stream = security.connect_stream(address).await?;
     write_handshake(&mut stream, hello).await?;
     let response: HelloResponse = read_handshake(&mut stream).await?;
     let body = response.map_err(|cause| build_protocol_error(format!("refused by peer: {cause:?}")))?;

@@ -7,17 +7,17 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tailwater_node::{Dispatcher, Mailboxes};
 use tailwater_types::{NodeId, WorkerIndex, codec};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
 use super::frame::{FrameReader, MAX_FRAME_BYTES, build_protocol_error};
 use super::handshake::{HelloResponse, LinkHeader, write_handshake};
+use super::stream::{PeerStream, move_to_current_runtime};
 
 /// A message connection whose handshake is valid and not yet answered.
 pub(crate) struct InboundConnection {
     pub(super) header: LinkHeader,
-    pub(super) stream: std::net::TcpStream,
+    pub(super) stream: PeerStream,
 }
 
 /// Starts a reader for each of `connections`, on the current `LocalSet`.
@@ -52,11 +52,11 @@ pub(crate) async fn receive_connections(
 }
 
 async fn read_messages(
-    stream: std::net::TcpStream,
+    mut stream: PeerStream,
     source: NodeId,
     dispatcher: &mut Dispatcher,
 ) -> io::Result<Infallible> {
-    let mut stream = TcpStream::from_std(stream)?;
+    move_to_current_runtime(&mut stream)?;
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
     let mut reader = FrameReader::new(MAX_FRAME_BYTES);
     loop {

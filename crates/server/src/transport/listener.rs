@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use super::frame::build_protocol_error;
 use super::handshake::{Hello, HelloResponse, LinkHeader, connect_to_peer, read_handshake, write_handshake};
-use super::{InboundConnection, TransportMetrics, configure_socket};
+use super::{InboundConnection, PeerSecurity, TransportMetrics};
 
 /// Limit on the life of a connection that has not been handed to a worker.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,14 +44,15 @@ impl MessageRoute {
 /// Answers a control request with `handle_control`, or hands a message connection to a worker.
 /// `route` resolves to `None` if the workers are not running.
 pub(crate) async fn serve_peer_connection<Response: Future<Output = HelloResponse>>(
-    mut stream: TcpStream,
+    socket: TcpStream,
+    security: &PeerSecurity,
     route: impl Future<Output = Option<MessageRoute>>,
     handle_control: impl FnOnce(Bytes) -> Response,
     metrics: &TransportMetrics,
 ) {
-    let remote_address = stream.peer_addr().ok();
+    let remote_address = socket.peer_addr().ok();
     let handshake = async move {
-        configure_socket(&stream)?;
+        let mut stream = security.accept_stream(socket).await?;
         let cause = match read_handshake(&mut stream).await {
             Ok(Hello::Control(request)) => {
                 return write_handshake(&mut stream, &handle_control(request).await).await;
@@ -59,7 +60,7 @@ pub(crate) async fn serve_peer_connection<Response: Future<Output = HelloRespons
             Ok(Hello::Messages(header)) => {
                 match route.await.as_ref().map(|route| route.select_worker(&header)) {
                     Some(Ok(worker)) => {
-                        let connection = InboundConnection { header, stream: stream.into_std()? };
+                        let connection = InboundConnection { header, stream };
                         return worker.send(connection).await.map_err(|_| io::ErrorKind::BrokenPipe.into());
                     }
                     Some(Err(cause)) => cause,
@@ -79,10 +80,10 @@ pub(crate) async fn serve_peer_connection<Response: Future<Output = HelloRespons
 }
 
 /// Makes each control call on a new connection.
-pub(crate) struct TcpControlTransport;
+pub(crate) struct TcpControlTransport(pub PeerSecurity);
 
 impl ControlTransport for TcpControlTransport {
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>> {
-        Box::pin(async move { Ok(connect_to_peer(address, &Hello::Control(request)).await?.1) })
+        Box::pin(async move { Ok(connect_to_peer(&self.0, address, &Hello::Control(request)).await?.1) })
     }
 }

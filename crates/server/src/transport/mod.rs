@@ -8,6 +8,7 @@ mod handshake;
 mod inbound;
 mod listener;
 mod outbound;
+mod stream;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +19,7 @@ pub(crate) use inbound::{InboundConnection, receive_connections};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
 pub(crate) use outbound::{OutboundConfig, TcpPeerSender};
 use socket2::{SockRef, TcpKeepalive};
+pub(crate) use stream::PeerSecurity;
 use tokio::net::TcpStream;
 
 /// A connection fails once sent data or a keepalive probe is unacknowledged for this long.

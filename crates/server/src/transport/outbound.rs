@@ -14,12 +14,12 @@ use rustc_hash::FxHashMap;
 use tailwater_node::{AddressBook, Mailboxes, PeerSender};
 use tailwater_types::{ClusterId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::TransportMetrics;
 use super::frame::FrameWriter;
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
+use super::stream::{PeerSecurity, PeerStream};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
@@ -34,6 +34,7 @@ pub(crate) struct OutboundConfig {
     pub max_queued_bytes: usize,
     pub addresses: AddressBook,
     pub mailboxes: Mailboxes,
+    pub security: PeerSecurity,
     pub metrics: Arc<TransportMetrics>,
 }
 
@@ -41,7 +42,7 @@ pub(crate) struct OutboundConfig {
 #[derive(Default)]
 struct Link {
     writer: FrameWriter,
-    stream: Option<TcpStream>,
+    stream: Option<PeerStream>,
     /// Set when a write fails or the queue overflows. No message is queued until the task resets the link.
     error: Option<io::Error>,
     /// Whether the link is in [`TcpPeerSender::dirty_links`].
@@ -66,7 +67,7 @@ impl Link {
             metrics.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             metrics.write_count.fetch_add(1, Ordering::Relaxed);
         }
-        Poll::Ready(Ok(()))
+        Pin::new(stream).poll_flush(context)
     }
 
     /// Continues blocked writes, and resolves when the connection has failed.
@@ -149,7 +150,7 @@ async fn run_link(link: Rc<RefCell<Link>>, destination: NodeId, config: Rc<Outbo
     let mut reconnect_delay = MIN_RECONNECT_DELAY;
     let mut previous_error_kind = None;
     loop {
-        let error = match connect_link(header, &config.addresses).await {
+        let error = match connect_link(header, &config).await {
             Ok(stream) => {
                 tracing::debug!(node = %destination, "connected to peer");
                 (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
@@ -181,8 +182,10 @@ async fn run_link(link: Rc<RefCell<Link>>, destination: NodeId, config: Rc<Outbo
     }
 }
 
-async fn connect_link(header: LinkHeader, addresses: &AddressBook) -> io::Result<TcpStream> {
+async fn connect_link(header: LinkHeader, config: &OutboundConfig) -> io::Result<PeerStream> {
     let address =
-        addresses.find_address(header.destination).ok_or_else(|| io::Error::other("unknown node"))?;
-    Ok(timeout(CONNECT_TIMEOUT, connect_to_peer(&address, &Hello::Messages(header))).await??.0)
+        config.addresses.find_address(header.destination).ok_or_else(|| io::Error::other("unknown node"))?;
+    Ok(timeout(CONNECT_TIMEOUT, connect_to_peer(&config.security, &address, &Hello::Messages(header)))
+        .await??
+        .0)
 }

@@ -34,6 +34,7 @@ async fn start_receiver() -> (String, Mailboxes) {
             let metrics = TransportMetrics::default();
             serve_peer_connection(
                 stream,
+                &PeerSecurity::default(),
                 async { Some(route.clone()) },
                 |request| async { Ok(request) },
                 &metrics,
@@ -54,6 +55,7 @@ fn create_sender(cluster_id: ClusterId, address: &str) -> (TcpPeerSender, Mailbo
         max_queued_bytes: 16 << 20,
         addresses,
         mailboxes: mailboxes.clone(),
+        security: PeerSecurity::default(),
         metrics: Arc::default(),
     };
     (TcpPeerSender::new(config), mailboxes)
@@ -159,7 +161,10 @@ async fn explain_invalid_handshakes_and_keep_serving() {
             assert!(String::from_utf8_lossy(&response).contains(expected_text), "{expected_text}");
         }
         let request = Bytes::from_static(b"request");
-        assert_eq!(TcpControlTransport.call(&address, request.clone()).await.unwrap(), request);
+        assert_eq!(
+            TcpControlTransport(PeerSecurity::default()).call(&address, request.clone()).await.unwrap(),
+            request
+        );
     };
     LocalSet::new().run_until(test).await;
 }

@@ -3,11 +3,16 @@
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use tailwater_access::{Action, Scope, Selector};
+use tailwater_client::Credentials;
 use tailwater_types::limits::MAX_WORKER_COUNT;
 
 use super::Args;
+use crate::commands::server::load_settings;
+use crate::commands::token::sign_token;
 
 /// A node or the object store.
 pub(super) struct Member {
@@ -15,13 +20,14 @@ pub(super) struct Member {
     pub id: u16,
     pub name: String,
     pub http_address: SocketAddr,
+    pub has_tls: bool,
     pub data_directory: PathBuf,
     pub command: Vec<String>,
 }
 
 impl Member {
     pub fn get_url(&self) -> String {
-        format!("http://{}", self.http_address)
+        format!("{}://{}", if self.has_tls { "https" } else { "http" }, self.http_address)
     }
 
     /// The configuration is beside the data directory, so that a node can restart with an empty one.
@@ -67,6 +73,7 @@ impl Layout {
         let build_member = |id, name: String, port_offset| Member {
             id,
             http_address: get_address(port_offset),
+            has_tls: false,
             data_directory: directory.join(&name),
             name,
             command: Vec::new(),
@@ -117,6 +124,19 @@ impl Layout {
                 .with_context(|| format!("cannot listen on {address}; choose another --port"))?;
         }
         Ok(())
+    }
+
+    /// Reads the settings that all nodes share from the written files, and returns the credentials of an
+    /// administrator.
+    pub fn load_credentials(&mut self, args: &Args) -> anyhow::Result<Credentials> {
+        let settings = load_settings(Some(&self.nodes[0].get_config_path()), &args.assignments)?;
+        self.nodes.iter_mut().for_each(|node| node.has_tls = settings.has_http_tls());
+        let mut credentials = args.credentials.load_credentials()?;
+        if let (None, Some(path)) = (&credentials.token, settings.get_token_keys_file()) {
+            let scope = Scope { selector: Selector::Prefix(String::new()), actions: vec![Action::Admin] };
+            credentials.token = Some(sign_token(path, vec![scope], Duration::from_hours(1))?);
+        }
+        Ok(credentials)
     }
 
     /// Writes each node's configuration file.

@@ -54,6 +54,8 @@ pub struct Args {
     /// Kill the process group when stdin closes, so that a killed test leaves no process behind
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
+    #[command(flatten)]
+    credentials: crate::credentials::CredentialArgs,
 }
 
 /// The running processes.
@@ -89,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             kill_current_process_group(Signal::KILL)
         });
     }
-    let layout = Layout::new(&args)?;
+    let mut layout = Layout::new(&args)?;
     let _lock = lock_directory(&layout.directory)?;
     let cluster_file = layout.directory.join("cluster.json");
     if cluster_file.exists() {
@@ -97,9 +99,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     layout.check_node_count()?;
     layout.check_ports()?;
+    layout.write_configs()?;
+    let credentials = layout.load_credentials(&args)?;
 
     let mut processes = Processes::default();
-    let result = Startup::new(&layout, &mut processes, &is_stopping).start_cluster();
+    let result = Startup::new(&layout, &mut processes, &is_stopping).start_cluster(&credentials);
     if is_stopping.load(Ordering::Relaxed) {
         return Ok(());
     }

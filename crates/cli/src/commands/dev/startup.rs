@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use serde_json::{Value, json};
+use tailwater_client::Credentials;
 use ureq::Agent;
 use ureq::http::StatusCode;
 
 use super::layout::{Layout, Member};
 use super::process::ChildProcess;
 use super::{POLL_INTERVAL, Processes};
+use crate::credentials::build_agent;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,11 +30,9 @@ impl<'a> Startup<'a> {
     }
 
     /// Returns once every node is ready and sees a leader for every group.
-    pub fn start_cluster(mut self) -> anyhow::Result<()> {
+    pub fn start_cluster(mut self, credentials: &Credentials) -> anyhow::Result<()> {
         let layout = self.layout;
-        let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-        let agent: Agent = config.timeout_global(Some(REQUEST_TIMEOUT)).build().into();
-        layout.write_configs()?;
+        let agent = build_agent(credentials, REQUEST_TIMEOUT)?;
         self.processes.object_store = Some(ChildProcess::spawn(&layout.object_store)?);
         for node in &layout.nodes {
             self.processes.nodes.push(ChildProcess::spawn(node)?);

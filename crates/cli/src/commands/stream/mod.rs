@@ -11,6 +11,8 @@ use tailwater_client::{
     Client, ClientConfig, CloseReason, CreateOptions, Expiry, OffsetToken, Stream, StreamName,
 };
 
+use crate::credentials::CredentialArgs;
+
 /// The commands that operate on one stream.
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,13 +43,17 @@ pub struct StreamArgs {
     /// How long a failing request is retried
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
+    #[command(flatten)]
+    credentials: CredentialArgs,
 }
 
 impl StreamArgs {
     /// Runs `operation` on the selected stream.
     fn run_operation(&self, operation: impl AsyncFnOnce(Stream) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let config = ClientConfig { retry_timeout: self.retry_timeout, ..ClientConfig::default() };
-        let stream = Client::new(&self.endpoints, config)?.get_stream(&self.name);
+        let stream =
+            Client::with_credentials(&self.endpoints, config, &self.credentials.load_credentials()?)?
+                .get_stream(&self.name);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(operation(stream)).with_context(|| format!("stream {}", self.name))
     }

@@ -55,6 +55,10 @@ impl Drop for RunningCommand {
 }
 
 impl CommandOutput {
+    pub fn is_success(&self) -> bool {
+        self.exit_code == Some(0)
+    }
+
     /// Returns standard output.
     #[track_caller]
     pub fn expect_success(self) -> Vec<u8> {

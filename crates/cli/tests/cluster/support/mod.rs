@@ -2,6 +2,7 @@
 
 mod command;
 mod event_reader;
+mod keys;
 mod recorded_stream;
 
 use std::fs;
@@ -15,6 +16,7 @@ use tailwater_types::{OffsetToken, StreamName};
 
 pub use self::command::{RunningCommand, run_tailwater};
 pub use self::event_reader::EventReader;
+pub use self::keys::KeyDirectory;
 pub use self::recorded_stream::RecordedStream;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tailwater");

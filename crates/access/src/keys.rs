@@ -1,0 +1,163 @@
+//! The keys that sign and verify tokens, stored as a JWK Set (RFC 7517).
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, JwkSet, PublicKeyUse};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::{Denial, Grant, Scope};
+
+/// The size of the HS256 hash, which RFC 7518 requires of a secret.
+const MIN_SECRET_BYTES: usize = 32;
+const MAX_TOKEN_BYTES: usize = 8 << 10;
+/// A token with an `aud` claim must name this audience.
+const AUDIENCE: &str = "tailwater";
+/// Allowed for an issuer whose clock is ahead. It applies to `nbf`, never to `exp`.
+const CLOCK_SKEW_SECONDS: u64 = 60;
+
+/// Why a key file cannot be used. No message contains a secret.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    /// The text is not a JWK Set.
+    #[error("expected a JWK Set such as {{\"keys\": [...]}}; it is invalid at line {0}")]
+    Syntax(usize),
+    /// One key is unusable.
+    #[error("the key at index {index} {cause}")]
+    Key {
+        /// The key's index in `keys`.
+        index: usize,
+        /// What is wrong.
+        cause: &'static str,
+    },
+    /// There is no key for signatures.
+    #[error("the JWK Set has no signature key")]
+    Empty,
+    /// Public keys cannot sign.
+    #[error("the JWK Set has no HS256 secret to sign with")]
+    NoSecret,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Claims {
+    exp: serde_json::Number,
+    tailwater: Vec<Scope>,
+}
+
+struct Key {
+    id: Option<String>,
+    decoding_key: DecodingKey,
+    encoding_key: Option<EncodingKey>,
+    /// Names the key's only algorithm, so that a token cannot choose another.
+    validation: Validation,
+}
+
+/// Every key verifies tokens. The first HS256 secret signs them.
+pub struct KeySet(Vec<Key>);
+
+impl KeySet {
+    /// Parses a JWK Set.
+    pub fn parse(text: &[u8]) -> Result<Self, KeyError> {
+        let keys = parse_json::<JwkSet>(text)?.keys.into_iter().enumerate();
+        let keys = keys
+            .filter(|(_, jwk)| jwk.common.public_key_use != Some(PublicKeyUse::Encryption))
+            .map(|(index, jwk)| Key::parse(&jwk).map_err(|cause| KeyError::Key { index, cause }))
+            .collect::<Result<Vec<_>, _>>()?;
+        if keys.is_empty() { Err(KeyError::Empty) } else { Ok(Self(keys)) }
+    }
+
+    /// Returns a token that allows `scopes` until the Unix time `expiry_seconds`.
+    pub fn sign_token(&self, scopes: Vec<Scope>, expiry_seconds: u64) -> Result<String, KeyError> {
+        let signing_key = self.0.iter().find_map(|key| Some((key.id.clone(), key.encoding_key.as_ref()?)));
+        let (kid, secret) = signing_key.ok_or(KeyError::NoSecret)?;
+        let claims = Claims { exp: expiry_seconds.into(), tailwater: scopes };
+        Ok(jsonwebtoken::encode(&Header { kid, ..Header::default() }, &claims, secret)
+            .expect("an HS256 secret signs any claims"))
+    }
+
+    /// Checks everything except the expiry time.
+    pub(crate) fn verify_token(&self, token: &[u8]) -> Result<Grant, Denial> {
+        let reject = |cause: &str| Denial::Invalid(cause.to_owned());
+        if token.len() > MAX_TOKEN_BYTES {
+            return Err(reject(&format!("it exceeds {MAX_TOKEN_BYTES} bytes")));
+        }
+        let header = jsonwebtoken::decode_header(token).map_err(|_| reject("it is not a signed JWT"))?;
+        let is_candidate = |key: &&Key| {
+            key.validation.algorithms == [header.alg]
+                && (header.kid.is_none() || key.id.is_none() || header.kid == key.id)
+        };
+        let mut cause = "no key has its kid and alg";
+        for key in self.0.iter().filter(is_candidate) {
+            let error = match jsonwebtoken::decode::<Claims>(token, &key.decoding_key, &key.validation) {
+                Ok(data) => {
+                    // The cast saturates: a negative time has expired.
+                    let expiry_time_ms = (data.claims.exp.as_f64().unwrap_or(0.0) * 1e3) as u64;
+                    return Ok(Grant { scopes: data.claims.tailwater, expiry_time_ms });
+                }
+                Err(error) => error,
+            };
+            match error.kind() {
+                ErrorKind::InvalidSignature => cause = "its signature is wrong",
+                ErrorKind::ImmatureSignature => return Err(reject("nbf is in the future")),
+                ErrorKind::InvalidAudience => return Err(reject(&format!("aud is not {AUDIENCE:?}"))),
+                _ => return Err(reject(&error.to_string())),
+            }
+        }
+        Err(reject(cause))
+    }
+}
+
+impl Key {
+    fn parse(jwk: &Jwk) -> Result<Self, &'static str> {
+        let mut encoding_key = None;
+        let algorithm = match &jwk.algorithm {
+            AlgorithmParameters::OctetKey(parameters) => {
+                let secret = BASE64_URL_SAFE_NO_PAD.decode(&parameters.value).unwrap_or_default();
+                if secret.len() < MIN_SECRET_BYTES {
+                    return Err("must have at least 32 bytes in k, as base64url without padding");
+                }
+                encoding_key = EncodingKey::from_secret(&secret).ok();
+                Algorithm::HS256
+            }
+            AlgorithmParameters::RSA(_) => Algorithm::RS256,
+            AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P256 => Algorithm::ES256,
+            AlgorithmParameters::OctetKeyPair(key) if key.curve == EllipticCurve::Ed25519 => Algorithm::EdDSA,
+            _ => return Err("is not a complete key for HS256, RS256, ES256 or EdDSA"),
+        };
+        if jwk.common.key_algorithm.is_some_and(|name| name.to_string().parse().ok() != Some(algorithm)) {
+            return Err("has an alg other than HS256, RS256, ES256 or EdDSA, or one that its kty excludes");
+        }
+        let mut validation = Validation::new(algorithm);
+        validation.set_audience(&[AUDIENCE]);
+        validation.required_spec_claims.clear();
+        (validation.validate_exp, validation.validate_nbf) = (false, true);
+        validation.leeway = CLOCK_SKEW_SECONDS;
+        let decoding_key = DecodingKey::from_jwk(jwk).map_err(|_| "has invalid key material")?;
+        Ok(Self { id: jwk.common.key_id.clone(), decoding_key, encoding_key, validation })
+    }
+}
+
+fn parse_json<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, KeyError> {
+    let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+    serde_json::from_slice(text).map_err(|error| KeyError::Syntax(error.line()))
+}
+
+/// Returns a JWK Set with a new signing secret, then the first `kept_secret_count` secrets and all public
+/// keys of `previous_text`.
+pub fn rotate_keys(previous_text: Option<&[u8]>, kept_secret_count: usize) -> Result<String, KeyError> {
+    #[derive(Default, Deserialize)]
+    struct KeyFile {
+        keys: Vec<Value>,
+    }
+    let previous_keys = previous_text.map(parse_json::<KeyFile>).transpose()?.unwrap_or_default().keys;
+    let (secrets, public_keys): (Vec<_>, Vec<_>) =
+        previous_keys.into_iter().partition(|key| key["kty"] == "oct");
+    let secret = BASE64_URL_SAFE_NO_PAD.encode(rand::random::<[u8; MIN_SECRET_BYTES]>());
+    let mut keys = vec![
+        json!({ "kty": "oct", "alg": "HS256", "kid": format!("{:08x}", rand::random::<u32>()), "k": secret }),
+    ];
+    keys.extend(secrets.into_iter().take(kept_secret_count).chain(public_keys));
+    Ok(format!("{:#}\n", json!({ "keys": keys })))
+}

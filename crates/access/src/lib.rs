@@ -1,0 +1,14 @@
+//! Access tokens, their keys, and the rules for browser origins. See `docs/security.md`.
+//!
+//! A [`KeySet`] signs and verifies tokens. A verified token is a [`Grant`], which authorizes actions.
+//! Each worker thread has a [`TokenVerifier`], which caches grants. Nothing here does I/O.
+
+mod grant;
+mod keys;
+mod origin;
+mod verifier;
+
+pub use grant::{Action, Denial, Grant, Scope, Selector};
+pub use keys::{KeyError, KeySet, rotate_keys};
+pub use origin::{AllowedOrigins, is_local_host};
+pub use verifier::{SharedKeys, TokenVerifier};

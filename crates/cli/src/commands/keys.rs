@@ -1,0 +1,166 @@
+//! `tailwater keys`: generates token keys and certificates.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use tailwater_access::rotate_keys;
+use tailwater_tls::PEER_NAME;
+
+const TOKEN_KEYS_FILE: &str = "token-keys.json";
+const AUTHORITY_FILE: &str = "ca.pem";
+const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+const AUTHORITY_VALIDITY: Duration = Duration::from_hours(10 * 365 * 24);
+/// The longest that Apple's systems accept.
+const CERTIFICATE_VALIDITY: Duration = Duration::from_hours(825 * 24);
+/// Certificates start this long ago, for machines whose clock is behind.
+const CLOCK_SKEW: Duration = Duration::from_hours(24);
+
+/// Arguments of `tailwater keys`.
+#[derive(clap::Args)]
+pub struct Args {
+    /// Directory of the keys and certificates
+    #[arg(long, global = true, value_name = "DIR", default_value = "tailwater-keys")]
+    directory: PathBuf,
+    #[command(subcommand)]
+    operation: Operation,
+}
+
+#[derive(clap::Subcommand)]
+enum Operation {
+    /// Create a token key, a certificate authority and the nodes' certificates, and print their settings
+    Generate(HostArgs),
+    /// Replace the nodes' certificates with new ones from the same authority
+    Renew(HostArgs),
+    /// Add a new signing key to token-keys.json
+    Rotate {
+        /// How many previous keys stay valid. 0 revokes every token
+        #[arg(long, default_value_t = 1, value_name = "COUNT")]
+        keep: usize,
+    },
+}
+
+#[derive(clap::Args)]
+struct HostArgs {
+    /// DNS name or IP address that clients connect to; repeatable. Loopback is always included
+    #[arg(long = "host", value_name = "HOST", value_delimiter = ',', value_parser = parse_host)]
+    hosts: Vec<String>,
+}
+
+fn parse_host(text: &str) -> anyhow::Result<String> {
+    let name =
+        tailwater_tls::rustls::pki_types::ServerName::try_from(text.strip_prefix("*.").unwrap_or(text));
+    name.map(|_| text.to_owned()).ok().context("expected a DNS name or an IP address, without scheme or port")
+}
+
+/// Runs the operation.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let directory = std::path::absolute(&args.directory)?;
+    match args.operation {
+        Operation::Generate(HostArgs { hosts }) => generate_files(&directory, hosts),
+        Operation::Renew(HostArgs { hosts }) => {
+            let path = directory.join(AUTHORITY_KEY_FILE);
+            let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+            issue_certificates(&directory, KeyPair::from_pem(&text)?, hosts)
+        }
+        Operation::Rotate { keep } => {
+            let path = directory.join(TOKEN_KEYS_FILE);
+            let text = fs::read(&path).with_context(|| format!("cannot read {path:?}"))?;
+            write_private_file(&path, &rotate_keys(Some(&text), keep)?)
+        }
+    }
+}
+
+fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
+    fs::create_dir_all(directory).with_context(|| format!("cannot create {directory:?}"))?;
+    for name in [TOKEN_KEYS_FILE, AUTHORITY_FILE, AUTHORITY_KEY_FILE] {
+        let path = directory.join(name);
+        ensure!(!path.exists(), "{path:?} exists; use `keys renew`, `keys rotate` or another --directory");
+    }
+    let authority_key = KeyPair::generate()?;
+    let authority = build_authority_parameters().self_signed(&authority_key)?;
+    write_private_file(&directory.join(AUTHORITY_KEY_FILE), &authority_key.serialize_pem())?;
+    write_private_file(&directory.join(AUTHORITY_FILE), &authority.pem())?;
+    write_private_file(&directory.join(TOKEN_KEYS_FILE), &rotate_keys(None, 0)?)?;
+    issue_certificates(directory, authority_key, hosts)?;
+
+    let [keys, authority, http, http_key, peer, peer_key] =
+        [TOKEN_KEYS_FILE, AUTHORITY_FILE, "http.pem", "http-key.pem", "peer.pem", "peer-key.pem"]
+            .map(|name| directory.join(name).display().to_string());
+    let settings = toml::toml! {
+        [auth]
+        keys_file = keys
+        [http]
+        tls_certificate = http
+        tls_key = http_key
+        [peer]
+        tls_certificate = peer
+        tls_key = peer_key
+        tls_ca = authority
+    };
+    eprintln!("Copy every file except {AUTHORITY_KEY_FILE} to each node, and add these settings:");
+    Ok(write!(std::io::stdout(), "{settings}")?)
+}
+
+fn build_parameters(common_name: &str, validity: Duration) -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    let start_time = SystemTime::now() - CLOCK_SKEW;
+    (parameters.not_before, parameters.not_after) = (start_time.into(), (start_time + validity).into());
+    parameters
+}
+
+fn build_authority_parameters() -> CertificateParams {
+    let mut parameters = build_parameters("Tailwater cluster authority", AUTHORITY_VALIDITY);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    parameters
+}
+
+/// Only the peer certificate can authenticate a TLS client, so the other one gives no access to the cluster.
+fn issue_certificates(
+    directory: &Path,
+    authority_key: KeyPair,
+    mut hosts: Vec<String>,
+) -> anyhow::Result<()> {
+    use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+    let issuer = Issuer::new(build_authority_parameters(), authority_key);
+    hosts.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+    for (port_name, names, purposes) in [
+        ("http", hosts, vec![ServerAuth]),
+        ("peer", vec![PEER_NAME.to_owned()], vec![ServerAuth, ClientAuth]),
+    ] {
+        let mut parameters = build_parameters(&format!("Tailwater {port_name} port"), CERTIFICATE_VALIDITY);
+        parameters.subject_alt_names = CertificateParams::new(names)?.subject_alt_names;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = purposes;
+        parameters.use_authority_key_identifier_extension = true;
+        let key = KeyPair::generate()?;
+        let certificate = parameters.signed_by(&key, &issuer)?;
+        write_private_file(&directory.join(format!("{port_name}-key.pem")), &key.serialize_pem())?;
+        write_private_file(&directory.join(format!("{port_name}.pem")), &certificate.pem())?;
+    }
+    Ok(())
+}
+
+/// Replaces `path` atomically. A new file is readable only by its owner; a replaced one keeps its owner and mode.
+fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    use std::os::unix::fs::{MetadataExt, fchown};
+    let write = || {
+        let mut file = tempfile::NamedTempFile::new_in(path.parent().expect("path has a directory"))?;
+        if let Ok(previous) = fs::metadata(path) {
+            fchown(file.as_file(), Some(previous.uid()), Some(previous.gid()))?;
+            file.as_file().set_permissions(previous.permissions())?;
+        }
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        anyhow::Ok(file.persist(path).map(drop)?)
+    };
+    write().with_context(|| format!("cannot write {path:?}"))
+}

@@ -1,0 +1,267 @@
+//! Tokens, browser origins and safe defaults.
+
+use serde_json::Value;
+use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster, wait_until};
+
+use crate::support::*;
+
+const TEXT_TYPE: (&str, &str) = ("content-type", "text/plain");
+const CLOSE: (&str, &str) = ("stream-closed", "true");
+const APP_ORIGIN: (&str, &str) = ("origin", "https://app.example");
+const OTHER_ORIGIN: (&str, &str) = ("origin", "https://other.example");
+const ACTIONS: [&str; 6] = ["read", "write", "close", "delete", "admin", "metrics"];
+
+/// A cluster that requires tokens, with the stream `chat/1`.
+struct TokenCluster {
+    cluster: TestCluster,
+    keys: KeyDirectory,
+    full_token: String,
+}
+
+impl TokenCluster {
+    fn start() -> Self {
+        let keys = KeyDirectory::generate();
+        let options = keys.build_options(&["auth"]).with_setting("http.cors_origins", APP_ORIGIN.1);
+        let options = options
+            .with_setting("http.sse_rotation_interval", "0s")
+            .with_setting("http.long_poll_timeout", "1h");
+        let full_token = keys.sign_token(&format!("--all --allow {}", ACTIONS.join(",")));
+        let this = Self { cluster: start_cluster(options), keys, full_token };
+        assert_eq!(this.send(&this.full_token, "PUT /v1/stream/chat/1", &[], "first").status, 201);
+        this
+    }
+
+    /// `request` is a method and a target.
+    fn send(&self, token: &str, request: &str, headers: &[(&str, &str)], body: &str) -> HttpResponse {
+        let (method, target) = request.split_once(' ').unwrap();
+        let authorization = format!("Bearer {token}");
+        let mut headers = [headers, &[TEXT_TYPE]].concat();
+        headers.extend((!token.is_empty()).then_some(("authorization", &*authorization)));
+        send_with_retries(
+            method,
+            &format!("{}{target}", self.cluster.get_node_url(0)),
+            &headers,
+            body.as_bytes(),
+        )
+    }
+
+    fn read_stream(&self) -> String {
+        self.send(&self.full_token, "GET /v1/stream/chat/1", &[], "").get_text()
+    }
+}
+
+#[test]
+fn require_exactly_the_documented_action_for_each_request() {
+    let cluster = TokenCluster::start();
+    let producer = [("producer-id", "p"), ("producer-epoch", "0"), ("producer-seq", "0")];
+    let requests: &[(&str, &[(&str, &str)], &str, &[&str])] = &[
+        ("PUT /v1/stream/chat/1", &[], "", &["write"]),
+        ("POST /v1/stream/chat/1", &producer, "a", &["write"]),
+        ("HEAD /v1/stream/chat/1", &[], "", &["read", "write"]),
+        ("GET /v1/stream/chat/1", &[], "", &["read"]),
+        ("GET /v1/stream/chat/1?offset=-1&live=long-poll", &[], "", &["read"]),
+        ("POST /v1/stream/chat/1", &[CLOSE], "b", &[]),
+        ("POST /v1/stream/chat/1", &[CLOSE], "", &["close"]),
+        ("GET /v1/stream/chat/1?offset=-1&live=sse", &[], "", &["read"]),
+        ("GET /v1/streams?prefix=chat/", &[], "", &["read"]),
+        ("GET /v1/inspect/chat/1", &[], "", &["admin"]),
+        ("POST /v1/trim/chat/1?offset=1", &[], "", &["delete"]),
+        ("DELETE /v1/stream/chat/1", &[], "", &["delete"]),
+        ("GET /metrics", &[], "", &["admin", "metrics"]),
+        ("GET /v1/cluster/status", &[], "", &["admin"]),
+    ];
+    let tokens = ACTIONS.map(|action| (action, cluster.keys.sign_token(&format!("--all --allow {action}"))));
+    let other_token =
+        cluster.keys.sign_token("--stream chat/10 --prefix chat/1/ --allow read,write,close,delete,admin");
+    let foreign_token = KeyDirectory::generate().sign_token("--all --allow read,write,close,delete,admin");
+    for &(request, headers, body, allowed_actions) in requests {
+        for token in ["", "text", &other_token, &foreign_token] {
+            let response = cluster.send(token, request, headers, body);
+            assert_eq!(
+                (response.status, response.get_header("www-authenticate")),
+                (401, Some("Bearer")),
+                "{request}"
+            );
+        }
+        for (action, token) in &tokens {
+            let status = cluster.send(token, request, headers, body).status;
+            let expected_statuses = if allowed_actions.contains(action) { 200..205 } else { 401..402 };
+            assert!(expected_statuses.contains(&status), "{request} with {action}: {status}");
+        }
+    }
+    for request in ["POST /v1/cluster/init", "POST /v1/cluster/remove", "POST /v1/batch", "GET /v2/unknown"] {
+        assert_problem(&cluster.send("", request, &[], ""), 401, "token_missing");
+    }
+    assert_eq!(
+        ["GET /healthz", "GET /readyz"].map(|request| cluster.send("", request, &[], "").status),
+        [200; 2]
+    );
+    let log = cluster.cluster.read_node_log(0);
+    assert!(tokens.iter().all(|(_, token)| !log.contains(token)));
+}
+
+#[test]
+fn keep_forks_listings_and_purges_within_the_token() {
+    let cluster = TokenCluster::start();
+    let source = ("stream-forked-from", "/v1/stream/chat/1");
+    for (scopes, expected_status) in [
+        ("--prefix chat/ --allow write", 401),
+        ("--prefix chat/ --allow read", 401),
+        ("--stream chat/fork --allow read,write", 401),
+        ("--stream chat/1 --allow read,write", 401),
+        ("--prefix chat/ --allow read,write", 201),
+    ] {
+        let response =
+            cluster.send(&cluster.keys.sign_token(scopes), "PUT /v1/stream/chat/fork", &[source], "");
+        assert_eq!(response.status, expected_status, "{scopes}");
+    }
+    let token = cluster.keys.sign_token("--prefix chat/f --stream chat/1 --allow read,delete");
+    let listing = cluster.send(&token, "GET /v1/streams?prefix=chat/f&after=a", &[], "").get_text();
+    assert!(listing.contains("chat/fork") && !listing.contains("chat/1"), "{listing}");
+    for request in ["GET /v1/streams", "GET /v1/streams?prefix=chat/1", "DELETE /v1/stream/chat/1?purge=true"]
+    {
+        assert_problem(&cluster.send(&token, request, &[], ""), 401, "token_insufficient");
+    }
+}
+
+#[test]
+fn authorize_each_batch_item() {
+    let cluster = TokenCluster::start();
+    assert_eq!(cluster.send(&cluster.full_token, "PUT /v1/stream/chat/2", &[], "").status, 201);
+    let token = cluster.keys.sign_token("--stream chat/1 --allow write");
+    let items = [r#""stream":"chat/2""#, r#""stream":"chat/1","stream-closed":true"#, r#""stream":"chat/1""#];
+    let body =
+        items.map(|fields| format!("{{{fields},\"content-type\":\"text/plain\",\"length\":1}}\nx")).concat();
+    let results = cluster.send(&token, "POST /v1/batch", &[], &body).get_text();
+    let statuses = results.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["status"].clone());
+    assert_eq!(statuses.collect::<Vec<_>>(), [401, 401, 204], "{results}");
+    assert_eq!(cluster.read_stream(), "firstx");
+    assert_eq!(cluster.send(&cluster.full_token, "GET /v1/stream/chat/2", &[], "").get_text(), "");
+}
+
+#[test]
+fn end_tails_at_token_expiry_and_resume_exactly() {
+    let cluster = TokenCluster::start();
+    let token = cluster.keys.sign_token("--stream chat/1 --allow read --ttl 5s");
+    let request = format!("GET /v1/stream/chat/1?offset=-1&live=sse&token={token}");
+    let events = std::thread::scope(|scope| {
+        let poll =
+            scope.spawn(|| cluster.send(&token, "GET /v1/stream/chat/1?offset=now&live=long-poll", &[], ""));
+        let events = cluster.send("", &request, &[], "").get_text();
+        assert_eq!(poll.join().unwrap().status, 204);
+        events
+    });
+    let last_event = events.trim_end().rsplit("\n\n").next().unwrap();
+    assert!(events.contains("data:first\n") && last_event.starts_with("event: control\n"), "{events}");
+    wait_until("the token is refused", || {
+        cluster.send(&token, "HEAD /v1/stream/chat/1", &[], "").status == 401
+    });
+    assert_problem(&cluster.send("", &request, &[], ""), 401, "token_expired");
+
+    assert_eq!(cluster.send(&cluster.full_token, "POST /v1/stream/chat/1", &[CLOSE], "second").status, 204);
+    let last_event_id = ("last-event-id", last_event.rsplit_once("id:").unwrap().1);
+    let events = cluster.send(&cluster.full_token, &request, &[last_event_id], "").get_text();
+    assert!(events.starts_with("event: data\ndata:second\n"), "{events}");
+}
+
+#[test]
+fn rotate_keys_without_a_restart() {
+    let cluster = TokenCluster::start();
+    let get_status = |token: &str| cluster.send(token, "GET /v1/stream/chat/1", &[], "").status;
+    let mut token = String::new();
+    for expected_status in [200, 401] {
+        cluster.keys.run_keys_command(&["rotate"]);
+        token = cluster.keys.sign_token("--all --allow read,metrics");
+        wait_until("the new key is loaded", || get_status(&token) == 200);
+        assert_eq!(get_status(&cluster.full_token), expected_status);
+    }
+    std::fs::write(cluster.keys.get_path("token-keys.json"), "{").unwrap();
+    wait_until("the invalid file is reported", || {
+        cluster
+            .send(&token, "GET /metrics", &[], "")
+            .get_text()
+            .contains("tailwater_invalid_credential_files 1")
+    });
+    assert_eq!([get_status(&token), get_status("")], [200, 401]);
+}
+
+#[test]
+fn require_admin_token_before_a_node_has_a_cluster() {
+    let TokenCluster { mut cluster, keys: _keys, full_token } = TokenCluster::start();
+    cluster.kill_all_nodes();
+    cluster.erase_node_data(0);
+    cluster.restart_node(0);
+    let url = |path| format!("{}{path}", cluster.get_node_url(0));
+    assert_problem(&send_once("POST", &url("/v1/cluster/init"), &[], b"{}"), 401, "token_missing");
+    assert_problem(&send_once("GET", &url("/v1/stream/chat/1"), &[], b""), 503, "not_ready");
+    let arguments = ["cluster", "status", "--endpoint", &url(""), "--token", &full_token];
+    run_tailwater(&arguments[..4], b"").assert_failure(&["a token is required"]);
+    run_tailwater(&arguments, b"").expect_success();
+}
+
+#[test]
+fn send_cors_headers_only_to_allowed_origins() {
+    let cluster = TokenCluster::start();
+    let get_list =
+        |response: &HttpResponse, name| response.get_header(name).unwrap_or_default().to_lowercase();
+    let preflight = cluster.send("", "OPTIONS /v1/stream/chat/1", &[APP_ORIGIN], "");
+    assert_eq!(preflight.status, 204);
+    for name in
+        ["authorization", "content-type", "if-none-match", "last-event-id", "producer-seq", "stream-closed"]
+    {
+        assert!(get_list(&preflight, "access-control-allow-headers").contains(name), "{name}");
+    }
+    for (token, request) in [
+        ("", "OPTIONS /v1/batch"),
+        ("", "GET /v1/stream/chat/1"),
+        (&cluster.full_token, "GET /v1/stream/chat/1"),
+    ] {
+        let response = cluster.send(token, request, &[APP_ORIGIN], "");
+        assert_eq!(response.get_header("access-control-allow-origin"), Some(APP_ORIGIN.1), "{request}");
+        assert_eq!(response.get_header("access-control-allow-credentials"), None);
+        for name in ["etag", "location", "retry-after", "stream-sse-data-encoding", "stream-next-offset"] {
+            assert!(get_list(&response, "access-control-expose-headers").contains(name), "{name}");
+        }
+        assert_eq!(
+            cluster.send(token, request, &[OTHER_ORIGIN], "").get_header("access-control-allow-origin"),
+            None
+        );
+    }
+}
+
+#[test]
+fn keep_foreign_pages_from_a_cluster_without_tokens() {
+    let cluster = start_cluster(ClusterOptions::default().with_setting("http.cors_origins", APP_ORIGIN.1));
+    let (node_url, url) = (cluster.get_node_url(0), cluster.get_stream_url(0, "page"));
+    let html_type = ("content-type", "text/html");
+    assert_eq!(send_with_retries("PUT", &url, &[html_type, APP_ORIGIN], b"<script>").status, 201);
+    for (headers, expected_code) in [
+        (&[OTHER_ORIGIN][..], "origin_not_allowed"),
+        (&[("origin", "null")], "origin_not_allowed"),
+        (&[("origin", "http://127.0.0.1:1")], "origin_not_allowed"),
+        (&[("sec-fetch-site", "cross-site")], "origin_not_allowed"),
+        (&[("host", "other.example"), ("origin", "http://other.example")], "host_not_allowed"),
+    ] {
+        for url in [&url, &format!("{node_url}/v1/cluster/drain"), &format!("{node_url}/v1/batch")] {
+            assert_problem(
+                &send_once("POST", url, &[headers, &[html_type]].concat(), b"x"),
+                403,
+                expected_code,
+            );
+        }
+        assert_problem(&send_once("GET", &url, headers, b""), 403, expected_code);
+    }
+    let response = send_with_retries("GET", &url, &[("origin", node_url)], b"");
+    assert_eq!(response.get_text(), "<script>");
+    assert_eq!(response.get_header("content-security-policy"), Some("default-src 'none'; sandbox"));
+    assert_eq!(response.get_header("x-content-type-options"), Some("nosniff"));
+}
+
+#[test]
+fn refuse_to_listen_beyond_loopback_without_authentication() {
+    for key in ["http.listen", "peer.listen"] {
+        let assignment = format!("{key}=0.0.0.0:0");
+        run_tailwater(&["server", "--set", &assignment, "--set", "peer.advertise=localhost:1"], b"")
+            .assert_failure(&[key, "--insecure"]);
+    }
+}

@@ -1,0 +1,48 @@
+//! The files of `tailwater keys generate`.
+
+use tailwater_testkit::ClusterOptions;
+use tempfile::TempDir;
+
+use super::run_tailwater;
+
+pub struct KeyDirectory {
+    directory: TempDir,
+    /// The settings that the command printed.
+    settings: toml::Table,
+}
+
+impl KeyDirectory {
+    pub fn generate() -> Self {
+        let mut keys = Self { directory: TempDir::new().unwrap(), settings: toml::Table::new() };
+        keys.settings = keys.run_keys_command(&["generate"]).parse().unwrap();
+        keys
+    }
+
+    pub fn run_keys_command(&self, arguments: &[&str]) -> String {
+        let directory = self.get_path("");
+        let arguments = [&["keys", "--directory", &directory], arguments].concat();
+        String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap()
+    }
+
+    pub fn get_path(&self, name: &str) -> String {
+        self.directory.path().join(name).display().to_string()
+    }
+
+    /// Returns the default options with the printed settings of `tables`.
+    pub fn build_options(&self, tables: &[&str]) -> ClusterOptions {
+        let mut options = ClusterOptions::default();
+        for &table in tables {
+            for (key, value) in self.settings[table].as_table().unwrap() {
+                options = options.with_setting(&format!("{table}.{key}"), value.as_str().unwrap());
+            }
+        }
+        options
+    }
+
+    /// Runs `tailwater token` with `arguments`, which are separated by spaces.
+    pub fn sign_token(&self, arguments: &str) -> String {
+        let path = self.get_path("token-keys.json");
+        let arguments: Vec<_> = ["token", "--keys", &path].into_iter().chain(arguments.split(' ')).collect();
+        String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap().trim().to_owned()
+    }
+}

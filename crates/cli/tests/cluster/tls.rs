@@ -1,0 +1,88 @@
+//! TLS on the client port, and mutual TLS between nodes.
+
+use std::fs;
+
+use tailwater_testkit::wait_until;
+
+use crate::support::*;
+
+#[test]
+fn run_every_command_over_tls_and_replace_certificates() {
+    let keys = KeyDirectory::generate();
+    let mut options = keys.build_options(&["auth", "http", "peer"]);
+    options.arguments.extend(["--ca-file".into(), keys.get_path("ca.pem")]);
+    let cluster = start_cluster(options);
+    let token = keys.sign_token("--all --allow read,write,close,delete,admin");
+    let run_command = |keys: &KeyDirectory, node_index, command: &str, input: &[u8]| {
+        let (url, ca_file) = (cluster.get_node_url(node_index), keys.get_path("ca.pem"));
+        let mut arguments: Vec<_> = command.split(' ').collect();
+        arguments.extend(["--endpoint", url, "--token", &token, "--ca-file", &ca_file]);
+        run_tailwater(&arguments, input)
+    };
+    assert!(cluster.get_node_url(0).starts_with("https://"));
+    let content = generate_bytes(1, 20 * MIB);
+    run_command(&keys, 0, "create chat/1", b"").expect_success();
+    run_command(&keys, 1, "append chat/1", &content).expect_success();
+    assert_bytes_equal(&run_command(&keys, 2, "read chat/1", b"").expect_success(), &content, "chat/1");
+    for version in ["1.1", "2"] {
+        let command = format!("bench --rate 100 --duration 1s --read-back --http {version}");
+        run_command(&keys, 0, &command, b"").expect_success();
+    }
+
+    let other_keys = KeyDirectory::generate();
+    run_command(&other_keys, 0, "read chat/1", b"").assert_failure(&["certificate"]);
+    other_keys.run_keys_command(&["renew"]);
+    for name in ["http.pem", "http-key.pem"] {
+        fs::copy(other_keys.get_path(name), keys.get_path(name)).unwrap();
+    }
+    wait_until("the new certificate is served", || {
+        run_command(&other_keys, 0, "cluster status", b"").is_success()
+    });
+}
+
+#[test]
+fn admit_only_nodes_with_a_certificate_of_the_cluster() {
+    let (keys, other_keys) = (KeyDirectory::generate(), KeyDirectory::generate());
+    let mut cluster = start_cluster(keys.build_options(&["peer"]));
+    let streams = create_stream_per_group(&cluster);
+    // The node trusts both authorities, so only the other nodes' verification can keep it out.
+    let authorities = [&keys, &other_keys].map(|keys| fs::read(keys.get_path("ca.pem")).unwrap()).concat();
+    fs::write(other_keys.get_path("ca.pem"), authorities).unwrap();
+    cluster.kill_node(2);
+    cluster.erase_node_data(2);
+    let files = [("tls_certificate", "peer.pem"), ("tls_key", "peer-key.pem"), ("tls_ca", "ca.pem")];
+    for (key, name) in files {
+        cluster.add_node_setting(2, &format!("peer.{key}"), &other_keys.get_path(name));
+    }
+    let get_rejected_count = |cluster: &tailwater_testkit::TestCluster| {
+        cluster.get_metric(0, "tailwater_peer_rejected_connections_total")
+    };
+    let initial_count = get_rejected_count(&cluster);
+    cluster.restart_node(2);
+    wait_until("the control calls are rejected", || get_rejected_count(&cluster) >= initial_count + 3.0);
+    assert_eq!(cluster.get_cluster_status(2)["initialized"], false);
+
+    for (_, name) in files {
+        fs::copy(keys.get_path(name), other_keys.get_path(name)).unwrap();
+    }
+    cluster.wait_until_ready();
+    assert_streams_read_back(&streams, &[2]);
+}
+
+#[test]
+fn refuse_unusable_credentials_at_startup() {
+    let keys = KeyDirectory::generate();
+    let data_directory = format!("node.data_dir={}", keys.get_path("data"));
+    for (files, expected_text) in [
+        ("auth.keys_file=missing.json", "missing.json"),
+        ("auth.keys_file=ca.pem", "JWK Set"),
+        ("http.tls_certificate=http.pem http.tls_key=peer-key.pem", "http.tls_*"),
+        ("peer.tls_certificate=http.pem peer.tls_key=http-key.pem peer.tls_ca=ca.pem", "peer.tls_*"),
+    ] {
+        let assignments = files.replace('=', &format!("={}", keys.get_path("")));
+        let mut arguments = vec!["server", "--set", &data_directory];
+        arguments.extend(assignments.split(' ').flat_map(|assignment| ["--set", assignment]));
+        run_tailwater(&arguments, b"").assert_failure(&[expected_text]);
+    }
+    run_tailwater(&["keys", "generate", "--directory", &keys.get_path("")], b"").assert_failure(&["exists"]);
+}

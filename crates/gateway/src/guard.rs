@@ -1,0 +1,197 @@
+//! Decides who a request is from: its origin and its token.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use tailwater_access::{Action, AllowedOrigins, Denial, Grant, SharedKeys, TokenVerifier, is_local_host};
+use tailwater_types::ByteString;
+use tokio::time::Instant;
+
+use crate::AdminResponse;
+use crate::protocol::problem::{ErrorCode, Problem};
+
+/// A tail ends after this long even if its token is valid for longer, which keeps timers in range.
+const MAX_TAIL_DURATION: Duration = Duration::from_hours(365 * 24);
+
+/// Who may use a node.
+#[derive(Debug, Clone)]
+pub struct AccessConfig {
+    /// The keys that verify tokens. Without keys, requests need no token.
+    pub keys: Option<Arc<SharedKeys>>,
+    /// Memory for one worker's verified tokens.
+    pub token_cache_bytes: usize,
+    /// The origins whose pages may call the node.
+    pub allowed_origins: AllowedOrigins,
+    /// Whether a node without keys answers to host names other than `localhost`.
+    pub allows_any_host: bool,
+}
+
+impl Default for AccessConfig {
+    fn default() -> Self {
+        let allowed_origins = AllowedOrigins::default();
+        Self { keys: None, token_cache_bytes: 1 << 20, allowed_origins, allows_any_host: false }
+    }
+}
+
+/// The parts of a request head that identify its sender.
+#[derive(Default)]
+pub struct Credentials<'a> {
+    authorization: Option<&'a [u8]>,
+    origin: Option<&'a [u8]>,
+    fetch_site: Option<&'a [u8]>,
+    host: Option<&'a [u8]>,
+    query: &'a str,
+}
+
+impl<'a> Credentials<'a> {
+    /// The names in `headers` are in lower case. `authority` overrides `Host`.
+    pub fn collect(
+        authority: Option<&'a [u8]>,
+        query: &'a str,
+        headers: impl Iterator<Item = (&'a str, &'a [u8])>,
+    ) -> Self {
+        let mut credentials = Self { host: authority, query, ..Self::default() };
+        for (name, value) in headers {
+            let field = match name {
+                "authorization" => &mut credentials.authorization,
+                "origin" => &mut credentials.origin,
+                "sec-fetch-site" => &mut credentials.fetch_site,
+                "host" => &mut credentials.host,
+                _ => continue,
+            };
+            field.get_or_insert(value.trim_ascii());
+        }
+        credentials
+    }
+
+    /// A JWT has only characters that a query leaves unescaped.
+    fn find_token(&self) -> Option<&'a [u8]> {
+        let header_token = self.authorization.and_then(|value| value.split_at_checked("bearer ".len()));
+        match header_token {
+            Some((scheme, token)) if scheme.eq_ignore_ascii_case(b"bearer ") => {
+                Some(token.trim_ascii_start())
+            }
+            _ => self.query.split('&').find_map(|pair| pair.strip_prefix("token=")).map(str::as_bytes),
+        }
+    }
+
+    /// Returns whether a browser sent the request for a page of another origin.
+    fn is_cross_origin(&self) -> bool {
+        let Some(origin) = self.origin else {
+            return self.fetch_site.is_some_and(|site| site != b"same-origin" && site != b"none");
+        };
+        let authority = origin.strip_prefix(b"http://").or_else(|| origin.strip_prefix(b"https://"));
+        !authority.zip(self.host).is_some_and(|(authority, host)| authority.eq_ignore_ascii_case(host))
+    }
+}
+
+/// One thread's checks of origins and tokens.
+pub struct AccessGuard {
+    verifier: Option<RefCell<TokenVerifier>>,
+    unrestricted_grant: Rc<Grant>,
+    allowed_origins: AllowedOrigins,
+    allows_any_host: bool,
+}
+
+impl AccessGuard {
+    /// Creates a guard with an empty cache.
+    pub fn new(config: &AccessConfig) -> Self {
+        let create_verifier = |keys| RefCell::new(TokenVerifier::new(keys, config.token_cache_bytes));
+        Self {
+            verifier: config.keys.clone().map(create_verifier),
+            unrestricted_grant: Rc::new(Grant::build_unrestricted()),
+            allowed_origins: config.allowed_origins.clone(),
+            allows_any_host: config.allows_any_host,
+        }
+    }
+
+    /// Authorizes a request for the [`crate::AdminHandler`], for a server that has no gateway yet.
+    pub fn check_admin_request(
+        &self,
+        path: &str,
+        credentials: &Credentials<'_>,
+    ) -> Result<(), AdminResponse> {
+        self.authorize_admin_path(path, credentials).map_err(|problem| {
+            let (head, body) = problem.into_parts();
+            AdminResponse { status: head.status, content_type: "application/problem+json", body }
+        })
+    }
+
+    /// Every path needs `admin` on the whole cluster, except those named here.
+    pub(crate) fn authorize_admin_path(
+        &self,
+        path: &str,
+        credentials: &Credentials<'_>,
+    ) -> Result<(), Problem> {
+        let path = path.trim_end_matches('/');
+        if matches!(path, "/healthz" | "/readyz") {
+            return Ok(());
+        }
+        let grant = self.authenticate_request(credentials)?;
+        if path == "/metrics" && grant.authorize_prefix("", Action::Metrics).is_ok() {
+            return Ok(());
+        }
+        Ok(grant.authorize_prefix("", Action::Admin)?)
+    }
+
+    /// Returns what the sender of a request may do.
+    pub(crate) fn authenticate_request(&self, credentials: &Credentials<'_>) -> Result<Rc<Grant>, Problem> {
+        let Some(verifier) = &self.verifier else {
+            // A browser attaches no token by itself, so only a node without keys must refuse foreign pages.
+            self.refuse_foreign_page(credentials)?;
+            return Ok(self.unrestricted_grant.clone());
+        };
+        let token = credentials.find_token().ok_or(Denial::Missing)?;
+        Ok(verifier.borrow_mut().verify_token(token, read_unix_time_ms())?)
+    }
+
+    fn refuse_foreign_page(&self, credentials: &Credentials<'_>) -> Result<(), Problem> {
+        if !self.allows_any_host && !credentials.host.is_none_or(is_local_host) {
+            let detail = "without auth.keys_file or --insecure, Host must be localhost or an IP address";
+            return Err(Problem::new(ErrorCode::HostNotAllowed, detail));
+        }
+        if credentials.is_cross_origin() && self.find_origin(credentials).is_none() {
+            return Err(Problem::new(
+                ErrorCode::OriginNotAllowed,
+                "the page's origin is not in http.cors_origins",
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the request's origin, if it is allowed.
+    pub(crate) fn find_origin(&self, credentials: &Credentials<'_>) -> Option<usize> {
+        self.allowed_origins.find_origin(credentials.origin?)
+    }
+
+    pub(crate) fn get_origin(&self, index: usize) -> ByteString {
+        self.allowed_origins.get_origins()[index].as_str().into()
+    }
+}
+
+/// Returns when a tail that `grant` authorized must end.
+pub(crate) fn get_tail_deadline(grant: &Grant) -> Option<Instant> {
+    (grant.expiry_time_ms != u64::MAX).then(|| {
+        let remaining_time = Duration::from_millis(grant.expiry_time_ms.saturating_sub(read_unix_time_ms()));
+        Instant::now() + remaining_time.min(MAX_TAIL_DURATION)
+    })
+}
+
+fn read_unix_time_ms() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(u64::MAX, |elapsed| elapsed.as_millis() as u64)
+}
+
+/// Never 403: the official producers take that for fencing, and claim a new epoch in a loop.
+impl From<Denial> for Problem {
+    fn from(denial: Denial) -> Self {
+        let code = match denial {
+            Denial::Missing => ErrorCode::TokenMissing,
+            Denial::Invalid(_) => ErrorCode::TokenInvalid,
+            Denial::Expired => ErrorCode::TokenExpired,
+            Denial::Insufficient(_) => ErrorCode::TokenInsufficient,
+        };
+        Self::new(code, denial.to_string())
+    }
+}

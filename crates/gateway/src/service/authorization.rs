@@ -1,0 +1,90 @@
+//! The action that each request needs. No match has a wildcard, so a new request cannot be open by accident.
+
+use std::rc::Rc;
+
+use tailwater_access::{Action, Denial, Grant};
+
+use super::dispatch::Route;
+use crate::guard::{AccessGuard, Credentials, get_tail_deadline};
+use crate::protocol::batch::BatchItem;
+use crate::protocol::extended::ExtendedRequest;
+use crate::protocol::problem::Problem;
+use crate::protocol::request::{AppendHead, StreamRequest};
+
+/// Refuses `route` unless `credentials` allow it, and limits it to what they allow.
+pub(super) fn authorize_route(
+    guard: &AccessGuard,
+    credentials: &Credentials<'_>,
+    route: &mut Route,
+) -> Result<(), Problem> {
+    match route {
+        Route::Stream(StreamRequest::Preflight) => Ok(()),
+        Route::Stream(request) => {
+            Ok(authorize_stream_request(&*guard.authenticate_request(credentials)?, request)?)
+        }
+        Route::Batch(grant) => {
+            *grant = Some(guard.authenticate_request(credentials)?);
+            Ok(())
+        }
+        Route::Admin(request) => guard.authorize_admin_path(&request.path, credentials),
+    }
+}
+
+/// Replaces each item that `grant` does not allow by its denial.
+pub(super) fn authorize_batch(
+    grant: Option<Rc<Grant>>,
+    mut items: Vec<BatchItem>,
+) -> Result<Vec<BatchItem>, Denial> {
+    let grant = grant.ok_or(Denial::Missing)?;
+    for item in &mut items {
+        if let Ok((head, _)) = item
+            && let Err(denial) = authorize_append(&grant, head)
+        {
+            *item = Err(denial.into());
+        }
+    }
+    Ok(items)
+}
+
+fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> {
+    let write_result = grant.authorize(head.name.as_str(), Action::Write);
+    if head.append.close.is_none() {
+        return write_result;
+    }
+    head.allows_body = write_result.is_ok();
+    grant.authorize(head.name.as_str(), Action::Close)
+}
+
+fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
+    match request {
+        StreamRequest::Append(head) => authorize_append(grant, head),
+        StreamRequest::Create { name, create: _, location: _ } => {
+            grant.authorize(name.as_str(), Action::Write)
+        }
+        StreamRequest::Delete(name) => grant.authorize(name.as_str(), Action::Delete),
+        // A producer needs the content type, and its appends reveal the rest.
+        StreamRequest::Head(name) => grant
+            .authorize(name.as_str(), Action::Write)
+            .or_else(|_| grant.authorize(name.as_str(), Action::Read)),
+        StreamRequest::Read(query) => {
+            query.token_deadline = get_tail_deadline(grant);
+            grant.authorize(query.name.as_str(), Action::Read)
+        }
+        StreamRequest::Preflight => Ok(()),
+        StreamRequest::Extended(request) => authorize_extended_request(grant, request),
+    }
+}
+
+fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Result<(), Denial> {
+    match request {
+        ExtendedRequest::Fork { request, location: _ } => {
+            grant.authorize(request.source.as_str(), Action::Read)?;
+            grant.authorize(request.name.as_str(), Action::Write)
+        }
+        ExtendedRequest::Trim { name, end: _ } => grant.authorize(name.as_str(), Action::Delete),
+        // The forks that it deletes can have any name.
+        ExtendedRequest::Purge(_) => grant.authorize_prefix("", Action::Delete),
+        ExtendedRequest::Inspect(name) => grant.authorize(name.as_str(), Action::Admin),
+        ExtendedRequest::List { prefix, after: _, limit: _ } => grant.authorize_prefix(prefix, Action::Read),
+    }
+}

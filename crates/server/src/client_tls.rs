@@ -1,0 +1,26 @@
+//! TLS on the client port.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_tls::rustls::ServerConfig;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+
+use crate::credentials::Reloadable;
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns `None` if the handshake fails or times out.
+pub(crate) async fn accept_tls_client(
+    config: &Reloadable<Arc<ServerConfig>>,
+    socket: TcpStream,
+) -> Option<Box<TlsStream<TcpStream>>> {
+    socket.set_nodelay(true).ok()?;
+    let acceptor = TlsAcceptor::from(config.read().clone());
+    // Boxed, so that the connection's task does not keep space for the handshake.
+    let result = Box::pin(timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket))).await.ok()?;
+    result.inspect_err(|error| tracing::debug!(%error, "a client's TLS handshake failed")).ok().map(Box::new)
+}

@@ -1,0 +1,115 @@
+//! Token keys and TLS certificates, which are reloaded when their files change.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::RwLock;
+use tailwater_access::{KeySet, SharedKeys};
+use tailwater_tls::rustls::ServerConfig;
+use tailwater_tls::{PeerConfig, build_http_server_config};
+
+use crate::settings::SecuritySettings;
+
+const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A value that a reload replaces. Open connections keep the one that they started with.
+pub(crate) type Reloadable<T> = Arc<RwLock<T>>;
+
+/// A node's current keys and certificates. Each is `None` if it is not configured.
+pub(crate) struct Credentials {
+    pub token_keys: Option<Arc<SharedKeys>>,
+    pub http_tls: Option<Reloadable<Arc<ServerConfig>>>,
+    pub peer_tls: Option<Reloadable<PeerConfig>>,
+    /// File sets whose current content was refused.
+    pub invalid_file_count: Arc<AtomicUsize>,
+}
+
+impl Credentials {
+    /// Loads the files, and starts the thread that reloads them.
+    pub fn load(settings: &SecuritySettings) -> anyhow::Result<Self> {
+        let mut watches = Vec::new();
+        let token_keys = settings.token_keys_file.clone().map(|path| {
+            let parse = |[text]: &[Vec<u8>; 1]| Ok(KeySet::parse(text)?);
+            let replace = |shared: &Arc<SharedKeys>, keys| shared.replace_keys(keys);
+            watch_files(&mut watches, "auth.keys_file", [path], parse, SharedKeys::new, replace)
+        });
+        let http_tls = settings.http_tls_files.clone().map(|paths| {
+            let parse = |[chain, key]: &[Vec<u8>; 2]| Ok(build_http_server_config(chain, key)?);
+            watch_files(&mut watches, "http.tls_*", paths, parse, share_value, replace_value)
+        });
+        let peer_tls = settings.peer_tls_files.clone().map(|paths| {
+            let parse = |[chain, key, roots]: &[Vec<u8>; 3]| Ok(PeerConfig::new(chain, key, roots)?);
+            watch_files(&mut watches, "peer.tls_*", paths, parse, share_value, replace_value)
+        });
+        let credentials = Self {
+            token_keys: token_keys.transpose()?,
+            http_tls: http_tls.transpose()?,
+            peer_tls: peer_tls.transpose()?,
+            invalid_file_count: Arc::default(),
+        };
+        if !watches.is_empty() {
+            let invalid_file_count = credentials.invalid_file_count.clone();
+            std::thread::Builder::new().name("credentials".into()).spawn(move || {
+                loop {
+                    std::thread::sleep(RELOAD_INTERVAL);
+                    let count = watches.iter_mut().map(|reload| usize::from(!reload())).sum();
+                    invalid_file_count.store(count, Ordering::Relaxed);
+                }
+            })?;
+        }
+        Ok(credentials)
+    }
+}
+
+fn share_value<T>(value: T) -> Reloadable<T> {
+    Arc::new(RwLock::new(value))
+}
+
+fn replace_value<T>(shared: &Reloadable<T>, value: T) {
+    *shared.write() = value;
+}
+
+/// Parses `paths` now, and adds to `watches` a function that reloads them and returns whether they are valid.
+///
+/// It compares contents, which also detects a replaced symbolic link. Invalid content, such as a certificate
+/// whose key is not written yet, leaves the previous value in use.
+fn watch_files<T: 'static, Shared: Clone + Send + 'static, const N: usize>(
+    watches: &mut Vec<Box<dyn FnMut() -> bool + Send>>,
+    setting: &'static str,
+    paths: [PathBuf; N],
+    parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
+    share: fn(T) -> Shared,
+    replace: fn(&Shared, T),
+) -> anyhow::Result<Shared> {
+    let build_context = || format!("cannot load {setting} from {paths:?}");
+    let mut loaded_contents = read_files(&paths).with_context(build_context)?;
+    let shared = share(parse(&loaded_contents).with_context(build_context)?);
+    let (target, mut was_valid) = (shared.clone(), true);
+    watches.push(Box::new(move || {
+        let result = read_files(&paths).and_then(|contents| {
+            if contents != loaded_contents {
+                replace(&target, parse(&contents)?);
+                loaded_contents = contents;
+                tracing::info!(setting, "reloaded credentials");
+            }
+            Ok(())
+        });
+        if let (Err(error), true) = (&result, was_valid) {
+            tracing::error!(setting, error = format!("{error:#}"), "keeping the previous credentials");
+        }
+        was_valid = result.is_ok();
+        was_valid
+    }));
+    Ok(shared)
+}
+
+fn read_files<const N: usize>(paths: &[PathBuf; N]) -> anyhow::Result<[Vec<u8>; N]> {
+    let mut contents = [const { Vec::new() }; N];
+    for (content, path) in contents.iter_mut().zip(paths) {
+        *content = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    }
+    Ok(contents)
+}

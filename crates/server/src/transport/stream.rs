@@ -1,0 +1,56 @@
+//! A peer connection, with or without mutual TLS.
+
+use std::io;
+use std::os::fd::AsFd;
+
+use tailwater_tls::{PeerConfig, get_peer_name};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_util::either::Either;
+
+use super::configure_socket;
+use crate::credentials::Reloadable;
+
+/// A write may stay in the TLS buffer until the stream is flushed.
+pub(super) type PeerStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// Opens peer connections. Without a configuration, they are neither authenticated nor encrypted.
+#[derive(Clone, Default)]
+pub(crate) struct PeerSecurity(pub Option<Reloadable<PeerConfig>>);
+
+impl PeerSecurity {
+    pub(super) async fn connect_stream(&self, address: &str) -> io::Result<PeerStream> {
+        let socket = TcpStream::connect(address).await?;
+        configure_socket(&socket)?;
+        let Some(config) = &self.0 else { return Ok(Either::Left(socket)) };
+        let connector = TlsConnector::from(config.read().client.clone());
+        let stream =
+            Box::pin(connector.connect(get_peer_name(), socket)).await.map_err(describe_tls_failure)?;
+        Ok(Either::Right(Box::new(stream.into())))
+    }
+
+    pub(super) async fn accept_stream(&self, socket: TcpStream) -> io::Result<PeerStream> {
+        configure_socket(&socket)?;
+        let Some(config) = &self.0 else { return Ok(Either::Left(socket)) };
+        let acceptor = TlsAcceptor::from(config.read().server.clone());
+        let stream = Box::pin(acceptor.accept(socket)).await.map_err(describe_tls_failure)?;
+        Ok(Either::Right(Box::new(stream.into())))
+    }
+}
+
+fn describe_tls_failure(error: io::Error) -> io::Error {
+    io::Error::new(
+        error.kind(),
+        format!("TLS handshake failed; compare both nodes' peer.tls_* settings: {error}"),
+    )
+}
+
+/// Registers the socket with the current runtime instead of the one that accepted it.
+pub(super) fn move_to_current_runtime(stream: &mut PeerStream) -> io::Result<()> {
+    let socket = match stream {
+        Either::Left(socket) => socket,
+        Either::Right(stream) => stream.get_mut().0,
+    };
+    *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
+    Ok(())
+}

@@ -1,0 +1,115 @@
+//! TLS configurations for clients, the client port and the peer port. All arguments are PEM text.
+
+use std::sync::Arc;
+
+pub use rustls;
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+
+/// The DNS name in every peer certificate. Nodes authenticate each other as members of the cluster, so
+/// that their addresses may change. The name is never resolved.
+pub const PEER_NAME: &str = "peer.tailwater.internal";
+
+/// Why a certificate or key cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum TlsError {
+    /// A file lacks the expected PEM section.
+    #[error("expected {0} in PEM format")]
+    Pem(&'static str),
+    /// The content is invalid, or the files do not belong together.
+    #[error("{0}")]
+    Invalid(#[from] rustls::Error),
+}
+
+/// Returns the cryptography of all connections.
+#[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
+pub fn build_provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn parse_certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    let certificates =
+        CertificateDer::pem_slice_iter(strip_byte_order_mark(text)).collect::<Result<Vec<_>, _>>();
+    certificates.ok().filter(|list| !list.is_empty()).ok_or(TlsError::Pem("a certificate"))
+}
+
+fn parse_key(text: &[u8]) -> Result<PrivateKeyDer<'static>, TlsError> {
+    PrivateKeyDer::from_pem_slice(strip_byte_order_mark(text))
+        .map_err(|_| TlsError::Pem("an unencrypted private key"))
+}
+
+fn strip_byte_order_mark(text: &[u8]) -> &[u8] {
+    text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text)
+}
+
+/// Returns the certificates in `authorities`, or the operating system's if it is `None`.
+pub fn load_authorities(authorities: Option<&[u8]>) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+    authorities.map_or_else(|| Ok(rustls_native_certs::load_native_certs().certs), parse_certificates)
+}
+
+fn build_root_store(certificates: Vec<CertificateDer<'static>>) -> Arc<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(certificates);
+    Arc::new(roots)
+}
+
+/// Configures an HTTP client that trusts `authorities`.
+pub fn build_client_config(authorities: Vec<CertificateDer<'static>>) -> Result<ClientConfig, TlsError> {
+    Ok(ClientConfig::builder_with_provider(build_provider())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(build_root_store(authorities))
+        .with_no_client_auth())
+}
+
+/// Configures the client port, for TLS 1.2 and 1.3.
+pub fn build_http_server_config(certificate_chain: &[u8], key: &[u8]) -> Result<Arc<ServerConfig>, TlsError> {
+    let mut config = ServerConfig::builder_with_provider(build_provider())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(parse_certificates(certificate_chain)?, parse_key(key)?)?;
+    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+    Ok(Arc::new(config))
+}
+
+/// Both ends of mutual TLS 1.3 between nodes.
+#[derive(Debug, Clone)]
+pub struct PeerConfig {
+    /// For outgoing connections, which must name [`PEER_NAME`].
+    pub client: Arc<ClientConfig>,
+    /// For the peer port.
+    pub server: Arc<ServerConfig>,
+}
+
+impl PeerConfig {
+    /// Fails unless a peer with the same `authorities` would accept `certificate_chain` now.
+    pub fn new(certificate_chain: &[u8], key: &[u8], authorities: &[u8]) -> Result<Self, TlsError> {
+        let (chain, key) = (parse_certificates(certificate_chain)?, parse_key(key)?);
+        let roots = build_root_store(parse_certificates(authorities)?);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), build_provider())
+            .build()
+            .map_err(|_| TlsError::Pem("a certificate authority"))?;
+        verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
+        rustls::client::verify_server_name(&(&chain[0]).try_into()?, &get_peer_name())?;
+
+        let mut server = ServerConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())?;
+        // Without resumption, every connection checks the certificates that are current.
+        server.send_tls13_tickets = 0;
+        let client = ClientConfig::builder_with_provider(build_provider())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)?;
+        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+    }
+}
+
+/// Returns [`PEER_NAME`].
+pub fn get_peer_name() -> ServerName<'static> {
+    ServerName::try_from(PEER_NAME).expect("PEER_NAME is a DNS name")
+}
