@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_router::{RouteError, RouterHandle, UnavailableCause};
 use tailwater_types::{
-    Append, Bytes, CloseReason, Create, Operation, Outcome, ProducerTuple, ReadRequest, ReadResult,
+    Append, Bytes, CloseReason, Create, Expiry, Operation, Outcome, ProducerTuple, ReadRequest, ReadResult,
     ReadStart, codec,
 };
 use tokio::time::{Instant, timeout};
@@ -32,15 +32,9 @@ pub(crate) struct Client {
     pub timeout: Option<Duration>,
 }
 
-pub(crate) fn build_create(stream: &Stream, data: Bytes) -> Operation {
+pub(crate) fn build_create(expiry: Expiry, data: Bytes) -> Operation {
     let content_type = "application/octet-stream".into();
-    Operation::Create(Create {
-        writer_timeout_seconds: None,
-        content_type,
-        expiry: stream.expiry,
-        data,
-        close: None,
-    })
+    Operation::Create(Create { writer_timeout_seconds: None, content_type, expiry, data, close: None })
 }
 
 pub(crate) fn build_append(
@@ -127,7 +121,7 @@ impl Client {
     }
 
     /// Returns `None` if the process exits or the client's timeout passes.
-    async fn send_request<T: 'static>(
+    pub async fn send_request<T: 'static>(
         &self,
         process: &Rc<Process>,
         request: impl Future<Output = T> + 'static,

@@ -100,6 +100,11 @@ impl Settings {
         }
     }
 
+    /// Returns whether streams without their own expiry can expire during the run.
+    pub fn has_short_retention(&self) -> bool {
+        self.node.lifecycle.retention < Duration::from_secs(3600)
+    }
+
     /// Returns how many replicas of a group can fail without stopping it.
     pub fn get_minority_size(&self) -> usize {
         usize::from(self.replica_count) / 2
@@ -115,6 +120,18 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
         wal_file_bytes: draw_option(&[16 << 10, 64 << 10, 128 << 10]),
         ..Settings::create_production_like().node
     };
+    if draw_chance(0.6) {
+        let lifecycle = &mut node.lifecycle;
+        lifecycle.compaction_interval = draw_duration(200, 3000);
+        lifecycle.gc_interval = draw_duration(200, 1500);
+        lifecycle.gc_grace = Duration::from_millis(draw_option(&[0, 0, 0, 1000]));
+        if draw_chance(0.4) {
+            lifecycle.erasure_deadline = draw_duration(2000, 10_000);
+        }
+        if draw_chance(0.15) {
+            lifecycle.retention = draw_duration(2000, 10_000);
+        }
+    }
     // Half of the limits keep their production value, so that one bottleneck does not hide the others.
     let draw_limit = |production_value: usize, min: u64, max: u64| {
         if draw_chance(0.5) { production_value } else { draw_magnitude(min, max) as usize }
@@ -127,6 +144,8 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     store.maintenance_row_count = draw_limit(store.maintenance_row_count, 8, 100);
     tiering.seal_bytes = draw_limit(tiering.seal_bytes as usize, record_bytes, 30 * record_bytes) as u64;
     tiering.max_concurrent_uploads = draw_limit(tiering.max_concurrent_uploads, 1, 4);
+    tiering.max_merged_bytes =
+        draw_limit(tiering.max_merged_bytes as usize, 4 * record_bytes, 100 * record_bytes) as u64;
     snapshots.page_bytes = draw_limit(snapshots.page_bytes, record_bytes, 8 * record_bytes);
     snapshots.max_fetch_count = draw_limit(snapshots.max_fetch_count, 1, 3);
     snapshots.max_session_count = draw_limit(snapshots.max_session_count, 2, 4);

@@ -15,7 +15,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::{Mutex, MutexGuard};
-use tailwater_types::NodeId;
+use tailwater_types::{Bytes, NodeId};
 use tokio::time::sleep;
 
 use crate::random::{draw_chance, draw_duration, draw_range, sleep_up_to};
@@ -47,8 +47,7 @@ pub(crate) struct StoreFaults {
 #[derive(Debug, Default)]
 pub(crate) struct BucketState {
     pub faults: StoreFaults,
-    /// The size of each existing object.
-    pub objects: BTreeMap<Path, u64>,
+    pub objects: BTreeMap<Path, Bytes>,
     /// Every path that a DELETE has ever reached.
     pub deleted_paths: BTreeSet<Path>,
     /// The sender of each PUT that has not yet taken effect or failed.
@@ -171,10 +170,10 @@ impl ObjectStore for BucketClient {
         self.bucket.lock_state().pending_puts.insert(path.clone(), self.node);
         let pending_put = PendingPut(self.bucket.clone(), path.clone());
         self.send_request(async move {
-            let (PendingPut(bucket, path), byte_count) = (&pending_put, payload.content_length() as u64);
-            tracing::debug!(%path, byte_count, "PUT takes effect");
+            let (PendingPut(bucket, path), bytes) = (&pending_put, Bytes::from(payload.clone()));
+            tracing::debug!(%path, byte_count = bytes.len(), "PUT takes effect");
             let result = bucket.contents.put_opts(path, payload, options).await?;
-            bucket.lock_state().objects.insert(path.clone(), byte_count);
+            bucket.lock_state().objects.insert(path.clone(), bytes);
             Ok(result)
         })
         .await

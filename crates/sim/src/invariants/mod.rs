@@ -2,6 +2,7 @@
 
 mod agreement;
 mod consensus;
+mod erasure;
 mod memory;
 mod objects;
 mod placement;
@@ -42,6 +43,7 @@ impl Default for Invariants {
             Box::new(memory::Memory),
             Box::new(placement::Placement),
             Box::new(objects::Objects),
+            Box::new(erasure::Erasure::default()),
         ]))
     }
 }

@@ -1,4 +1,4 @@
-//! All bytes reach the bucket and leave the local disks, and no referenced object is deleted.
+//! All bytes reach the bucket and leave the local disks, no referenced object is deleted, and no other one stays.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,7 @@ use tailwater_tiering::format_object_path;
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, SegmentId};
 
 use super::{ClusterState, Invariant, require};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::run_state::verify;
 
 const CHECK: &str = "referenced objects exist";
@@ -40,14 +40,21 @@ impl Invariant for Objects {
             for (path, object) in list_manifest(cluster_id, group, &replicas[0].view) {
                 // A checkpoint can be older than the entry that unlinked the object, but not for long.
                 require!(!bucket.deleted_paths.contains(&path), "{path} is referenced, but was deleted");
-                let byte_count = bucket.objects.get(&path);
+                let byte_count = bucket.objects.get(&path).map(|bytes| bytes.len() as u64);
                 verify!(
                     CHECK,
-                    byte_count == Some(&object.byte_count),
+                    byte_count == Some(object.byte_count),
                     "{path} has {byte_count:?} bytes, not as in {object:?}"
                 );
                 referenced_paths.insert(path);
             }
+        }
+        if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
+            require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
+            // The cluster's own records are directly under its ID.
+            let mut group_paths = bucket.objects.keys().filter(|path| path.parts().count() > 2);
+            let orphan = group_paths.find(|path| !referenced_paths.contains(*path));
+            require!(orphan.is_none(), "{orphan:?} is an orphan");
         }
         Ok(())
     }

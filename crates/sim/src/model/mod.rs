@@ -40,14 +40,9 @@ pub(crate) struct Stream {
     pub expiry: Expiry,
     /// Whether workloads may close, trim and delete the stream.
     pub is_mutable: bool,
+    /// Whether the first incarnation must stay complete and open until the end of the run.
+    pub is_permanent: bool,
     pub model: RefCell<StreamModel>,
-}
-
-impl Stream {
-    /// Returns whether the first incarnation must stay complete and open forever.
-    pub fn is_permanent(&self) -> bool {
-        !self.is_mutable && self.expiry == Expiry::Retention
-    }
 }
 
 impl Cluster {
@@ -55,9 +50,16 @@ impl Cluster {
     pub fn add_stream(&self, expiry: Expiry, is_mutable: bool) -> Rc<Stream> {
         let index = self.streams.borrow().len() as u32;
         let name = StreamName::parse(&format!("stream-{index}")).expect("the name is valid");
-        let model =
-            RefCell::new(StreamModel { name: name.to_string(), index, expiry, ..StreamModel::default() });
-        let stream = Rc::new(Stream { name, expiry, is_mutable, model });
+        let retention_ms = self.settings.node.lifecycle.retention.as_millis() as u64;
+        let is_permanent = !is_mutable && expiry == Expiry::Retention && !self.settings.has_short_retention();
+        let model = RefCell::new(StreamModel {
+            name: name.to_string(),
+            index,
+            expiry,
+            retention_ms,
+            ..StreamModel::default()
+        });
+        let stream = Rc::new(Stream { name, expiry, is_mutable, is_permanent, model });
         self.streams.borrow_mut().push(stream.clone());
         stream
     }
@@ -107,6 +109,7 @@ pub(crate) struct StreamModel {
     name: String,
     index: u32,
     expiry: Expiry,
+    retention_ms: u64,
     pub floor: Floor,
     records: Vec<Record>,
     incarnations: BTreeMap<StreamId, Incarnation>,
@@ -193,7 +196,7 @@ impl StreamModel {
         let deadline = match self.expiry {
             Expiry::IdleSeconds(seconds) => floor.write_time + seconds * 1000,
             Expiry::At(time) => time,
-            _ => UnixMillis::MAX,
+            _ => floor.write_time + self.retention_ms,
         };
         count_path("stream expired");
         let early_ms = deadline.saturating_sub(get_true_time());

@@ -39,6 +39,20 @@ impl StreamModel {
         self.records.get(index).filter(|record| data.starts_with(&record.data[..HEADER_BYTES])).map(|_| index)
     }
 
+    /// Returns acknowledged records of incarnations that are known to be gone.
+    pub fn list_deleted_records(&self) -> Vec<Bytes> {
+        let version = self.floor.version;
+        let is_gone = |stream_id| {
+            stream_id < version.stream_id || (stream_id == version.stream_id && version.is_deleted)
+        };
+        let incarnations = self.incarnations.iter().filter(|(stream_id, _)| is_gone(**stream_id));
+        let records = incarnations.flat_map(|(_, incarnation)| {
+            incarnation.record_offsets.keys().map(|&index| &self.records[index])
+        });
+        // A producer's retry may be stored in a later incarnation.
+        records.filter(|record| record.producer.is_none()).map(|record| record.data.clone()).collect()
+    }
+
     /// Checks, at the end of a run, that all returned bytes are whole records that may be there.
     pub fn check_records(&self) {
         let mut stored_records = BTreeSet::new();

@@ -20,12 +20,15 @@ const CLIENTS_PER_WORKLOAD: usize = 30;
 const OUTAGE_DURATION: Duration = Duration::from_secs(3);
 
 pub(super) async fn run_leader_change() {
-    let settings = Settings {
+    let mut settings = Settings {
         group_count: 3072,
         stream_count: 4000,
         sample_interval: Duration::from_secs(1),
         ..Settings::create_production_like()
     };
+    let lifecycle = &mut settings.node.lifecycle;
+    (lifecycle.compaction_interval, lifecycle.gc_interval) = (Duration::from_secs(8), Duration::from_secs(4));
+    lifecycle.gc_grace = Duration::ZERO;
     let cluster = Cluster::found(settings).await;
     (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
     for _ in 0..CLIENTS_PER_WORKLOAD {
@@ -48,7 +51,9 @@ pub(super) async fn run_leader_change() {
     }
     drop(slow_store);
     cluster.verify_recovery().await;
-    verify!("coverage", get_path_count("cold_reads") > 0, "no read reached the object store");
+    for path in ["cold_reads", "deleted_orphans"] {
+        verify!("coverage", get_path_count(path) > 0, "the run did not reach {path}");
+    }
 }
 
 /// Takes the leaderships from a node that has a PUT in flight, in a different way in each round.

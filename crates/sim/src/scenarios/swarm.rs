@@ -44,8 +44,10 @@ async fn verify_availability(cluster: &Rc<Cluster>) {
     let mut healthy_machines = cluster.list_machines();
     let mut outages = Vec::new();
     for _ in 0..cluster.settings.get_minority_size() {
-        outages
-            .push(start_outage(cluster, healthy_machines.swap_remove(draw_range(0..healthy_machines.len()))));
+        // A node with undetected damage is already part of the faulty minority.
+        let damaged_index = healthy_machines.iter().position(|machine| machine.is_damaged.get());
+        let index = damaged_index.unwrap_or_else(|| draw_range(0..healthy_machines.len()));
+        outages.push(start_outage(cluster, healthy_machines.swap_remove(index)));
     }
     let streams = cluster.streams.borrow().clone();
     let appends = streams.iter().map(async |stream| {

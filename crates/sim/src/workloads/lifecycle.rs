@@ -17,7 +17,7 @@ pub(super) async fn run_lifecycle(client: Client) {
             (0 | 1, _) => Operation::Delete,
             (2, _) => build_append(draw_data(), None, Some(CloseReason::Completed)),
             (3 | 4, Some(token)) => Operation::Trim(token),
-            _ => build_create(&stream, draw_data()),
+            _ => build_create(stream.expiry, draw_data()),
         };
         client.write(&stream, operation).await.ok();
     }

@@ -1,6 +1,7 @@
 //! What clients do. A workload is an async function that sends requests until `wait_for_turn` returns false.
 
 mod appends;
+mod forks;
 mod lifecycle;
 mod producers;
 mod read_back;
@@ -51,6 +52,11 @@ const WORKLOADS: &[Workload] = &[
         probability: 0.5,
         max_client_count: 1,
         run_client: |client| lifecycle::run_lifecycle(client).boxed_local(),
+    },
+    Workload {
+        probability: 0.2,
+        max_client_count: 2,
+        run_client: |client| forks::run_fork_tree(client).boxed_local(),
     },
 ];
 

@@ -77,7 +77,10 @@ impl Producer {
                     continue;
                 }
                 Ok(Outcome::Rejected(Rejection::NotFound)) => {
-                    self.client.write(&self.stream, build_create(&self.stream, Bytes::new())).await.ok();
+                    self.client
+                        .write(&self.stream, build_create(self.stream.expiry, Bytes::new()))
+                        .await
+                        .ok();
                 }
                 Ok(Outcome::Rejected(Rejection::SequenceGap { .. } | Rejection::EpochMustStartAtZero))
                     if index > 0 =>
@@ -86,11 +89,7 @@ impl Producer {
                 }
                 Ok(outcome) => {
                     let (name, producer) = (&self.stream.name, append.get_producer());
-                    verify!(
-                        IDEMPOTENCE,
-                        !self.stream.is_permanent(),
-                        "{name}: {producer:?} gave {outcome:?}"
-                    );
+                    verify!(IDEMPOTENCE, !self.stream.is_permanent, "{name}: {producer:?} gave {outcome:?}");
                     return false;
                 }
                 Err(_) => {}
@@ -119,7 +118,7 @@ impl Producer {
         let name = &self.stream.name;
         verify!(
             IDEMPOTENCE,
-            is_expected || !self.stream.is_permanent(),
+            is_expected || !self.stream.is_permanent,
             "{name}: retry of {tuple:?} gave {outcome:?}"
         );
     }
