@@ -1,7 +1,7 @@
 //! Blocking work that a shard asks its owner to do.
 
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
-use tailwater_types::{GroupId, LogIndex, NodeId};
+use tailwater_types::{GroupId, LogIndex, NodeId, StreamId};
 
 use crate::group::Requester;
 use crate::reads::PendingRead;
@@ -89,6 +89,7 @@ pub enum StoredReadFailure {
 #[derive(Debug)]
 pub struct ReadTicket {
     pub(crate) group: GroupId,
+    pub(crate) stream_id: StreamId,
     pub(crate) read: PendingRead,
     pub(crate) reserved_bytes: usize,
 }

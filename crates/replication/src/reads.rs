@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
-use tailwater_types::{LogIndex, ReadPage, ReadRequest, Refusal, Reply, StreamId};
+use tailwater_types::{
+    Bytes, LogIndex, Message, ReadPage, ReadRequest, Refusal, Reply, StreamId, TailEvent, WorkerSet,
+};
 
 use crate::group::{Context, Group, Requester};
 use crate::writes::Proposer;
@@ -110,7 +112,8 @@ impl Group {
                     return None;
                 }
                 self.subscribe_reader(&read, stored.info.stream_id, context);
-                let ticket = ReadTicket { group: self.id, read, reserved_bytes };
+                let ticket =
+                    ReadTicket { group: self.id, stream_id: stored.info.stream_id, read, reserved_bytes };
                 context.jobs.push(Job::ReadStored { group: self.id, read: stored, ticket });
             }
         }
@@ -134,9 +137,16 @@ impl Group {
 impl Shard {
     /// Completes a [`Job::ReadStored`].
     pub fn complete_stored_read(&mut self, ticket: ReadTicket, result: Result<ReadPage, StoredReadFailure>) {
-        let ReadTicket { group, mut read, reserved_bytes } = ticket;
+        let ReadTicket { group, stream_id, mut read, reserved_bytes } = ticket;
         let context = &mut self.context;
         context.stored_read_bytes -= reserved_bytes;
+        if result.is_err() && read.request.subscribes {
+            // The router may never learn of its subscription. It answers an unexpected push by unsubscribing.
+            let mut workers = WorkerSet::default();
+            workers.insert(read.requester.worker);
+            let event = TailEvent::Appended { offset: 0, data: Bytes::new(), close_reason: None };
+            context.messages.push((read.requester.node, Message::Push { workers, group, stream_id, event }));
+        }
         let reply = match (result, self.groups.get_ready(group)) {
             (Ok(page), _) => {
                 context.stats.read_count += 1;

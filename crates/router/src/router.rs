@@ -3,7 +3,7 @@
 use std::task::Waker;
 use std::time::Duration;
 
-use tailwater_types::{Message, NodeId, Outbox};
+use tailwater_types::{Message, NodeId, Outbox, Reply};
 
 use crate::RouterConfig;
 use crate::config::Millis;
@@ -52,7 +52,17 @@ impl Router {
         let requests = &mut self.tails.requests;
         requests.peers.record_message(sender, matches!(message, Message::Pong { .. }), requests.now);
         match message {
-            Message::Reply { request_id, reply, .. } => requests.receive_reply(sender, request_id, reply),
+            Message::Reply { request_id, reply, .. } => {
+                match (requests.abandoned_subscribes.remove(&request_id), reply) {
+                    (Some(group), Reply::Read(Ok(page))) => {
+                        self.tails.unsubscribe_if_unused(
+                            sender,
+                            StreamKey { group, stream_id: page.info.stream_id },
+                        );
+                    }
+                    (_, reply) => requests.receive_reply(sender, request_id, reply),
+                }
+            }
             Message::Push { group, stream_id, event, .. } => {
                 self.tails.receive_push(sender, StreamKey { group, stream_id }, event);
             }

@@ -5,7 +5,7 @@ mod retry;
 mod route;
 mod search;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap};
 use std::task::{Context, Poll, Waker};
 
 use rand::rngs::SmallRng;
@@ -87,6 +87,8 @@ pub(crate) struct Requests {
     pub now: Millis,
     pub peers: Peers,
     pub outgoing: Vec<(NodeId, Message)>,
+    /// The group of each recent subscribing attempt that got no reply, by request ID.
+    pub abandoned_subscribes: BTreeMap<u64, GroupId>,
     pub completions: Vec<Completion>,
     entries: Slab<Entry>,
     /// Indexed by group.
@@ -123,6 +125,7 @@ impl Requests {
             now: 0,
             peers: Peers::default(),
             outgoing: Vec::new(),
+            abandoned_subscribes: BTreeMap::new(),
             completions: Vec::new(),
             entries: Slab::new(),
             routes: Vec::new(),

@@ -9,6 +9,7 @@ use crate::{RouteError, UnavailableCause};
 const TIMEOUT_CHECK_INTERVAL: Millis = 100;
 /// A table with more slots than this is shrunk when a burst has passed, to keep its scan short.
 const RETAINED_SLOT_COUNT: usize = 4096;
+const MAX_ABANDONED_SUBSCRIBE_COUNT: usize = 4096;
 
 fn convert_refusal(refusal: Refusal) -> RouteError {
     match refusal {
@@ -115,6 +116,12 @@ impl Requests {
         let attempt = self.end_attempt(slot)?;
         let entry = &mut self.entries[slot];
         entry.is_ambiguous = matches!(entry.request, Request::Write(_));
+        if matches!(&entry.request, Request::Read(read) if read.subscribes) {
+            self.abandoned_subscribes.insert(build_request_id(attempt.number, slot), entry.group);
+            if self.abandoned_subscribes.len() > MAX_ABANDONED_SUBSCRIBE_COUNT {
+                self.abandoned_subscribes.pop_first();
+            }
+        }
         Some(attempt)
     }
 

@@ -123,8 +123,16 @@ impl Tails {
         }
     }
 
+    /// Ends a subscription that `node` holds for an abandoned read. An idle stream has no push that would.
+    pub fn unsubscribe_if_unused(&mut self, node: NodeId, stream: StreamKey) {
+        if self.find_subscription(stream).is_none() {
+            self.send_unsubscribe(node, stream);
+        }
+    }
+
     pub fn receive_push(&mut self, sender: NodeId, stream: StreamKey, event: TailEvent) {
         match (self.find_subscription(stream), event) {
+            (Some(_), TailEvent::Appended { data, close_reason: None, .. }) if data.is_empty() => {}
             (Some(slot), TailEvent::Appended { offset, data, close_reason }) => {
                 let Some(end_offset) = offset.checked_add(data.len() as u64) else { return };
                 self.update_window(slot, |window| window.add_bytes(offset, data));
