@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use tailwater_types::{
@@ -77,6 +77,17 @@ impl RouterHandle {
     /// Let other tasks run between calls. `outbox` must not call the router.
     pub fn flush(&self, outbox: &mut impl Outbox) {
         self.update_router(|router| router.flush(outbox));
+    }
+
+    /// Is ready after a flush that has left its time slice to the caller, who must then call
+    /// [`Self::wake_readers`]. While nobody waits here, flushes wake slices of a fixed size.
+    pub fn poll_fan_out(&self, context: &Context<'_>) -> Poll<()> {
+        self.update_router(|router| router.tails.poll_fan_out(context))
+    }
+
+    /// Wakes up to `slice_count` readers of large streams, and returns whether more wait.
+    pub fn wake_readers(&self, slice_count: usize) -> bool {
+        self.update_router(|router| router.tails.wake_next_readers(slice_count))
     }
 
     /// Makes all current and future tails yield [`crate::TailItem::Draining`]. Requests continue.

@@ -6,6 +6,7 @@ mod catch_up;
 pub mod dispatch;
 mod event_stream;
 mod extended;
+pub mod fan_out;
 mod live;
 mod page_stream;
 mod write;

@@ -21,6 +21,7 @@ use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
+use crate::service::fan_out::run_fan_out;
 use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
 /// How long input is discarded before a close, so that a TCP reset does not overtake the last response.
@@ -39,8 +40,9 @@ struct GatewayState {
 }
 
 impl Gateway {
-    /// Creates the gateway. `admin` serves the paths outside `/v1/stream/`.
+    /// Creates the gateway, on the worker's `LocalSet`. `admin` serves the paths outside `/v1/stream/`.
     pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
+        tokio::task::spawn_local(run_fan_out(router.clone()));
         let service = StreamService::new(router, config);
         let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
         Self(Rc::new(GatewayState {

@@ -1,14 +1,13 @@
 //! Wake-ups in time slices, so that a stream with many readers does not delay other tasks.
 
 use std::collections::VecDeque;
-use std::task::Waker;
+use std::task::{Context, Poll, Waker};
 
 use super::Tails;
 
 /// Up to this many readers of one event are woken at once.
 const MAX_IMMEDIATE_WAKE_COUNT: usize = 8;
-/// Readers woken for each flush. It is below the 61 tasks that a tokio `LocalSet` runs between polls
-/// of its main future, so woken readers cannot accumulate in the run queue.
+/// Readers woken by a flush, unless a task of the gateway sizes the slices.
 const SLICE_WAKE_COUNT: usize = 48;
 
 #[derive(Default)]
@@ -17,11 +16,22 @@ pub(super) struct WakeQueue {
     subscription_slots: VecDeque<u32>,
     /// Tasks whose shared read has finished.
     wakers: VecDeque<Waker>,
+    /// The task that wakes the next slice, while it waits for a flush.
+    slicing_task: Option<Waker>,
+    is_slice_due: bool,
 }
 
 impl WakeQueue {
     pub fn is_empty(&self) -> bool {
         self.subscription_slots.is_empty() && self.wakers.is_empty()
+    }
+
+    pub fn poll_slice(&mut self, context: &Context<'_>) -> Poll<()> {
+        if std::mem::take(&mut self.is_slice_due) {
+            return Poll::Ready(());
+        }
+        self.slicing_task = Some(context.waker().clone());
+        Poll::Pending
     }
 
     /// Wakes one of the `task_count` tasks that wait for the same read, now or in a later slice.
@@ -61,18 +71,37 @@ impl Tails {
         }
     }
 
-    pub(super) fn wake_next_readers(&mut self) {
+    pub fn poll_fan_out(&mut self, context: &Context<'_>) -> Poll<()> {
+        self.wake_queue.poll_slice(context)
+    }
+
+    pub(super) fn begin_wake_slice(&mut self) {
+        if self.wake_queue.is_empty() {
+            return;
+        }
+        match self.wake_queue.slicing_task.take() {
+            Some(task) => {
+                self.wake_queue.is_slice_due = true;
+                task.wake();
+            }
+            None => _ = self.wake_next_readers(SLICE_WAKE_COUNT),
+        }
+    }
+
+    /// Returns whether more readers wait.
+    pub fn wake_next_readers(&mut self, slice_count: usize) -> bool {
         let has_passes = !self.wake_queue.subscription_slots.is_empty();
-        let waker_limit = if has_passes { SLICE_WAKE_COUNT / 2 } else { SLICE_WAKE_COUNT };
+        let waker_limit = if has_passes { slice_count / 2 } else { slice_count };
         let waker_count = self.wake_queue.wakers.len().min(waker_limit);
         self.wake_queue.wakers.drain(..waker_count).for_each(Waker::wake);
 
-        let mut remaining_count = SLICE_WAKE_COUNT - waker_count;
+        let mut remaining_count = slice_count - waker_count;
         while remaining_count > 0
             && let Some(slot) = self.wake_queue.subscription_slots.pop_front()
         {
             remaining_count -= self.continue_wake_pass(slot as usize, remaining_count).max(1);
         }
+        !self.wake_queue.is_empty()
     }
 
     /// Visits up to `max_count` readers and returns their number.

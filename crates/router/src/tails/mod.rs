@@ -133,7 +133,7 @@ impl Tails {
         if !self.attachments.has_lost_lists() {
             self.submit_refreshes();
         }
-        self.wake_next_readers();
+        self.begin_wake_slice();
     }
 
     pub fn has_deferred_work(&self) -> bool {
