@@ -40,6 +40,8 @@ pub struct GatewayMetrics {
     pub refused_connections: Metric,
     /// Connections and HTTP/2 responses ended at `client_timeout`.
     pub timed_out_connections: Metric,
+    /// Writes refused because of overload.
+    pub shed_writes: Metric,
     /// Requests received.
     pub requests: Metric,
     /// Appends acknowledged, without duplicates.

@@ -100,6 +100,12 @@ impl RouterHandle {
         self.inspect_router(Router::get_stats)
     }
 
+    /// Returns whether a client's write to `name` should be refused because of overload. A client with few
+    /// requests is quiet. `unsubmitted_count` is the number of its writes that will be submitted first.
+    pub fn sheds_write(&self, name: &StreamName, is_quiet_client: bool, unsubmitted_count: usize) -> bool {
+        self.0.borrow_mut().tails.requests.sheds_write(name, is_quiet_client, unsubmitted_count)
+    }
+
     /// Executes `operation` at most once, retrying through elections for up to 20 s.
     ///
     /// The request is submitted by this call, not by the first poll. Dropping the future stops the

@@ -100,6 +100,7 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     add_sum("http_response_buffer_bytes", "Bytes held for catch-up responses.", |m| {
         &m.buffered_response_bytes
     });
+    add_sum("http_shed_writes_total", "Writes refused because of overload.", |m| &m.shed_writes);
     add_sum("http_backlog_bytes", "Unsent output and incomplete input of slow clients.", |m| {
         &m.backlog_bytes
     });

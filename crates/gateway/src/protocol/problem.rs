@@ -88,6 +88,13 @@ struct ProblemFields {
     head: ResponseHead,
 }
 
+#[derive(serde::Serialize)]
+struct ProblemBody<'a> {
+    code: &'a str,
+    detail: &'a str,
+    status: u16,
+}
+
 impl Problem {
     #[cold]
     pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
@@ -124,8 +131,11 @@ impl Problem {
     pub fn into_parts(self) -> (ResponseHead, Bytes) {
         let ProblemFields { code, detail, head } = *self.0;
         let (status, code) = code.get_status_and_code();
-        let body = serde_json::json!({ "status": status, "code": code, "detail": detail });
-        (head, format!("{body}\n").into())
+        let mut body = Vec::with_capacity(64 + detail.len());
+        serde_json::to_writer(&mut body, &ProblemBody { code, detail: &detail, status })
+            .expect("a Vec accepts writes");
+        body.push(b'\n');
+        (head, body.into())
     }
 
     fn update_head(mut self, update: impl FnOnce(&mut ResponseHead)) -> Self {

@@ -39,7 +39,11 @@ impl BatchResults {
 
 impl Dispatcher {
     /// Submits `items` in order. The head waits for the first results, so that they share a packet.
-    pub(super) async fn execute_batch(self: &Rc<Self>, items: Vec<BatchItem>) -> Result<Response, Problem> {
+    pub(super) async fn execute_batch(
+        self: &Rc<Self>,
+        mut items: Vec<BatchItem>,
+    ) -> Result<Response, Problem> {
+        self.service.admit_items(&mut items);
         let permit = self.service.request_budget.try_reserve(items.len() * ITEM_OVERHEAD_BYTES);
         let permit =
             permit.ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;

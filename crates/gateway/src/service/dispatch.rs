@@ -8,6 +8,7 @@ use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use super::authorization::{authorize_batch, authorize_route};
+use super::shedding::ClientLoad;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::extended::ExtendedRequest;
@@ -85,6 +86,15 @@ impl Dispatcher {
             route = Err(problem);
         }
         ParsedRequest { route, origin_index: guard.find_origin(&credentials) }
+    }
+
+    /// Turns `request` into a refusal if the cluster is overloaded.
+    pub fn admit_request(&self, request: &mut ParsedRequest, load: ClientLoad) {
+        if let Ok(Route::Stream(stream_request)) = &request.route
+            && let Err(problem) = self.service.admit_request(stream_request, load)
+        {
+            request.route = Err(problem);
+        }
     }
 
     /// Answers `request`. `body` is the complete body, or why it was not received.

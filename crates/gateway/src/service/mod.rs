@@ -9,6 +9,7 @@ mod extended;
 pub mod fan_out;
 mod live;
 mod page_stream;
+pub mod shedding;
 mod write;
 
 use std::sync::Arc;

@@ -63,6 +63,7 @@ pub struct TurnOptions {
     /// Present for a periodic check: `idle_timeout` in checks.
     pub idle_tick_limit: Option<u32>,
     pub is_draining: bool,
+    pub is_input_paused: bool,
 }
 
 pub struct Connection<S> {
@@ -111,6 +112,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         buffers.date.begin_turn();
         self.send_unsent(context)?;
         let has_more_input = !self.is_input_closed
+            && !options.is_input_paused
             && self.unsent_bytes < INPUT_PAUSE_BYTES
             && self.receive_input(context, buffers)?;
         if let Some(idle_tick_limit) = options.idle_tick_limit {
@@ -129,6 +131,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             return Poll::Ready(Ok(()));
         }
         let can_parse = self.is_input_deferred
+            && !options.is_input_paused
             && self.session.is_accepting_input()
             && self.unsent_bytes < INPUT_PAUSE_BYTES;
         if has_more_input || can_parse || self.exchanges.has_work(self.unsent_bytes < OUTPUT_LIMIT_BYTES) {

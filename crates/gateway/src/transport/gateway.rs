@@ -18,6 +18,7 @@ use tokio::time::{Instant, Sleep};
 use super::TICKS_PER_TIMEOUT;
 use super::backlog::Backlog;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
+use super::refusal_pacer::RefusalPacer;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
@@ -34,6 +35,7 @@ pub struct Gateway(Rc<GatewayState>);
 struct GatewayState {
     dispatcher: Rc<Dispatcher>,
     buffers: RefCell<SharedBuffers>,
+    refusal_pacer: RefCell<RefusalPacer>,
     /// The task of every open connection, to wake when draining begins.
     connections: RefCell<Slab<Waker>>,
     is_draining: Cell<bool>,
@@ -48,6 +50,7 @@ impl Gateway {
         Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog)),
+            refusal_pacer: RefCell::default(),
             connections: RefCell::default(),
             is_draining: Cell::new(false),
         }))
@@ -100,9 +103,24 @@ impl Gateway {
                 Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
             let mut timer = pin!(tokio::time::sleep(self.get_tick_interval()));
             let mut is_timer_registered = false;
+            let mut input_pause = None;
             let run_turn = |context: &mut Context<'_>| {
-                let options = self.prepare_turn(timer.as_mut(), &mut is_timer_registered, context);
-                connection.run_turn(context, &mut self.0.buffers.borrow_mut(), options)
+                input_pause.take_if(|pause: &mut Pin<Box<Sleep>>| pause.as_mut().poll(context).is_ready());
+                let options = TurnOptions {
+                    idle_tick_limit: self.poll_tick(timer.as_mut(), &mut is_timer_registered, context),
+                    is_draining: self.0.is_draining.get(),
+                    is_input_paused: input_pause.is_some(),
+                };
+                let previous_count = metrics.shed_writes.get_value();
+                let result = connection.run_turn(context, &mut self.0.buffers.borrow_mut(), options);
+                if let refusal_count @ 1.. = (metrics.shed_writes.get_value() - previous_count) as u32
+                    && let Some(end) =
+                        self.0.refusal_pacer.borrow_mut().record_refusals(refusal_count, Instant::now())
+                {
+                    input_pause = Some(Box::pin(tokio::time::sleep_until(end)));
+                    context.waker().wake_by_ref();
+                }
+                result
             };
             match unconstrained(poll_fn(run_turn)).await {
                 Ok(()) => Box::pin(close_socket(&mut connection.socket, &[])).await,
@@ -113,13 +131,14 @@ impl Gateway {
         }
     }
 
-    /// A task's waker does not change, so the timer is polled only after it has been set.
-    fn prepare_turn(
+    /// Returns `idle_timeout` in checks if a periodic check is due. A task's waker does not change, so the
+    /// timer is polled only after it has been set.
+    fn poll_tick(
         &self,
         mut timer: Pin<&mut Sleep>,
         is_timer_registered: &mut bool,
         context: &mut Context<'_>,
-    ) -> TurnOptions {
+    ) -> Option<u32> {
         let mut idle_tick_limit = None;
         if !std::mem::replace(is_timer_registered, true) || timer.is_elapsed() {
             while timer.as_mut().poll(context).is_ready() {
@@ -129,7 +148,7 @@ impl Gateway {
                     Some(self.get_service().config.idle_timeout.div_duration_f64(interval).ceil() as u32);
             }
         }
-        TurnOptions { idle_tick_limit, is_draining: self.0.is_draining.get() }
+        idle_tick_limit
     }
 
     fn get_tick_interval(&self) -> Duration {

@@ -4,6 +4,7 @@ mod peers;
 mod retry;
 mod route;
 mod search;
+mod shedding;
 
 use std::collections::{BTreeMap};
 use std::task::{Context, Poll, Waker};
@@ -19,6 +20,7 @@ use tailwater_types::{
 
 use self::peers::Peers;
 use self::route::{Route, Search};
+use self::shedding::Shedding;
 use crate::config::Millis;
 use crate::tails::TailRead;
 use crate::{RouteError, RouterConfig, UnavailableCause};
@@ -95,6 +97,7 @@ pub(crate) struct Requests {
     routes: Vec<Route>,
     searches: BTreeMap<GroupId, Search>,
     reserved_bytes: usize,
+    shedding: Shedding,
     session_id: u64,
     last_sequence: u64,
     /// Starts at a random value, so that replies to an earlier process run match no attempt.
@@ -131,6 +134,7 @@ impl Requests {
             routes: Vec::new(),
             searches: BTreeMap::new(),
             reserved_bytes: 0,
+            shedding: Shedding::default(),
             session_id: random.random(),
             last_sequence: 0,
             last_attempt_number: random.random::<u64>() >> SLOT_BITS,
@@ -252,6 +256,10 @@ impl Requests {
     fn insert_entry(&mut self, group: GroupId, request: Request, owner: Owner, byte_count: usize) -> usize {
         self.last_sequence += 1;
         self.reserved_bytes += byte_count;
+        if matches!(request, Request::Write(_)) {
+            self.shedding.write_count += 1;
+            self.routes[group.0 as usize].write_count += 1;
+        }
         let slot = self.entries.insert(Entry {
             group,
             sequence: self.last_sequence,
@@ -321,8 +329,10 @@ impl Requests {
         let entry = self.entries.remove(slot);
         self.reserved_bytes -= entry.reserved_bytes;
         let route = &mut self.routes[entry.group.0 as usize];
-        if let Request::Write(StreamCommand { session: Some(session), .. }) = &entry.request {
-            route.finish_session_request(session.sequence);
+        if let Request::Write(command) = &entry.request {
+            self.shedding.write_count -= 1;
+            route.write_count -= 1;
+            command.session.inspect(|session| route.finish_session_request(session.sequence));
         }
         if let Owner::Probe(probed_node) = entry.owner {
             route.probed_nodes.retain(|node| *node != probed_node);

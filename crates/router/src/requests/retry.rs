@@ -165,6 +165,7 @@ impl Requests {
         if self.now >= self.next_timeout_check {
             self.next_timeout_check = self.now + TIMEOUT_CHECK_INTERVAL;
             self.check_timeouts();
+            self.update_shedding();
         }
         self.advance_searches();
     }

@@ -35,6 +35,8 @@ pub(super) struct Route {
     /// The nodes with an outstanding probe.
     pub probed_nodes: NodeList,
     pub next_round_time: Millis,
+    /// Unfinished writes.
+    pub write_count: u32,
     /// An applied log index.
     pub known_index: LogIndex,
     /// The sequence numbers of unfinished session requests, ascending.
