@@ -109,7 +109,7 @@ pub struct TestCluster {
     object_store: Process,
     command: Command,
     directory: TempDir,
-    _ports: PortRange,
+    ports: PortRange,
 }
 
 impl TestCluster {
@@ -124,7 +124,7 @@ impl TestCluster {
         command.arg("--data-dir").arg(directory.path()).args(&options.arguments);
         let (supervisor, ClusterFile { nodes, object_store }) =
             Supervisor::start(&mut command, directory.path());
-        Self { supervisor, nodes, object_store, command, directory, _ports: ports }
+        Self { supervisor, nodes, object_store, command, directory, ports }
     }
 
     /// Stops `tailwater dev` with SIGTERM, kills any restarted process, and runs `tailwater dev` again.
@@ -212,6 +212,29 @@ impl TestCluster {
     /// Adds a setting that takes effect when the node is restarted.
     pub fn add_node_setting(&mut self, index: usize, key: &str, value: &str) {
         self.nodes[index].command.extend(["--set".into(), format!("{key}={value}")]);
+    }
+
+    /// Starts an empty node with the next ID, whose only seed is the first node. Returns its index.
+    pub fn add_node(&mut self, zone: &str) -> usize {
+        let index = self.nodes.len();
+        // `tailwater dev` uses the start of the range, so added nodes take ports from its end.
+        let http_port = self.ports.get_first_port() + PortRange::PORT_COUNT - 2 * index as u16;
+        let data_directory = self.directory.path().join(format!("added-node-{}", index + 1));
+        let seed = self.get_cluster_status(0)["nodes"][0]["address"].as_str().map(String::from);
+        let (url, command) = (format!("http://127.0.0.1:{http_port}"), self.nodes[0].command.clone());
+        self.nodes.push(Process::create_stopped(url, data_directory.clone(), command));
+        for (key, value) in [
+            ("node.id", (index + 1).to_string()),
+            ("node.zone", zone.into()),
+            ("node.data_dir", data_directory.display().to_string()),
+            ("http.listen", format!("127.0.0.1:{http_port}")),
+            ("peer.listen", format!("127.0.0.1:{}", http_port + 1)),
+            ("cluster.seeds", seed.expect("the first node has a cluster")),
+        ] {
+            self.add_node_setting(index, key, &value);
+        }
+        self.restart_node(index);
+        index
     }
 
     /// Starts a stopped node, and waits until it accepts requests. It may not be ready yet.

@@ -25,6 +25,13 @@ pub(crate) struct Process {
 }
 
 impl Process {
+    /// Describes a process that has not started. Its log is beside `data_dir`.
+    pub fn create_stopped(url: String, data_dir: PathBuf, command: Vec<String>) -> Self {
+        let log = data_dir.with_extension("log");
+        File::create(&log).expect("cannot create the log");
+        Self { url, pid: None, data_dir, command, log, child: None }
+    }
+
     pub fn send_signal(&self, signal: Signal) {
         kill_process(self.get_pid(), signal)
             .unwrap_or_else(|error| panic!("cannot signal {}: {error}", self.url));

@@ -8,6 +8,7 @@ mod catch_up;
 mod commands;
 mod dev;
 mod disk_faults;
+mod elasticity;
 mod forced_recovery;
 mod http2;
 mod lifecycle;

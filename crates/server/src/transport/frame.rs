@@ -10,6 +10,8 @@ use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 8;
+/// Ends a connection on which no message was lost.
+pub(super) const EMPTY_FRAME: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// A frame ends after the message that takes it past this size.
 const TARGET_FRAME_BYTES: usize = 128 << 10;
 /// Largest payload of a frame of messages.
@@ -95,7 +97,7 @@ impl FrameWriter {
 pub(super) struct FrameReader {
     buffer: BytesMut,
     max_payload_bytes: usize,
-    /// Doubles whenever a read fills it, so that idle connections keep small buffers.
+    /// Doubles whenever a read fills it and halves after a tiny read, so that idle connections keep small buffers.
     read_size: usize,
 }
 
@@ -111,6 +113,12 @@ impl FrameReader {
             0 => return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "connection closed by peer")),
             byte_count if byte_count >= self.read_size => {
                 self.read_size = MAX_READ_BYTES.min(2 * self.read_size)
+            }
+            byte_count if byte_count < self.read_size / 64 && self.read_size > MIN_READ_BYTES => {
+                self.read_size /= 2;
+                if self.read_size == MIN_READ_BYTES && self.buffer.len() < MIN_READ_BYTES {
+                    self.buffer = BytesMut::from(&self.buffer[..]);
+                }
             }
             _ => {}
         }

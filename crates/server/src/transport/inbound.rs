@@ -1,6 +1,5 @@
 //! Reads message connections on a worker thread.
 
-use std::convert::Infallible;
 use std::io;
 
 use bytes::Bytes;
@@ -41,7 +40,7 @@ pub(crate) async fn receive_connections(
             dispatcher.report_link_reset(header.source);
         }
         let reader = tokio::task::spawn_local(async move {
-            let Err(error) = read_messages(stream, header.source, &mut dispatcher).await;
+            let Err(error) = read_messages(stream, header.source, &mut dispatcher).await else { return };
             if error.kind() == io::ErrorKind::InvalidData {
                 tracing::warn!(node = %header.source, %error, "closed a peer connection");
             }
@@ -51,17 +50,22 @@ pub(crate) async fn receive_connections(
     }
 }
 
+/// Returns `Ok` if the sender closed the connection as idle.
 async fn read_messages(
     mut stream: PeerStream,
     source: NodeId,
     dispatcher: &mut Dispatcher,
-) -> io::Result<Infallible> {
+) -> io::Result<()> {
     move_to_current_runtime(&mut stream)?;
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
     let mut reader = FrameReader::new(MAX_FRAME_BYTES);
     loop {
         reader.fill_buffer(&mut stream).await?;
         while let Some(payload) = reader.take_frame()? {
+            if payload.is_empty() {
+                dispatcher.flush();
+                return Ok(());
+            }
             let mut input = &payload[..];
             while !input.is_empty() {
                 let previous_length = input.len();

@@ -13,17 +13,21 @@ use futures::future::poll_fn;
 use rustc_hash::FxHashMap;
 use tailwater_node::{AddressBook, Mailboxes, PeerSender};
 use tailwater_types::{ClusterId, Message, NodeId, Outbox, WorkerIndex};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
 use super::TransportMetrics;
-use super::frame::FrameWriter;
+use super::frame::{EMPTY_FRAME, FrameWriter};
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
 use super::stream::{PeerSecurity, PeerStream};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// A connection without a message for this long is closed, so that open connections follow the traffic.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often a link checks for idleness and releases an empty buffer.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What all outgoing connections of one worker share.
 pub(crate) struct OutboundConfig {
@@ -47,6 +51,8 @@ struct Link {
     error: Option<io::Error>,
     /// Whether the link is in [`TcpPeerSender::dirty_links`].
     is_dirty: bool,
+    /// Idle checks since the last message.
+    idle_check_count: u32,
     task_waker: Option<Waker>,
 }
 
@@ -96,6 +102,11 @@ impl TcpPeerSender {
     pub fn new(config: OutboundConfig) -> Self {
         Self { config: Rc::new(config), links: FxHashMap::default(), dirty_links: Vec::new() }
     }
+
+    #[cfg(test)]
+    pub fn is_connected(&self, node: NodeId) -> bool {
+        self.links.get(&node).is_some_and(|link| link.borrow().stream.is_some())
+    }
 }
 
 impl Outbox for TcpPeerSender {
@@ -125,7 +136,7 @@ impl PeerSender for TcpPeerSender {
     fn flush(&mut self) {
         for link in self.dirty_links.drain(..) {
             let link = &mut *link.borrow_mut();
-            link.is_dirty = false;
+            (link.is_dirty, link.idle_check_count) = (false, 0);
             link.writer.finish_frame();
             // Writing with the task's waker lets the task continue a write that would block.
             let Some(waker) = link.task_waker.take() else { continue };
@@ -155,7 +166,12 @@ async fn run_link(link: Rc<RefCell<Link>>, destination: NodeId, config: Rc<Outbo
                 tracing::debug!(node = %destination, "connected to peer");
                 (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
                 link.borrow_mut().stream = Some(stream);
-                poll_fn(|context| link.borrow_mut().poll_failure(context, &config.metrics)).await
+                let Err(error) = use_connection(&link, &config.metrics).await else {
+                    header.follows_loss = false;
+                    wait_for_demand(&link).await;
+                    continue;
+                };
+                error
             }
             Err(error) => error,
         };
@@ -173,13 +189,45 @@ async fn run_link(link: Rc<RefCell<Link>>, destination: NodeId, config: Rc<Outbo
 
         sleep(reconnect_delay).await;
         reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
-        poll_fn(|_| {
-            let link = link.borrow();
-            let has_demand = link.writer.get_queued_byte_count() > 0 || link.error.is_some();
-            if has_demand { Poll::Ready(()) } else { Poll::Pending }
-        })
-        .await;
+        wait_for_demand(&link).await;
     }
+}
+
+async fn wait_for_demand(link: &RefCell<Link>) {
+    poll_fn(|_| {
+        let link = link.borrow();
+        let has_demand = link.writer.get_queued_byte_count() > 0 || link.error.is_some();
+        if has_demand { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
+}
+
+/// Returns when the connection has failed, or has been closed as idle without a loss of messages.
+async fn use_connection(link: &RefCell<Link>, metrics: &TransportMetrics) -> io::Result<()> {
+    let mut stream = loop {
+        let failure = poll_fn(|context| link.borrow_mut().poll_failure(context, metrics));
+        if let Ok(error) = timeout(IDLE_CHECK_INTERVAL, failure).await {
+            return Err(error);
+        }
+        let link = &mut *link.borrow_mut();
+        if link.writer.get_queued_byte_count() == 0 {
+            link.writer = FrameWriter::default();
+            link.idle_check_count += 1;
+            if IDLE_CHECK_INTERVAL * link.idle_check_count > IDLE_TIMEOUT {
+                break link.stream.take().expect("the link has a connection");
+            }
+        }
+    };
+    // The next connection must not arrive before the peer has finished reading this one.
+    let close = async {
+        stream.write_all(&EMPTY_FRAME).await?;
+        stream.flush().await?;
+        match stream.read(&mut [0]).await {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Ok(()),
+        }
+    };
+    timeout(CONNECT_TIMEOUT, close).await?
 }
 
 async fn connect_link(header: LinkHeader, config: &OutboundConfig) -> io::Result<PeerStream> {

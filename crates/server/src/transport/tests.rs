@@ -168,3 +168,25 @@ async fn explain_invalid_handshakes_and_keep_serving() {
     };
     LocalSet::new().run_until(test).await;
 }
+
+#[tokio::test]
+async fn close_idle_connection_without_link_reset() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut sender, sender_mailboxes) = create_sender(CLUSTER, &address);
+        sender.send(RECEIVER, build_message(0));
+        sender.flush();
+        assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [Some(build_message(0))]);
+        // The clock is paused only while it skips ahead, so that no timeout overtakes the sockets.
+        while sender.is_connected(RECEIVER) {
+            tokio::time::pause();
+            tokio::time::advance(outbound::IDLE_TIMEOUT / 100).await;
+            tokio::time::resume();
+        }
+        sender.send(RECEIVER, build_message(2));
+        sender.flush();
+        assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [Some(build_message(2))]);
+        assert_eq!(wait_for_events(&sender_mailboxes, 0, 0).await, []);
+    };
+    LocalSet::new().run_until(test).await;
+}

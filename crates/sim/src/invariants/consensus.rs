@@ -85,6 +85,12 @@ impl Invariant for Consensus {
                     "node {node} voted twice in term {term} of group {group}"
                 );
             }
+            // A sole voter rejoins without any message, and a refusal counts toward no quorum.
+            RaftBody::VoteResponse { is_granted: false, .. }
+                if sender
+                    .get_node()
+                    .get_descriptor()
+                    .is_some_and(|descriptor| descriptor.replica_count == 1) => {}
             RaftBody::AppendResponse { .. } | RaftBody::VoteResponse { .. } => {
                 self.check_verified(sender, group)
             }

@@ -1,0 +1,298 @@
+//! The planner against a model of nodes whose groups finish each move one report later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tailwater_placement::*;
+use tailwater_types::{ClusterId, GroupId, NodeId, NodeList, RunId};
+
+const CONFIG: PlannerConfig =
+    PlannerConfig { repair_timeout: Duration::from_secs(10), move_concurrency: 16, balances_leaders: true };
+
+struct Model {
+    map: ClusterMap,
+    planner: Planner,
+    now: Duration,
+    /// The actual voters of each group.
+    voters: Vec<NodeList>,
+    loads: Vec<u32>,
+    down_nodes: BTreeSet<u32>,
+    /// Nodes whose reports are lost, although their peers reach them.
+    unheard_nodes: BTreeSet<u32>,
+    copied_replica_count: usize,
+    transfer_count: usize,
+}
+
+fn describe_node(id: u32, zone: char) -> NodeDescriptor {
+    NodeDescriptor { id: NodeId(id), run_id: RunId(0), zone: zone.into(), address: format!("host-{id}:1") }
+}
+
+impl Model {
+    /// Founds a cluster with one node for each character of `zones`.
+    fn found(zones: &str, group_count: u32, replica_count: u8) -> Self {
+        let nodes = (0..).zip(zones.chars()).map(|(id, zone)| describe_node(id, zone)).collect();
+        let map = ClusterMap::create_founding(&ClusterDescriptor {
+            cluster_id: ClusterId(0),
+            group_count,
+            replica_count,
+            restore_source: None,
+            nodes,
+        });
+        let mut model = Self {
+            planner: Planner::new(CONFIG, &map, Duration::ZERO),
+            now: Duration::ZERO,
+            voters: map.groups.iter().map(|placement| placement.voters.clone()).collect(),
+            loads: vec![0; map.groups.len()],
+            down_nodes: BTreeSet::new(),
+            unheard_nodes: BTreeSet::new(),
+            copied_replica_count: 0,
+            transfer_count: 0,
+            map,
+        };
+        model.run_for(100);
+        (model.copied_replica_count, model.transfer_count) = (0, 0);
+        model
+    }
+
+    fn send_reports(&mut self) {
+        let is_up = |node: &NodeId| !self.down_nodes.contains(&node.0);
+        let mut groups = BTreeMap::<NodeId, Vec<GroupReport>>::new();
+        for ((group, placement), voters) in self.map.iter_groups().zip(&mut self.voters) {
+            if 2 * voters.iter().filter(|node| is_up(node)).count() <= voters.len() {
+                continue;
+            }
+            let added_nodes: Vec<_> = placement.voters.iter().filter(|node| !voters.contains(node)).collect();
+            let is_settled = !placement.is_moving() || added_nodes.iter().all(|node| is_up(node));
+            if placement.is_moving() && is_settled {
+                self.copied_replica_count += added_nodes.len();
+                *voters = placement.voters.clone();
+            }
+            let leader =
+                placement.voters.iter().chain(&*voters).find(|node| is_up(node) && voters.contains(node));
+            let unhealthy_voters = voters.iter().copied().filter(|node| !is_up(node)).collect();
+            let load = self.loads[group.0 as usize];
+            let report =
+                GroupReport { group, term: 1, voters: voters.clone(), unhealthy_voters, is_settled, load };
+            groups.entry(*leader.unwrap()).or_default().push(report);
+        }
+        for (node, member) in
+            self.map.iter_members().filter(|(node, _)| is_up(node) && !self.unheard_nodes.contains(&node.0))
+        {
+            let (zone, address) = (member.zone.clone(), member.address.clone());
+            let groups = groups.remove(&node).unwrap_or_default();
+            let report =
+                NodeReport { map_version: self.map.version, zone, address, groups, ..NodeReport::default() };
+            self.planner.add_report(node, report, self.now);
+        }
+    }
+
+    fn run_second(&mut self, requests: &[MemberChange]) -> Vec<Result<(), MemberChangeError>> {
+        self.now += Duration::from_secs(1);
+        self.send_reports();
+        let (changes, results) = self.planner.plan_changes(&self.map, requests, self.now);
+        let is_transfer = |(group, placement): &(&GroupId, &GroupPlacement)| {
+            !placement.is_moving() && self.map.get_group(**group).voters[0] != placement.voters[0]
+        };
+        self.transfer_count += changes.groups.iter().filter(is_transfer).count();
+        if !changes.is_empty() {
+            self.map = self.map.apply_changes(changes).unwrap();
+        }
+        results
+    }
+
+    fn run_for(&mut self, second_count: usize) {
+        (0..second_count).for_each(|_| drop(self.run_second(&[])));
+    }
+
+    fn add_nodes(&mut self, zones: &str) {
+        let first_id = self.map.members.len() as u32;
+        let requests: Vec<_> = (first_id..)
+            .zip(zones.chars())
+            .map(|(id, zone)| MemberChange::Join(describe_node(id, zone)))
+            .collect();
+        assert!(self.run_second(&requests).iter().all(Result::is_ok));
+    }
+
+    fn count_replicas(&self, node: u32) -> usize {
+        self.voters.iter().filter(|voters| voters.contains(&NodeId(node))).count()
+    }
+
+    fn list_leader_loads(&self) -> Vec<u32> {
+        let mut loads = vec![0; self.map.members.len()];
+        self.map
+            .groups
+            .iter()
+            .zip(&self.loads)
+            .for_each(|(group, load)| loads[group.voters[0].0 as usize] += load);
+        loads
+    }
+
+    fn assert_zone_safety(&self) {
+        for voters in &self.voters {
+            for zone in self.map.members.values().map(|member| &member.zone) {
+                let survivors = voters.iter().filter(|node| self.map.members[node].zone != *zone);
+                assert!(2 * survivors.count() > voters.len(), "zone {zone} has a quorum of {voters:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn move_only_the_share_of_new_nodes_within_the_concurrency_limit() {
+    for (zones, added_zones, replica_count) in
+        [("abc", "abcabcabc", 3), ("abcabcabcabc", "a", 3), ("abcabc", "abc", 5)]
+    {
+        let mut model = Model::found(zones, 600, replica_count);
+        model.add_nodes(added_zones);
+        for _ in 0..100 {
+            model.run_second(&[]);
+            model.assert_zone_safety();
+            for node in model.map.members.keys() {
+                let incoming = model
+                    .map
+                    .groups
+                    .iter()
+                    .filter(|group| group.iter_added_nodes().any(|added| added == *node));
+                assert!(incoming.count() <= CONFIG.move_concurrency);
+            }
+        }
+        assert_eq!(model.planner.get_pending_group_count(), Some(0));
+        let counts: Vec<_> =
+            (0..model.map.members.len() as u32).map(|node| model.count_replicas(node)).collect();
+        assert_eq!(model.copied_replica_count, counts[zones.len()..].iter().sum(), "{counts:?}");
+        let counts_in_zone: Vec<_> = counts.iter().step_by(3).collect();
+        assert!(counts_in_zone.iter().all(|count| count.abs_diff(*counts_in_zone[0]) <= 1), "{counts:?}");
+    }
+}
+
+#[test]
+fn spread_over_zones_once_there_are_enough() {
+    let mut model = Model::found("aaaa", 100, 3);
+    model.add_nodes("bc");
+    model.run_for(60);
+    model.assert_zone_safety();
+}
+
+#[test]
+fn rebuild_only_after_timeout_and_refill_returning_node() {
+    let mut model = Model::found("abcabcabc", 300, 3);
+    let replica_count = model.count_replicas(4);
+    model.down_nodes.insert(4);
+    model.run_for(10);
+    assert_eq!((model.map.version, model.copied_replica_count), (1, 0));
+    model.run_for(8);
+    assert_eq!((model.count_replicas(4), model.copied_replica_count), (0, replica_count));
+    model.assert_zone_safety();
+    model.down_nodes.clear();
+    model.run_for(30);
+    assert!(model.count_replicas(4).abs_diff(replica_count) <= 1);
+}
+
+#[test]
+fn delay_repair_in_mass_outage() {
+    for (zones, down_nodes) in [("aaaaaaaaaaaa", &[0, 4, 8][..]), ("abcdefabcdef", &[0, 6])] {
+        let mut model = Model::found(zones, 100, 3);
+        model.down_nodes.extend(down_nodes);
+        model.run_for(119);
+        assert_eq!(model.copied_replica_count, 0);
+        model.run_for(20);
+        assert!(down_nodes.iter().all(|&node| model.count_replicas(node) == 0));
+    }
+}
+
+#[test]
+fn keep_node_that_only_the_coordinator_cannot_hear() {
+    let mut model = Model::found("aaaaaa", 100, 3);
+    model.unheard_nodes.insert(2);
+    model.run_for(200);
+    assert_eq!((model.map.get_member_state(NodeId(2)), model.copied_replica_count), (MemberState::Active, 0));
+}
+
+#[test]
+fn redirect_moves_from_failed_destination_across_change_of_coordinator() {
+    let mut model = Model::found("aaaaa", 100, 3);
+    assert_eq!(model.run_second(&[MemberChange::Remove(vec![NodeId(0)])]), [Ok(())]);
+    while !model.map.groups.iter().any(|group| group.iter_added_nodes().any(|node| node.0 == 3)) {
+        model.run_second(&[]);
+    }
+    model.down_nodes.insert(3);
+    model.planner = Planner::new(CONFIG, &model.map, model.now);
+    model.run_for(60);
+    assert_eq!(model.map.get_member_state(NodeId(0)), MemberState::Removed);
+    assert_eq!([0, 1, 2, 3, 4].map(|node| model.count_replicas(node)), [0, 101, 101, 0, 101]);
+}
+
+#[test]
+fn refill_group_whose_voters_were_changed_by_force() {
+    let mut model = Model::found("abcabc", 10, 3);
+    model.voters[3].truncate(1);
+    model.run_for(10);
+    assert_eq!((model.voters[3].len(), model.copied_replica_count), (3, 2));
+    model.assert_zone_safety();
+}
+
+#[test]
+fn spread_hot_groups_without_oscillation() {
+    let (mut model, mut random) = (Model::found("abcabcabcabc", 3072, 3), SmallRng::seed_from_u64(1));
+    // Zipf loads, with the busiest groups all on the first node.
+    let mut groups: Vec<_> = (0..3072).collect();
+    groups.sort_by_key(|&group| model.map.groups[group].voters[0]);
+    let mut run_with_noise = |model: &mut Model, second_count| {
+        for _ in 0..second_count {
+            for (rank, &group) in groups.iter().enumerate() {
+                model.loads[group] = (50_000.0 / (rank + 10) as f64 * random.random_range(0.5..1.5)) as u32;
+            }
+            model.run_second(&[]);
+        }
+        let loads = model.list_leader_loads();
+        f64::from(*loads.iter().max().unwrap()) * 12.0 / f64::from(loads.iter().sum::<u32>())
+    };
+    let initial_imbalance = run_with_noise(&mut model, 1);
+    let imbalance = run_with_noise(&mut model, 180);
+    let transfer_count = std::mem::take(&mut model.transfer_count);
+    run_with_noise(&mut model, 300);
+    println!(
+        "{initial_imbalance:.2} to {imbalance:.2} in {transfer_count} transfers, then {}",
+        model.transfer_count
+    );
+    assert!(initial_imbalance > 6.0 && imbalance < 2.6);
+    assert!(model.transfer_count <= transfer_count / 20);
+}
+
+#[test]
+fn refuse_invalid_member_changes() {
+    let mut model = Model::found("aaaa", 10, 3);
+    let impostor = NodeDescriptor { address: "other:1".into(), ..describe_node(1, 'a') };
+    let results = model.run_second(&[
+        MemberChange::Join(impostor),
+        MemberChange::Drain(vec![NodeId(0), NodeId(9)]),
+        MemberChange::Drain(vec![NodeId(0)]),
+        MemberChange::Remove(vec![NodeId(1)]),
+    ]);
+    let expected_results = [
+        Err(MemberChangeError::AddressConflict { node: NodeId(1), address: "host-1:1".into() }),
+        Err(MemberChangeError::UnknownNode(NodeId(9))),
+        Ok(()),
+        Err(MemberChangeError::TooFewNodes { node_count: 2, replica_count: 3 }),
+    ];
+    assert_eq!(results, expected_results);
+}
+
+#[test]
+fn reach_current_map_from_any_earlier_version() {
+    let mut model = Model::found("abcd", 100, 3);
+    let mut maps = vec![model.map.clone()];
+    model.add_nodes("ab");
+    model.run_second(&[MemberChange::Remove(vec![NodeId(0)])]);
+    for _ in 0..20 {
+        maps.push(model.map.clone());
+        model.run_second(&[]);
+    }
+    for map in maps.iter().filter(|map| map.version < model.map.version) {
+        assert_eq!(map.apply_changes(model.map.get_changes_since(map.version)).as_ref(), Some(&model.map));
+        assert_eq!(map.apply_changes(model.map.get_changes_since(map.version + 1)), None);
+        assert_eq!(model.map.apply_changes(map.get_changes_since(0)), None);
+    }
+}
