@@ -236,15 +236,16 @@ fn refill_group_whose_voters_were_changed_by_force() {
 #[test]
 fn spread_hot_groups_without_oscillation() {
     let (mut model, mut random) = (Model::found("abcabcabcabc", 3072, 3), SmallRng::seed_from_u64(1));
-    // Zipf loads, with the busiest groups all on the first node.
+    // Zipf loads, with the busiest groups all on the first node. Their three replicas can at best share
+    // that load, which leaves each with 2.3 times the mean.
     let mut groups: Vec<_> = (0..3072).collect();
     groups.sort_by_key(|&group| model.map.groups[group].voters[0]);
     let mut run_with_noise = |model: &mut Model, second_count| {
         for _ in 0..second_count {
+            model.run_second(&[]);
             for (rank, &group) in groups.iter().enumerate() {
                 model.loads[group] = (50_000.0 / (rank + 10) as f64 * random.random_range(0.5..1.5)) as u32;
             }
-            model.run_second(&[]);
         }
         let loads = model.list_leader_loads();
         f64::from(*loads.iter().max().unwrap()) * 12.0 / f64::from(loads.iter().sum::<u32>())
