@@ -28,6 +28,9 @@ pub enum ClientError {
     /// A successful response lacks a required header, or has a malformed one.
     #[error("the response has no valid {0} header")]
     InvalidResponse(&'static str),
+    /// A successful response has a malformed JSON body.
+    #[error("the response body is invalid: {0}")]
+    InvalidBody(String),
     /// The producer's previous append has not been acknowledged. See [`crate::Producer::retry_append`].
     #[error("the producer's previous append has not been acknowledged")]
     AppendPending,

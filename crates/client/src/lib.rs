@@ -26,6 +26,7 @@
 mod batch;
 mod client;
 mod error;
+mod listing;
 mod message;
 mod producer;
 mod reader;
@@ -33,7 +34,8 @@ mod stream;
 
 pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;
+pub use listing::{ListedStream, Listing};
 pub use producer::Producer;
 pub use reader::{Page, Reader};
-pub use stream::{CreateOptions, Stream, StreamMetadata};
+pub use stream::{CreateOptions, ForkOptions, Stream, StreamMetadata};
 pub use tailwater_types::{CloseReason, Expiry, MediaType, OffsetToken, ReadStart, StreamName};

@@ -95,6 +95,10 @@ impl Response {
         self.has_flag("stream-closed").then(|| reason.map(|(reason, _)| reason).unwrap_or_default())
     }
 
+    pub fn parse_json<T: serde::de::DeserializeOwned>(&self) -> Result<T, ClientError> {
+        serde_json::from_slice(&self.body).map_err(|error| ClientError::InvalidBody(error.to_string()))
+    }
+
     pub fn get_retry_delay(&self) -> Option<Duration> {
         Some(Duration::from_secs(self.get_header("retry-after")?.parse().ok()?))
     }

@@ -25,11 +25,28 @@ pub struct CreateOptions {
     pub content_type: String,
     /// Default: the cluster's retention period.
     pub expiry: Expiry,
+    /// Closes the stream as failed after this long without an append. Default: never.
+    pub writer_timeout_seconds: Option<u32>,
+}
+
+/// The configuration of a new fork.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ForkOptions {
+    /// The end of the inherited bytes. Default: the source's tail.
+    pub offset: Option<OffsetToken>,
+    /// Default: the source's.
+    pub expiry: Expiry,
+    /// See [`CreateOptions::writer_timeout_seconds`].
+    pub writer_timeout_seconds: Option<u32>,
 }
 
 impl Default for CreateOptions {
     fn default() -> Self {
-        Self { content_type: "application/octet-stream".to_owned(), expiry: Expiry::Retention }
+        Self {
+            content_type: "application/octet-stream".to_owned(),
+            expiry: Expiry::Retention,
+            writer_timeout_seconds: None,
+        }
     }
 }
 
@@ -49,7 +66,7 @@ pub struct StreamMetadata {
 pub struct Stream {
     client: Client,
     name: StreamName,
-    path: String,
+    encoded_name: String,
 }
 
 impl Stream {
@@ -57,7 +74,7 @@ impl Stream {
         Self {
             client,
             name: name.clone(),
-            path: format!("/v1/stream/{}", utf8_percent_encode(name.as_str(), ESCAPED_PATH_BYTES)),
+            encoded_name: utf8_percent_encode(name.as_str(), ESCAPED_PATH_BYTES).to_string(),
         }
     }
 
@@ -65,20 +82,40 @@ impl Stream {
     pub async fn create(&self, options: &CreateOptions) -> Result<OffsetToken, ClientError> {
         let mut request = self.build_request(Method::PUT);
         request.set_header("content-type", &options.content_type)?;
-        match options.expiry {
-            Expiry::Retention => {}
-            Expiry::IdleSeconds(seconds) => request.set_header("stream-ttl", seconds)?,
-            Expiry::At(time_ms) if time_ms >= END_OF_TIME_MS => {
-                return Err(ClientError::InvalidArgument(format!(
-                    "expiry time {time_ms} ms is after the year 9999"
-                )));
-            }
-            Expiry::At(time_ms) => {
-                let time = UNIX_EPOCH + Duration::from_millis(time_ms);
-                request.set_header("stream-expires-at", humantime::format_rfc3339_millis(time))?;
-            }
-        }
+        set_lifetime(&mut request, options.expiry, options.writer_timeout_seconds)?;
         self.send_request(&request).await?.get_next_offset()
+    }
+
+    /// Creates the stream as a fork of `source`, or confirms that it is one. Returns its tail.
+    pub async fn create_fork(
+        &self,
+        source: &StreamName,
+        options: &ForkOptions,
+    ) -> Result<OffsetToken, ClientError> {
+        let mut request = self.build_request(Method::PUT);
+        request.set_header(
+            "stream-forked-from",
+            self.client.get_stream(source).build_request(Method::GET).target,
+        )?;
+        if let Some(offset) = options.offset {
+            request.set_header("stream-fork-offset", offset)?;
+        }
+        set_lifetime(&mut request, options.expiry, options.writer_timeout_seconds)?;
+        self.send_request(&request).await?.get_next_offset()
+    }
+
+    /// Discards the bytes before `offset`. Returns the position of the first retained byte.
+    pub async fn trim(&self, offset: OffsetToken) -> Result<OffsetToken, ClientError> {
+        let request = Request::new(Method::POST, &format!("/v1/trim/{}?offset={offset}", self.encoded_name));
+        let start =
+            self.send_request(&request).await?.get_header("stream-start-offset").and_then(OffsetToken::parse);
+        start.ok_or(ClientError::InvalidResponse("Stream-Start-Offset"))
+    }
+
+    /// Returns the stream's group, leader, hot and cold ranges, producers and readers, for diagnosis.
+    pub async fn inspect(&self) -> Result<serde_json::Value, ClientError> {
+        let request = Request::new(Method::GET, &format!("/v1/inspect/{}", self.encoded_name));
+        self.send_request(&request).await?.parse_json()
     }
 
     /// Returns the stream's current state, without renewing its `Stream-TTL`.
@@ -98,10 +135,23 @@ impl Stream {
         self.send_request(&request).await?.get_next_offset()
     }
 
-    /// Deletes the stream. A 404 counts as success if an earlier attempt may have deleted it.
+    /// Deletes the stream. A 404 or 410 counts as success if an earlier attempt may have deleted it.
     pub async fn delete(&self) -> Result<(), ClientError> {
-        let response = self.client.send_request(&self.build_request(Method::DELETE)).await?;
-        if response.status == StatusCode::NOT_FOUND && response.follows_unknown_outcome {
+        self.send_deletion(&self.build_request(Method::DELETE)).await
+    }
+
+    /// Deletes the stream, which may be soft-deleted, with its forks and theirs.
+    pub async fn purge(&self) -> Result<(), ClientError> {
+        let mut request = self.build_request(Method::DELETE);
+        request.target += "?purge=true";
+        self.send_deletion(&request).await
+    }
+
+    async fn send_deletion(&self, request: &Request) -> Result<(), ClientError> {
+        let response = self.client.send_request(request).await?;
+        if matches!(response.status, StatusCode::NOT_FOUND | StatusCode::GONE)
+            && response.follows_unknown_outcome
+        {
             return Ok(());
         }
         response.require_success().map(drop)
@@ -124,7 +174,7 @@ impl Stream {
     }
 
     pub(crate) fn build_request(&self, method: Method) -> Request {
-        Request::new(method, &self.path)
+        Request::new(method, &format!("/v1/stream/{}", self.encoded_name))
     }
 
     pub(crate) fn build_append(&self, data: Bytes) -> Request {
@@ -134,4 +184,25 @@ impl Stream {
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
         self.client.send_request(request).await?.require_success()
     }
+}
+
+fn set_lifetime(
+    request: &mut Request,
+    expiry: Expiry,
+    writer_timeout_seconds: Option<u32>,
+) -> Result<(), ClientError> {
+    match expiry {
+        Expiry::Retention => {}
+        Expiry::IdleSeconds(seconds) => request.set_header("stream-ttl", seconds)?,
+        Expiry::At(time_ms) if time_ms >= END_OF_TIME_MS => {
+            return Err(ClientError::InvalidArgument(format!(
+                "expiry time {time_ms} ms is after the year 9999"
+            )));
+        }
+        Expiry::At(time_ms) => {
+            let time = UNIX_EPOCH + Duration::from_millis(time_ms);
+            request.set_header("stream-expires-at", humantime::format_rfc3339_millis(time))?;
+        }
+    }
+    writer_timeout_seconds.map_or(Ok(()), |seconds| request.set_header("stream-writer-timeout", seconds))
 }

@@ -104,3 +104,11 @@ fn catch_up_under_load() {
 fn wake_fifty_thousand_readers() {
     assert_seeds_pass("fan-out", 0..1);
 }
+
+#[test]
+fn settle_forks_after_faults() {
+    let coverage = assert_seeds_pass("forks", 0..100).coverage;
+    for path in ["fork abandoned", "fork refused", "soft-deleted read", "closed by writer timeout"] {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}

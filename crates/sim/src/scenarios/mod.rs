@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod fan_out;
+mod forks;
 mod large_cluster;
 mod leader_change;
 mod membership;
@@ -37,6 +38,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
     Scenario { name: "catch-up", run: || catch_up::run_catch_up().boxed_local() },
+    Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
 ];
 

@@ -1,6 +1,7 @@
 //! The stream commands, which read standard input and write standard output.
 
 mod append;
+mod metadata;
 mod read;
 
 use std::io::{self, Write};
@@ -8,12 +9,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Context;
 use tailwater_client::{
-    Client, ClientConfig, CloseReason, CreateOptions, Expiry, OffsetToken, Stream, StreamName,
+    Client, ClientConfig, CloseReason, CreateOptions, Expiry, ForkOptions, OffsetToken, Stream, StreamName,
 };
 
 use crate::credentials::CredentialArgs;
 
-/// The commands that operate on one stream.
+/// The commands that operate on streams.
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create a stream, and print its offset
@@ -27,7 +28,15 @@ pub enum Command {
     /// Close a stream, and print its final offset
     Close(CloseArgs),
     /// Delete a stream
-    Delete(StreamArgs),
+    Delete(DeleteArgs),
+    /// Create a stream that starts with a copy of another's bytes, and print its offset
+    Fork(ForkArgs),
+    /// Discard a stream's bytes before an offset, and print the first retained offset
+    Trim(TrimArgs),
+    /// List streams in the order of their names
+    List(metadata::ListArgs),
+    /// Show a stream's group, leader, hot and cold ranges, producers and readers
+    Inspect(metadata::InspectArgs),
 }
 
 /// Selects a stream on a cluster.
@@ -36,6 +45,13 @@ pub struct StreamArgs {
     /// The stream's name
     #[arg(value_parser = StreamName::parse)]
     name: StreamName,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+/// Selects a cluster.
+#[derive(clap::Args)]
+pub struct ClusterArgs {
     /// URL of a node. Repeat it, or separate URLs with commas, to fail over between nodes
     #[arg(long = "endpoint", env = "TAILWATER_ENDPOINT", value_name = "URL", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:4437")]
@@ -50,12 +66,22 @@ pub struct StreamArgs {
 impl StreamArgs {
     /// Runs `operation` on the selected stream.
     fn run_operation(&self, operation: impl AsyncFnOnce(Stream) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        self.cluster.run_with_client(async |client| {
+            operation(client.get_stream(&self.name)).await.with_context(|| format!("stream {}", self.name))
+        })
+    }
+}
+
+impl ClusterArgs {
+    fn run_with_client(
+        &self,
+        operation: impl AsyncFnOnce(Client) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let config = ClientConfig { retry_timeout: self.retry_timeout, ..ClientConfig::default() };
-        let stream =
-            Client::with_credentials(&self.endpoints, config, &self.credentials.load_credentials()?)?
-                .get_stream(&self.name);
+        let client =
+            Client::with_credentials(&self.endpoints, config, &self.credentials.load_credentials()?)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        runtime.block_on(operation(stream)).with_context(|| format!("stream {}", self.name))
+        runtime.block_on(operation(client))
     }
 }
 
@@ -67,6 +93,16 @@ pub struct CreateArgs {
     /// The stream's content type. With application/json, the stream holds JSON messages
     #[arg(long, default_value = "application/octet-stream", value_name = "TYPE")]
     content_type: String,
+    #[command(flatten)]
+    lifetime: LifetimeArgs,
+}
+
+/// When a new stream is closed or deleted without a request.
+#[derive(clap::Args)]
+pub struct LifetimeArgs {
+    /// Close the stream as failed after this long without an append, such as 2m
+    #[arg(long, value_name = "DURATION", value_parser = parse_seconds)]
+    writer_timeout: Option<u32>,
     /// Delete the stream after this long without a read or a write, such as 30m
     #[arg(long, value_name = "DURATION", value_parser = parse_ttl, conflicts_with = "expires_at")]
     ttl: Option<Expiry>,
@@ -75,10 +111,59 @@ pub struct CreateArgs {
     expires_at: Option<Expiry>,
 }
 
+impl LifetimeArgs {
+    fn get_expiry(&self) -> Expiry {
+        self.ttl.or(self.expires_at).unwrap_or_default()
+    }
+}
+
+/// Arguments of `tailwater fork`.
+#[derive(clap::Args)]
+pub struct ForkArgs {
+    /// The stream to copy from
+    #[arg(value_parser = StreamName::parse)]
+    source: StreamName,
+    #[command(flatten)]
+    stream: StreamArgs,
+    /// The end of the copied bytes: a byte position or an offset token. By default the source's tail
+    #[arg(long, value_parser = parse_token)]
+    offset: Option<OffsetToken>,
+    #[command(flatten)]
+    lifetime: LifetimeArgs,
+}
+
+/// Arguments of `tailwater trim`.
+#[derive(clap::Args)]
+pub struct TrimArgs {
+    #[command(flatten)]
+    stream: StreamArgs,
+    /// The first byte to keep: a byte position or an offset token
+    #[arg(long, value_parser = parse_token)]
+    offset: OffsetToken,
+}
+
+/// Arguments of `tailwater delete`.
+#[derive(clap::Args)]
+pub struct DeleteArgs {
+    #[command(flatten)]
+    stream: StreamArgs,
+    /// Also delete the stream's forks, and theirs
+    #[arg(long)]
+    purge: bool,
+}
+
+fn parse_token(text: &str) -> anyhow::Result<OffsetToken> {
+    OffsetToken::parse(text).context("expected a byte position or an offset token")
+}
+
+fn parse_seconds(text: &str) -> anyhow::Result<u32> {
+    let duration = humantime::parse_duration(text)?;
+    anyhow::ensure!(duration.subsec_nanos() == 0, "expected a whole number of seconds");
+    duration.as_secs().try_into().ok().context("expected at most 100 years")
+}
+
 fn parse_ttl(text: &str) -> anyhow::Result<Expiry> {
-    let ttl = humantime::parse_duration(text)?;
-    anyhow::ensure!(ttl.subsec_nanos() == 0, "expected a whole number of seconds");
-    Ok(Expiry::IdleSeconds(ttl.as_secs()))
+    Ok(Expiry::IdleSeconds(parse_seconds(text)?.into()))
 }
 
 fn parse_expiry_time(text: &str) -> anyhow::Result<Expiry> {
@@ -111,8 +196,12 @@ fn print_offset(offset: OffsetToken) -> anyhow::Result<()> {
 /// Runs the subcommand.
 pub fn run(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Create(CreateArgs { stream, content_type, ttl, expires_at }) => {
-            let options = CreateOptions { content_type, expiry: ttl.or(expires_at).unwrap_or_default() };
+        Command::Create(CreateArgs { stream, content_type, lifetime }) => {
+            let options = CreateOptions {
+                content_type,
+                expiry: lifetime.get_expiry(),
+                writer_timeout_seconds: lifetime.writer_timeout,
+            };
             stream.run_operation(async |stream| print_offset(stream.create(&options).await?))
         }
         Command::Append(args) => append::run(&args),
@@ -121,6 +210,25 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         Command::Close(CloseArgs { stream, reason }) => {
             stream.run_operation(async |stream| print_offset(stream.close(reason).await?))
         }
-        Command::Delete(stream) => stream.run_operation(async |stream| Ok(stream.delete().await?)),
+        Command::Delete(DeleteArgs { stream, purge }) => stream.run_operation(async |stream| {
+            Ok(if purge { stream.purge().await } else { stream.delete().await }?)
+        }),
+        Command::Fork(ForkArgs { source, stream, offset, lifetime }) => {
+            let options = ForkOptions {
+                offset,
+                expiry: lifetime.get_expiry(),
+                writer_timeout_seconds: lifetime.writer_timeout,
+            };
+            stream.run_operation(async |stream| {
+                print_offset(
+                    stream.create_fork(&source, &options).await.context(format!("cannot fork {source}"))?,
+                )
+            })
+        }
+        Command::Trim(TrimArgs { stream, offset }) => {
+            stream.run_operation(async |stream| print_offset(stream.trim(offset).await?))
+        }
+        Command::List(args) => metadata::run_list(&args),
+        Command::Inspect(args) => metadata::run_inspect(&args),
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, BufWriter, Write};
 
 use anyhow::Context;
 use serde_json::value::RawValue;
-use tailwater_client::{MediaType, OffsetToken, Page, ReadStart, Reader, Stream};
+use tailwater_client::{CloseReason, MediaType, OffsetToken, Page, ReadStart, Reader, Stream};
 
 use super::StreamArgs;
 
@@ -35,7 +35,7 @@ pub fn run(args: &Args, open_reader: fn(&Stream, ReadStart) -> Reader) -> anyhow
         loop {
             let page = match (reader.read_page().await, reader.get_position()) {
                 (Ok(Some(page)), _) => page,
-                (Ok(None), _) => return Ok(()),
+                (Ok(None), _) => return report_closure(reader.get_close_reason()),
                 (Err(error), ReadStart::At(offset)) => {
                     return Err(error).context(format!("at offset {offset}"));
                 }
@@ -47,6 +47,16 @@ pub fn run(args: &Args, open_reader: fn(&Stream, ReadStart) -> Reader) -> anyhow
             }
         }
     })
+}
+
+/// Tells a person that the content is incomplete. The read itself has succeeded.
+fn report_closure(reason: Option<CloseReason>) -> anyhow::Result<()> {
+    let name = match reason {
+        None | Some(CloseReason::Completed) => return Ok(()),
+        Some(CloseReason::Cancelled) => "cancelled",
+        Some(CloseReason::Failed) => "failed",
+    };
+    Ok(writeln!(io::stderr(), "the stream was closed as {name}")?)
 }
 
 /// Writes bytes unchanged, and each JSON message followed by a newline.

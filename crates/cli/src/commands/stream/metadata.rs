@@ -1,0 +1,111 @@
+//! `tailwater list` and `tailwater inspect`.
+
+use std::io::{self, Write};
+
+use serde_json::Value;
+use tailwater_client::{Listing, StreamName};
+
+use super::{ClusterArgs, StreamArgs};
+
+/// Arguments of `tailwater list`.
+#[derive(clap::Args)]
+pub struct ListArgs {
+    /// List only the names that start with this text
+    #[arg(default_value = "")]
+    prefix: String,
+    /// List only the names that sort after this one
+    #[arg(long, value_name = "NAME", value_parser = StreamName::parse)]
+    after: Option<StreamName>,
+    /// Stop after this many streams
+    #[arg(long, value_name = "COUNT")]
+    limit: Option<usize>,
+    /// Print one JSON object for each stream, with its content type, offsets and close reason
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    cluster: ClusterArgs,
+}
+
+/// Arguments of `tailwater inspect`.
+#[derive(clap::Args)]
+pub struct InspectArgs {
+    #[command(flatten)]
+    stream: StreamArgs,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run_list(args: &ListArgs) -> anyhow::Result<()> {
+    args.cluster.run_with_client(async |client| {
+        let (mut after, mut remaining_count) = (args.after.clone(), args.limit.unwrap_or(usize::MAX));
+        loop {
+            let Listing { streams, next_after } = client.list_streams(&args.prefix, after.as_ref()).await?;
+            for stream in streams.iter().take(remaining_count) {
+                let line = if args.json { serde_json::to_string(stream)? } else { stream.name.to_string() };
+                match writeln!(io::stdout(), "{line}") {
+                    Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
+                    result => result?,
+                }
+            }
+            (after, remaining_count) = (next_after, remaining_count.saturating_sub(streams.len()));
+            if after.is_none() || remaining_count == 0 {
+                return Ok(());
+            }
+        }
+    })
+}
+
+pub fn run_inspect(args: &InspectArgs) -> anyhow::Result<()> {
+    args.stream.run_operation(async |stream| {
+        let report = stream.inspect().await?;
+        let text = if args.json { format!("{report:#}\n") } else { format_report(&report) };
+        Ok(io::stdout().write_all(text.as_bytes())?)
+    })
+}
+
+/// Returns `None` for an absent value.
+fn format_value(value: &Value) -> Option<String> {
+    (!value.is_null()).then(|| value.as_str().map_or_else(|| value.to_string(), str::to_owned))
+}
+
+fn format_range(range: &Value) -> Option<String> {
+    let is_empty = range["start"] == range["end"];
+    Some(if is_empty { "none".to_owned() } else { format!("{}..{}", range["start"], range["end"]) })
+}
+
+fn format_list(list: &Value, separator: &str, format_item: fn(&Value) -> String) -> Option<String> {
+    let items: Vec<_> = list.as_array()?.iter().map(format_item).collect();
+    Some(if items.is_empty() { "none".to_owned() } else { items.join(separator) })
+}
+
+fn format_report(report: &Value) -> String {
+    const NEXT_LINE: &str = "\n                ";
+    let (stream, origin) = (&report["stream"], &report["forked_from"]);
+    let format_seconds = |value| format_value(value).map(|seconds| seconds + "s");
+    let format_producer =
+        |item: &Value| format!("{}, epoch {}, seq {}", item["id"], item["epoch"], item["seq"]);
+    let format_reader = |item: &Value| format!("node {} (workers: {})", item["node"], item["worker_count"]);
+    let fields = [
+        ("name", format_value(&stream["name"])),
+        ("state", format_value(&report["state"])),
+        ("close reason", format_value(&stream["close_reason"])),
+        ("content type", format_value(&stream["content_type"])),
+        ("start offset", format_value(&stream["start_offset"])),
+        ("next offset", format_value(&stream["next_offset"])),
+        ("last append", format_value(&report["last_append_at"])),
+        ("ttl", format_seconds(&stream["ttl_seconds"])),
+        ("expires at", format_value(&stream["expires_at"])),
+        ("writer timeout", format_seconds(&stream["writer_timeout_seconds"])),
+        ("forked from", format_value(&origin["name"]).map(|name| format!("{name} at {}", origin["offset"]))),
+        ("forks", format_value(&report["fork_count"])),
+        ("group", format_value(&report["group"])),
+        ("leader", Some(format!("node {}", report["leader"]))),
+        ("voters", format_list(&report["voters"], ", ", Value::to_string)),
+        ("hot bytes", format_range(&report["hot_range"])),
+        ("cold bytes", format_range(&report["cold_range"])),
+        ("producers", format_list(&report["producers"], NEXT_LINE, format_producer)),
+        ("readers", format_list(&report["readers"], NEXT_LINE, format_reader)),
+    ];
+    fields.into_iter().filter_map(|(label, value)| Some(format!("{label:<16}{}\n", value?))).collect()
+}

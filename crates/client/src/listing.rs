@@ -1,0 +1,47 @@
+//! Lists streams by prefix.
+
+use http::Method;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Serialize};
+use tailwater_types::StreamName;
+
+use crate::message::Request;
+use crate::{Client, ClientError};
+
+/// One stream of a [`Listing`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedStream {
+    /// The name.
+    pub name: StreamName,
+    /// The `Content-Type` given at creation.
+    pub content_type: String,
+    /// The offset token of the first retained byte.
+    pub start_offset: String,
+    /// The offset token after the last byte.
+    pub next_offset: String,
+    /// `completed`, `cancelled` or `failed`, if the stream is closed.
+    pub close_reason: Option<String>,
+}
+
+/// One page of streams.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+pub struct Listing {
+    /// In bytewise order of the names. May be short, or empty, before the last page.
+    pub streams: Vec<ListedStream>,
+    /// The `after` of the next page. Absent on the last page.
+    pub next_after: Option<StreamName>,
+}
+
+impl Client {
+    /// Returns a page of the streams whose names start with `prefix` and are above `after`.
+    pub async fn list_streams(
+        &self,
+        prefix: &str,
+        after: Option<&StreamName>,
+    ) -> Result<Listing, ClientError> {
+        let [prefix, after] = [prefix, after.map_or("", StreamName::as_str)]
+            .map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
+        let request = Request::new(Method::GET, &format!("/v1/streams?prefix={prefix}&after={after}"));
+        self.send_request(&request).await?.require_success()?.parse_json()
+    }
+}
