@@ -183,6 +183,7 @@ impl Worker {
                 || self.shared.declines_leadership.load(Ordering::Relaxed),
         });
         self.context.shard.tick(now, self.node.get_wall_time());
+        self.context.router.set_wall_time(self.node.get_wall_time());
         self.context.router.tick(now);
         self.duties.tick(now, &self.context.router, || self.context.shard.list_groups_with_duties());
     }

@@ -67,6 +67,11 @@ impl RouterHandle {
         self.update_router(|router| router.handle_link_reset(node, now));
     }
 
+    /// Sets the wall-clock time, from which the router tells when a tailed stream is due to expire.
+    pub fn set_wall_time(&self, wall_time: tailwater_types::UnixMillis) {
+        self.0.borrow_mut().tails.requests.wall_time = wall_time;
+    }
+
     /// Runs timers. Call it every [`crate::TICK_INTERVAL`].
     pub fn tick(&self, now: Duration) {
         self.update_router(|router| router.tick(now));

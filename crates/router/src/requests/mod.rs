@@ -87,6 +87,8 @@ pub(crate) struct Completion {
 pub(crate) struct Requests {
     pub config: RouterConfig,
     pub now: Millis,
+    /// Only schedules reads; leaders decide expiry.
+    pub wall_time: tailwater_types::UnixMillis,
     pub peers: Peers,
     pub outgoing: Vec<(NodeId, Message)>,
     /// The group of each recent subscribing attempt that got no reply, by request ID.
@@ -126,6 +128,7 @@ impl Requests {
         let mut requests = Self {
             config,
             now: 0,
+            wall_time: 0,
             peers: Peers::default(),
             outgoing: Vec::new(),
             abandoned_subscribes: BTreeMap::new(),

@@ -16,6 +16,8 @@ const LINGER_TIME: Millis = 2_000;
 const SWEEP_INTERVAL: Millis = 2_000;
 const MAX_TIMERS_PER_TICK: usize = 2048;
 const MIN_RENEWAL_INTERVAL: Millis = 100;
+/// The delay between reads of a stream that has expired on this clock, but not yet on a quorum of clocks.
+const EXPIRY_CHECK_INTERVAL: Millis = 1_000;
 pub(super) const NEVER: Millis = Millis::MAX;
 
 pub(super) struct Subscription {
@@ -187,11 +189,17 @@ impl Tails {
         }
     }
 
-    /// Schedules the next renewal of `Stream-TTL`, after a third of the TTL.
+    /// Schedules the next renewal of `Stream-TTL`, after a third of the TTL, or a read at
+    /// `Stream-Expires-At`. That read makes the leader check the deadline, and so ends waiting tails.
     pub(super) fn schedule_renewal(&mut self, slot: usize) {
-        if let Expiry::IdleSeconds(seconds) = self.subscriptions[slot].info.expiry {
-            self.schedule_refresh(slot, (seconds.saturating_mul(1000) / 3).max(MIN_RENEWAL_INTERVAL));
-        }
+        let delay = match self.subscriptions[slot].info.expiry {
+            Expiry::Retention => return,
+            Expiry::IdleSeconds(seconds) => (seconds.saturating_mul(1000) / 3).max(MIN_RENEWAL_INTERVAL),
+            Expiry::At(deadline) => {
+                deadline.saturating_sub(self.requests.wall_time).max(EXPIRY_CHECK_INTERVAL)
+            }
+        };
+        self.schedule_refresh(slot, delay);
     }
 
     pub(super) fn schedule_refresh(&mut self, slot: usize, delay: Millis) {

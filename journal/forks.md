@@ -1,0 +1,63 @@
+# Forks, listing and writer timeouts
+
+The options below were compared by reasoning, not by measurement, unless a number is given.
+
+## Forks
+
+A fork and its source are usually in different groups, and the node that drives the fork can crash between any two steps.
+Three things must not happen: a visible partial fork, a fork without a pin, and a pin without a fork. The last would
+leave a deleted source at 410 forever.
+
+| Option | Verdict |
+|---|---|
+| Reference the source's bytes | A constant-time fork, but objects would have several owning groups, and compaction, erasure and reads would cross groups. Rejected. |
+| Pin first, then create | The pin has no owner until the fork's row exists. The source's group would have to ask about every pin, and fence a creation that has not arrived yet. Rejected. |
+| Hidden row first, then pin, copy and publish | Chosen. Every pin is owned by a row, or by the queue entry that the row's removal writes in the same log entry. The source's group never scans or polls. |
+
+| Crash after | Who finishes |
+|---|---|
+| Begin, Pin or any Copy | An equal request joins the copy. Otherwise the copy timeout removes the row, which fences Complete, and queues the release |
+| Complete | Nothing is left; a retry gets 200 |
+| Removal of a fork | The leader's release queue. The deleting request also tries at once, because the queue is only read from checkpoints |
+| An unpin that removes a soft-deleted fork | The same queue, in that fork's group |
+
+**A late pin.** A Pin can be delayed until after its fork was aborted and unpinned. A tombstone for each aborted fork
+would grow without bound. Instead the source has one counter, the pin fence. A request reads it before Begin, and Pin
+requires it unchanged. A release raises it only if a Pin can be in flight (the fork was incomplete, or a second request
+had joined), so ordinary deletions never make concurrent forks start again.
+
+**Two requests for one name.** A plain creation replaces an incomplete fork: it is one step, so it cannot livelock. A
+different fork gets 503. A 409 would claim that a stream exists while reads say 404, and mutual replacement can livelock.
+
+**Stream IDs had to change.** A fork accepts its ancestors' tokens. IDs were counters of each group, so in a young
+cluster nearly every stream had ID 1, and the token of a deleted stream would have been accepted by a fork with the same
+name. Each group now takes IDs from its own residue class. That leaves 3 billion IDs for each of 3,072 groups in an epoch.
+
+**Cost on the append path.** The stream row gains one pointer, and an append two predictable branches.
+
+**Not done.** The copy has one page of 1 MiB in flight. Append boundaries are not stored, so a sub-offset is checked only
+against the tail. Fork links are not in the bucket, so a restored fork is a plain stream.
+
+**Checks.** The simulator's `forks` scenario drops 30% of requests at a random step under the usual faults, checks every
+page, and requires pins and forks to match afterwards. The official suite passes 332 of 332, with defaults and with
+tiering forced. A short flush interval alone cannot force tiering, because the suite reads right after it writes; the
+runner therefore holds each test's first read and first fork until their bytes are cold (182 such requests in one run).
+
+## Listing
+
+| Option | Verdict |
+|---|---|
+| A name index in other groups | One range read for a page, but every create and delete becomes a two-group transaction. Rejected: creation is on the main path. |
+| Scan checkpoints only | Misses a stream for up to 5 s after its creation. Rejected. |
+| Force a checkpoint for each page | Lets any client make every node rewrite its active rows. Rejected. |
+| Query every group, and overlay its unsaved rows | Chosen. The cost of a page follows the group count, not the stream count. |
+
+Each group returns twice its expected share of the page plus seven names, not a whole page: 8 instead of 1,000 rows at
+3,072 groups. The page ends at the lowest name at which some group stopped, so skew shortens a page and never skips a name.
+
+## Writer timeout
+
+Appends do not touch the timer index; a due timer is either enforced or moved. The check is a log entry that compares the
+last append's upper time bound with its own lower bound, so it is never early. An append that arrives after the deadline
+but before the check is accepted: after an outage, a live writer should win. The expiry job runs once a minute, which is
+too slow for a waiting reader, so timers share the release queue's one-second pass, and only in groups that have any.
