@@ -33,6 +33,10 @@ different fork gets 503. A 409 would claim that a stream exists while reads say 
 cluster nearly every stream had ID 1, and the token of a deleted stream would have been accepted by a fork with the same
 name. Each group now takes IDs from its own residue class. That leaves 3 billion IDs for each of 3,072 groups in an epoch.
 
+**Soft deletion kept bytes at first**, until the last fork was gone, which broke the erasure deadline. Only a copy in
+progress needs them, and the source does not know of copies without a further entry for each fork. The stream's timer now
+trims all its bytes after 30 s. A slower copy is refused as if the deletion had come first.
+
 **Cost on the append path.** The stream row gains one pointer, and an append two predictable branches.
 
 **Not done.** The copy has one page of 1 MiB in flight. Append boundaries are not stored, so a sub-offset is checked only
@@ -54,6 +58,9 @@ runner therefore holds each test's first read and first fork until their bytes a
 
 Each group returns twice its expected share of the page plus seven names, not a whole page: 8 instead of 1,000 rows at
 3,072 groups. The page ends at the lowest name at which some group stopped, so skew shortens a page and never skips a name.
+
+The first version kept 64 queries in flight and failed on any refusal. In 9 of 100 simulator seeds, which had small
+budgets, a page refused itself forever on an idle cluster. A refusal now halves the window, and only a lone query can fail.
 
 ## Writer timeout
 

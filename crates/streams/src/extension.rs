@@ -14,6 +14,9 @@ use crate::keys;
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
 
+/// A soft-deleted stream keeps its bytes this long, for copies in progress. Complete forks have their own.
+const SOFT_DELETE_GRACE_SECONDS: u32 = 30;
+
 /// Where a fork came from.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Origin {
@@ -76,11 +79,15 @@ impl StreamRow {
         }
     }
 
-    /// Returns when a stalled copy is aborted, or a stream without appends is closed.
+    /// Returns when a stalled copy is aborted, a stream without appends is closed, or the bytes of a
+    /// soft-deleted one are discarded.
     fn get_timer_deadline(&self) -> Option<UnixMillis> {
         let timeout_seconds = match self.get_visibility() {
             Visibility::Copying => self.get_origin()?.copy_timeout_seconds,
             Visibility::Visible if self.lifecycle.close_reason.is_none() => self.get_writer_timeout()?,
+            Visibility::SoftDeleted if self.lifecycle.start_offset < self.tail_offset => {
+                SOFT_DELETE_GRACE_SECONDS
+            }
             Visibility::Visible | Visibility::SoftDeleted => return None,
         };
         Some(self.lifecycle.last_append_time.saturating_add(u64::from(timeout_seconds) * 1000))
@@ -128,16 +135,26 @@ impl Transition<'_> {
     /// Acts if the deadline has passed on every clock that the entry's time covers.
     fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
         let stream = row.as_mut().expect("the stream exists");
-        if stream.get_timer_deadline().is_some_and(|deadline| deadline <= self.time.earliest) {
-            if stream.get_visibility() == Visibility::Copying {
+        let is_due = stream.get_timer_deadline().is_some_and(|deadline| deadline <= self.time.earliest);
+        match stream.get_visibility() {
+            _ if !is_due => {}
+            Visibility::Copying => {
                 self.remove_stream(row);
                 return Outcome::TimerChecked;
             }
-            let close_reason = Some(CloseReason::Failed);
-            stream.lifecycle.close_reason = close_reason;
-            self.record_change(stream, &[]);
-            let event = TailEvent::Appended { offset: stream.tail_offset, data: Bytes::new(), close_reason };
-            self.event = Some((stream.stream_id, event));
+            Visibility::SoftDeleted => {
+                self.trim_stream(stream, stream.build_token(stream.tail_offset))
+                    .expect("the tail is a valid offset");
+                self.record_change(stream, &[]).is_deleted = true;
+            }
+            Visibility::Visible => {
+                let close_reason = Some(CloseReason::Failed);
+                stream.lifecycle.close_reason = close_reason;
+                self.record_change(stream, &[]);
+                let event =
+                    TailEvent::Appended { offset: stream.tail_offset, data: Bytes::new(), close_reason };
+                self.event = Some((stream.stream_id, event));
+            }
         }
         self.update_timer(stream);
         Outcome::TimerChecked

@@ -146,7 +146,7 @@ impl Transition<'_> {
         Ok(stream)
     }
 
-    /// Also renews the copy timeout. A cluster that is rebuilt from objects omits the incomplete fork.
+    /// Also restarts the timer. A cluster that is rebuilt from objects omits the hidden stream.
     fn store_hidden_bytes(&mut self, stream: &mut StreamRow, data: &[u8]) {
         stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
         self.record_change(stream, data).is_deleted = true;
@@ -224,7 +224,7 @@ impl Transition<'_> {
             return false;
         };
         extension.visibility = Visibility::SoftDeleted;
-        self.record_change(stream, &[]).is_deleted = true;
+        self.store_hidden_bytes(stream, &[]);
         self.writes.delete_row(&stream.build_expiry_key());
         self.update_timer(stream);
         self.event = Some((stream.stream_id, TailEvent::Deleted));

@@ -166,7 +166,7 @@ impl Transition<'_> {
         self.update_timer(stream);
     }
 
-    fn trim_stream(&mut self, stream: &mut StreamRow, token: OffsetToken) -> Result<Outcome, Rejection> {
+    pub fn trim_stream(&mut self, stream: &mut StreamRow, token: OffsetToken) -> Result<Outcome, Rejection> {
         let start_offset = stream.resolve_token(token)?;
         if start_offset > stream.lifecycle.start_offset {
             let range = stream.lifecycle.start_offset..start_offset;

@@ -77,10 +77,12 @@ fn clear_ambiguity(error: ProcedureError) -> ProcedureError {
     }
 }
 
-/// Maps the loss of an incarnation to `None`, after which the request starts again.
+/// Maps the loss of an incarnation, or of its bytes, to `None`, after which the request starts again.
 fn detect_removal(result: Result<Outcome>) -> Result<Option<Outcome>> {
     match result {
-        Err(ProcedureError::Rejected(Rejection::NotFound | Rejection::IncarnationMismatch)) => Ok(None),
+        Err(ProcedureError::Rejected(
+            Rejection::NotFound | Rejection::IncarnationMismatch | Rejection::OffsetTrimmed(_),
+        )) => Ok(None),
         result => result.map(Some),
     }
 }
@@ -139,10 +141,13 @@ impl Attempt<'_> {
         // A retry of a request that has succeeded is confirmed even if it could not succeed now.
         let refusal = (self.source.is_soft_deleted.then_some(Rejection::HeldByForks))
             .or_else(|| is_trimmed.then(|| Rejection::OffsetTrimmed(info.build_token(info.start_offset))));
-        let fork_offset = if is_trimmed && request.sub_offset == 0 {
-            anchor
-        } else {
-            self.router.advance_position(&request.source, info, anchor, request.sub_offset).await?
+        let fork_offset = match &refusal {
+            Some(_) if is_trimmed && request.sub_offset == 0 => anchor,
+            // The messages that the sub-offset counts are gone.
+            Some(refusal) if is_trimmed && MediaType::Json.matches_content_type(&info.content_type) => {
+                return Err(refusal.clone().into());
+            }
+            _ => self.router.advance_position(&request.source, info, anchor, request.sub_offset).await?,
         };
         let begin = BeginFork {
             source: Incarnation { name: request.source.clone(), stream_id: info.stream_id },

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, stream};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tailwater_types::{Answer, ByteString, GroupId, MAX_QUERY_ENTRY_COUNT, Query, StreamInfo, StreamName};
 
 use crate::{RouteError, RouterHandle, UnavailableCause};
@@ -71,13 +72,26 @@ impl RouterHandle {
         }
         let share = (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT;
         let query = Query::ListStreams { prefix, after, limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16 };
-        let queries = (0..group_count).map(|group| self.query(GroupId(group), query.clone()));
-        let mut answers = stream::iter(queries).buffer_unordered(MAX_CONCURRENT_QUERY_COUNT);
         let mut merge = Merge { limit, streams: BTreeMap::new(), bound: None };
-        while let Some(answer) = answers.next().await {
-            match answer? {
-                Answer::Streams { streams, last_visited } => merge.add_group(streams, last_visited),
-                other => unreachable!("a listing had the answer {other:?}"),
+        let mut waiting_groups: Vec<_> = (0..group_count).map(GroupId).collect();
+        let (mut queries, mut max_query_count) = (FuturesUnordered::new(), MAX_CONCURRENT_QUERY_COUNT);
+        loop {
+            while queries.len() < max_query_count
+                && let Some(group) = waiting_groups.pop()
+            {
+                let is_alone = max_query_count == 1;
+                queries.push(self.query(group, query.clone()).map(move |answer| (group, is_alone, answer)));
+            }
+            let Some((group, is_alone, answer)) = queries.next().await else { break };
+            match answer {
+                Ok(Answer::Streams { streams, last_visited }) => merge.add_group(streams, last_visited),
+                Ok(other) => unreachable!("a listing had the answer {other:?}"),
+                // The page's own queries may have filled the budget.
+                Err(RouteError::Unavailable(UnavailableCause::Overloaded)) if !is_alone => {
+                    max_query_count = max_query_count.div_ceil(2);
+                    waiting_groups.push(group);
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(merge.into_listing())

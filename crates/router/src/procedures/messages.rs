@@ -87,9 +87,8 @@ impl RouterHandle {
             subscribes: false,
         };
         let page = self.read(request).await??;
-        // A stream that was created again as a fork accepts the tokens of its ancestors.
-        if page.info.stream_id != stream_id || page.data.is_empty() {
-            return Err(Rejection::IncarnationMismatch.into());
+        if page.data.is_empty() {
+            return Err(Rejection::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into());
         }
         Ok(page.data)
     }

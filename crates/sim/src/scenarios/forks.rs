@@ -254,7 +254,9 @@ impl ForkClient {
                     report.info.writer_timeout_seconds.is_some() == report.info.close_reason.is_some()
                 }
                 Visibility::Copying => false,
-                Visibility::SoftDeleted => fork_count > 0,
+                Visibility::SoftDeleted => {
+                    fork_count > 0 && report.info.start_offset == report.info.tail_offset
+                }
             };
             let has_source = get_source(report).is_none_or(|source| reports.contains_key(&source));
             if !is_settled || !has_source || report.fork_count != fork_count as u64 {
