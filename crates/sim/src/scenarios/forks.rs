@@ -197,7 +197,10 @@ impl ForkClient {
         let page = match self.send_request(async move |router| Ok(router.read(request).await?)).await? {
             Ok(page) => page,
             Err(rejection) => {
-                let may_be_deleted = entry.is_deletion_requested.get() || entry.may_be_purged();
+                let may_be_expired = entry.first_request_time.elapsed()
+                    >= self.client.cluster.settings.node.lifecycle.retention;
+                let may_be_deleted =
+                    may_be_expired || entry.is_deletion_requested.get() || entry.may_be_purged();
                 let is_explained = match rejection {
                     Rejection::NotFound => may_be_deleted || !was_created,
                     Rejection::SoftDeleted => may_be_deleted,
