@@ -5,7 +5,18 @@ use tailwater_types::{LogPosition, Payload, codec};
 
 use crate::group::{Context, Group};
 
+/// A follower lets its log grow to this size before it applies the entries.
+const FOLLOWER_BATCH_BYTES: usize = 16 << 10;
+
 impl Group {
+    /// Nobody waits for a follower's state, so it applies in batches, at the latest on the leader's
+    /// next heartbeat. A batch takes each stream's CPU cache misses once instead of for every append.
+    pub(crate) fn can_defer_apply(&self) -> bool {
+        self.is_receiving_entries
+            && !self.replica.is_leader()
+            && self.replica.get_log().get_byte_count() < FOLLOWER_BATCH_BYTES
+    }
+
     /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
         for _ in 0..max_entry_count {

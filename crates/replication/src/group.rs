@@ -136,6 +136,8 @@ pub(crate) struct Group {
     pub(crate) repair: Option<Box<Repair>>,
     /// Whether the group is in the shard's list for the next flush.
     pub(crate) is_ready: bool,
+    /// Whether the leader's last append had entries. Its next heartbeat has none.
+    pub(crate) is_receiving_entries: bool,
     /// Whether the next checkpoint must include the group.
     pub(crate) is_changed: bool,
 }
@@ -166,6 +168,7 @@ impl Group {
             snapshot_source: None,
             repair: None,
             is_ready: false,
+            is_receiving_entries: false,
             is_changed: false,
         }
     }

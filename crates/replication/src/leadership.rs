@@ -107,6 +107,7 @@ impl Group {
                 if context.is_backlogged || (context.is_overloaded && is_apply_behind) {
                     entries.clear();
                 }
+                self.is_receiving_entries = !entries.is_empty();
                 self.timers = Timers { deadline: now + GROUP_TIMEOUT, ..Timers::new(now) };
             }
             RaftBody::SnapshotRequired { index } if is_current => {

@@ -264,7 +264,8 @@ impl Shard {
         group.is_ready = false;
         let last_index = group.replica.get_log().get_last().index;
         let mut has_more_work = false;
-        if group.replacement.is_none() {
+        let has_spare_memory = self.log_bytes < context.config.log_cache_bytes / 4 && !context.is_overloaded;
+        if group.replacement.is_none() && !(has_spare_memory && group.can_defer_apply()) {
             has_more_work = group.apply_entries(max_entry_count, context);
             group.serve_reads(context);
             group.serve_queries(context);
