@@ -44,6 +44,8 @@ pub struct Cluster {
     pub network: Arc<Network>,
     /// `None` while a node is down.
     pub nodes: Vec<Option<Process>>,
+    /// The `node.id` of each node. A replacement has the index and the ports of its predecessor.
+    pub node_ids: Vec<u32>,
     pub object_store: Option<Process>,
     /// A node whose files were damaged, and which may therefore exit with an error.
     pub damaged_node: Option<usize>,
@@ -56,6 +58,7 @@ impl Cluster {
         let mut cluster = Self {
             network: Network::new(runtime),
             nodes: (0..config.node_count).map(|_| None).collect(),
+            node_ids: (1..=config.node_count as u32).collect(),
             object_store: None,
             damaged_node: None,
             ended_peak_memory_bytes: 0,
@@ -101,7 +104,6 @@ impl Cluster {
         format!("http://127.0.0.1:{}", self.ports.get_first_port())
     }
 
-    /// Nodes are named by index, which is also their `node.id` less one.
     pub fn get_data_directory(&self, node: usize) -> PathBuf {
         self.config.directory.join(format!("node-{node}"))
     }
@@ -118,12 +120,22 @@ impl Cluster {
         Ok(())
     }
 
+    /// Repeats a membership command until a node accepts it.
+    pub fn change_membership(&mut self, arguments: &[&str]) -> anyhow::Result<()> {
+        let (mut nodes, mut result) = ((0..self.nodes.len()).cycle(), Ok(()));
+        let wait_result = self.wait_until("a membership change is accepted", |cluster| {
+            result = cluster.run_cluster_command(nodes.next().expect("cycle is endless"), arguments);
+            result.is_ok()
+        });
+        wait_result.with_context(|| format!("the last result is {result:?}"))
+    }
+
     pub fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
         let seeds: Vec<_> =
             (0..self.nodes.len()).map(|seed| self.get_address(seed, NodePort::PeerProxy)).collect();
         let data_directory = self.get_data_directory(node);
         let node_settings = [
-            format!("node.id={}", node + 1),
+            format!("node.id={}", self.node_ids[node]),
             format!("node.data_dir={}", data_directory.display()),
             format!("http.listen={}", self.get_address(node, NodePort::Http)),
             format!("peer.listen={}", self.get_address(node, NodePort::Peer)),
@@ -267,6 +279,19 @@ impl Cluster {
                 .with_context(|| format!("node {node} reports {}", json!(self.get_status(node))))?;
         }
         Ok(())
+    }
+
+    /// Waits until the members are the running nodes, and each group has all its replicas.
+    pub fn wait_until_replicated(&mut self) -> anyhow::Result<()> {
+        self.wait_until_ready()?;
+        let is_replicated = |cluster: &Self| {
+            cluster.get_status(0).is_some_and(|status| {
+                let member_count = status["nodes"].as_array().map_or(0, Vec::len);
+                status["groups_under_replicated"] == 0 && member_count == cluster.nodes.len()
+            })
+        };
+        self.wait_until("every group has all its replicas", is_replicated)
+            .with_context(|| format!("node 0 reports {}", json!(self.get_status(0))))
     }
 
     pub fn get_status(&self, node: usize) -> Option<Value> {

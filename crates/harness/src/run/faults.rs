@@ -57,11 +57,15 @@ pub enum Fault {
     StoreCut,
     /// SIGKILL to the object store
     StoreKill,
+    /// A spare node is drained, or the drained one is undrained. Later faults hit the moves
+    Drain,
+    /// A node is lost for good and removed, and an empty node with a new ID joins
+    Replace,
 }
 
 impl Fault {
     fn is_data_loss(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::StaleQuorum | Self::Damage)
+        matches!(self, Self::Wipe | Self::Rollback | Self::StaleQuorum | Self::Damage | Self::Replace)
     }
 }
 
@@ -71,11 +75,18 @@ pub struct FaultInjector<'a> {
     rng: StdRng,
     /// The rest of a shuffled list of the faults, so that a short run has each of them.
     pending_faults: Vec<Fault>,
+    drained_node_id: Option<u32>,
 }
 
 impl<'a> FaultInjector<'a> {
     pub fn new(cluster: &'a mut Cluster, history: &'a HistoryWriter, seed: u64) -> Self {
-        Self { cluster, history, rng: StdRng::seed_from_u64(seed), pending_faults: Vec::new() }
+        Self {
+            cluster,
+            history,
+            rng: StdRng::seed_from_u64(seed),
+            pending_faults: Vec::new(),
+            drained_node_id: None,
+        }
     }
 
     /// Injects one or two of `faults`, leaves them in force for a while, and heals them.
@@ -85,14 +96,18 @@ impl<'a> FaultInjector<'a> {
             self.pending_faults.shuffle(&mut self.rng);
         }
         let fault = self.pending_faults.pop().context("no fault is selected")?;
-        if fault.is_data_loss() || self.rng.random_bool(0.5) {
+        if fault.is_data_loss() {
+            self.cluster.wait_until_replicated()?;
+        } else if self.rng.random_bool(0.5) {
             self.cluster.wait_until_ready()?;
         }
         self.sleep_milliseconds(0..1_000);
         let node = self.draw_node(None);
         self.inject_fault(fault, node)?;
         let second_fault = *faults.choose(&mut self.rng).expect("faults is not empty");
-        if !second_fault.is_data_loss() && self.rng.random_bool(0.4) {
+        let is_membership_change = matches!(fault, Fault::Drain | Fault::Replace);
+        let can_be_second = !second_fault.is_data_loss() && second_fault != Fault::Drain;
+        if can_be_second && (is_membership_change || self.rng.random_bool(0.4)) {
             self.sleep_milliseconds(0..1_500);
             let node = self.draw_node(None);
             self.inject_fault(second_fault, node)?;
@@ -162,6 +177,8 @@ impl<'a> FaultInjector<'a> {
             Fault::StoreErrors => self.inject_store_errors()?,
             Fault::StoreCut => network.set_two_way_fault(host, Host::ObjectStore, LinkFault::Hold),
             Fault::StoreKill => self.cluster.object_store = None,
+            Fault::Drain => self.toggle_drain(node)?,
+            Fault::Replace => self.replace_node(node)?,
         }
         Ok(())
     }
@@ -257,6 +274,29 @@ impl<'a> FaultInjector<'a> {
         self.sleep_milliseconds(0..2_000);
         let other_node = self.draw_node(Some(node));
         self.inject_fault(Fault::Kill, other_node)
+    }
+
+    fn toggle_drain(&mut self, node: usize) -> anyhow::Result<()> {
+        if let Some(id) = self.drained_node_id.take() {
+            self.history.write_note(format!("undrain node.id {id}"));
+            self.cluster.change_membership(&["undrain", &id.to_string()])?;
+        } else if self.cluster.nodes.len() > usize::from(self.cluster.config.replica_count) {
+            self.cluster.wait_until_replicated()?;
+            let id = *self.drained_node_id.insert(self.cluster.node_ids[node]);
+            self.cluster.change_membership(&["drain", "--no-wait", &id.to_string()])?;
+        }
+        Ok(())
+    }
+
+    fn replace_node(&mut self, node: usize) -> anyhow::Result<()> {
+        let new_id = self.cluster.node_ids.iter().max().expect("there are nodes") + 1;
+        let old_id = std::mem::replace(&mut self.cluster.node_ids[node], new_id);
+        self.history.write_note(format!("node.id {new_id} replaces node.id {old_id}"));
+        self.drained_node_id.take_if(|id| *id == old_id);
+        self.cluster.wipe_node(node)?;
+        self.cluster.remove_marker(node);
+        self.cluster.start_node(node)?;
+        self.cluster.change_membership(&["remove", "--no-wait", &old_id.to_string()])
     }
 
     fn inject_store_errors(&mut self) -> anyhow::Result<()> {

@@ -9,7 +9,7 @@ mod process;
 mod scenarios;
 
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use tokio::runtime::Handle;
@@ -104,16 +104,36 @@ fn run_cluster(
     drop(stop_sender);
     runtime.block_on(recording)??;
     scenario_result.and(heal_result)?;
-    check_final_state(&mut cluster)
+    check_final_state(&mut cluster)?;
+    if options.scenario.has_frequent_collection() { check_orphans(&mut cluster) } else { Ok(()) }
+}
+
+/// Lets every stream expire. An object that is still in the bucket afterwards is an orphan.
+fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
+    cluster.config.settings.push("streams.retention=1s".into());
+    (0..cluster.nodes.len()).for_each(|node| cluster.kill_node(node));
+    cluster.heal_faults()?;
+    let start_time = Instant::now();
+    let is_empty =
+        |cluster: &Cluster| cluster.get_store_stats().is_some_and(|stats| stats["object_count"] == 0);
+    cluster.wait_until("the bucket is empty", is_empty).with_context(|| {
+        format!("the object store reports {}", cluster.get_store_stats().unwrap_or_default())
+    })?;
+    println!("The bucket was empty {:.1?} after streams.retention became 1s", start_time.elapsed());
+    Ok(())
 }
 
 /// Checks what no history shows: recovery without an operator, and memory.
 fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
-    cluster.wait_until_ready()?;
+    cluster.wait_until_replicated()?;
     cluster.check_processes()?;
     let budget_bytes = cluster.get_metric(0, "memory_budget_bytes").context("no memory budget metric")?;
     let peak_bytes = cluster.get_peak_memory_bytes();
     println!("Peak resident memory: {} MiB of {} MiB", peak_bytes >> 20, budget_bytes >> 20);
+    for name in ["cold_reads", "merges", "erased_objects", "deleted_objects", "deleted_orphans"] {
+        let count = cluster.sum_metric(&format!("tiering_{name}_total")).unwrap_or(0);
+        println!("{count:>10} {name} since the nodes last started");
+    }
     println!("Object store: {}", cluster.get_store_stats().unwrap_or_default());
     ensure!(
         peak_bytes <= budget_bytes,

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, ensure};
 use clap::ValueEnum;
 use serde_json::json;
+use tailwater_testkit::send_request;
 
 use super::RunOptions;
 use super::bench::{Bench, summarize_report};
@@ -16,6 +17,7 @@ use super::network::{Host, LinkFault};
 use crate::record::Recorder;
 
 const MIB: u64 = 1 << 20;
+const HOT_BYTES: &[u8] = b"written during the stall";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
 pub enum Scenario {
@@ -36,6 +38,11 @@ impl Scenario {
         if self == Self::Random { 48 } else { 3_072 }
     }
 
+    /// Whether garbage collection is frequent enough to empty the bucket at the end.
+    pub fn has_frequent_collection(self) -> bool {
+        matches!(self, Self::Random | Self::UploadFailover)
+    }
+
     pub fn list_settings(self) -> Vec<&'static str> {
         // Without rotation, an SSE response that stops delivering never reaches the closure.
         let common = ["node.threads=2", "node.memory_budget=1GiB", "http.sse_rotation_interval=0s"];
@@ -45,11 +52,12 @@ impl Scenario {
             "tiering.compaction_interval=2s",
             "tiering.gc_grace=0s",
             "tiering.gc_interval=2s",
+            "streams.erasure_deadline=30s",
         ];
         let slower_intervals =
             ["tiering.flush_interval=3s", "tiering.compaction_interval=10s", "tiering.gc_interval=10s"];
         match self {
-            Self::Random => [&common[..], &eager_tiering].concat(),
+            Self::Random => [&common[..], &eager_tiering, &["cluster.repair_timeout=10s"]].concat(),
             Self::UploadFailover => [&common[..], &eager_tiering, &slower_intervals].concat(),
             Self::StoreStall => [
                 &common[..],
@@ -137,17 +145,29 @@ impl ScenarioRun<'_> {
 
         history.write_note("the object store stalls, and node 2 lags");
         self.injector.cluster.set_store_faults(&json!({"stall": true}))?;
-        for sender in [0, 1] {
-            let fault = LinkFault::Delay(Duration::from_millis(200));
-            self.injector.cluster.network.set_fault(Host::Node(sender), Host::Node(2), fault);
+        let hot_stream_path = "/v1/stream/harness/hot";
+        send_request("PUT", &(self.injector.cluster.get_url(0) + hot_stream_path), &[], HOT_BYTES)?;
+        let network = self.injector.cluster.network.clone();
+        for peer in [0, 1] {
+            network.set_two_way_fault(
+                Host::Node(peer),
+                Host::Node(2),
+                LinkFault::Delay(Duration::from_secs(1)),
+            );
         }
         let start_time = Instant::now();
         let has_refusals = || self.recorder.hot_budget_refusal_count.load(Ordering::Relaxed) > 0;
         // A slow machine needs longer to fill the budget.
         while start_time.elapsed() < duration || (!has_refusals() && start_time.elapsed() < 10 * duration) {
             sleep((duration / 20).max(Duration::from_secs(2)));
+            // The node must catch up without the object store.
+            network.heal_links(|_, _| start_time.elapsed() > duration * 2 / 3);
             self.injector.cluster.check_processes()?;
             self.record_resource_use();
+            let url =
+                format!("{}{hot_stream_path}?offset=-1&live=long-poll", self.injector.cluster.get_url(1));
+            let response = send_request("GET", &url, &[], &[])?;
+            ensure!(response.body == HOT_BYTES, "a hot read during the stall got {response:?}");
         }
         ensure!(has_refusals(), "no append was refused: raise --rate, or lower storage.hot_budget");
         let cluster = &mut *self.injector.cluster;
