@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 pub const HISTORY_VERSION: u32 = 1;
+/// The number of a fork is that of its source plus this.
+pub const FORK_NUMBER_BASE: u64 = 1_000_000_000;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -57,14 +59,35 @@ pub struct Operation {
     pub response: Response,
 }
 
+impl Operation {
+    /// Whether the response says that the stream is absent. A deleted stream that has forks answers 410.
+    pub fn is_stream_absent(&self) -> bool {
+        let Response { status, code, .. } = &self.response;
+        *status == 404 || (*status == 410 && (code == "stream_soft_deleted" || self.request == Request::Head))
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
-    Create { ttl_seconds: Option<u64> },
-    Append { payload: Option<Payload>, producer: Option<ProducerTuple>, closes: bool },
+    Create {
+        ttl_seconds: Option<u64>,
+    },
+    Append {
+        payload: Option<Payload>,
+        producer: Option<ProducerTuple>,
+        closes: bool,
+    },
     Delete,
     Head,
-    Read { cursor: Cursor, mode: ReadMode },
+    /// Creates this stream from the bytes of its source before `offset`.
+    Fork {
+        offset: Offset,
+    },
+    Read {
+        cursor: Cursor,
+        mode: ReadMode,
+    },
 }
 
 /// Identifies an append's bytes within a stream; see [`crate::payload`].
@@ -149,6 +172,8 @@ pub struct Response {
     pub is_up_to_date: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_closed: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_batch_item: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub body: Option<BodySummary>,
     #[serde(skip_serializing_if = "Vec::is_empty")]

@@ -18,7 +18,7 @@ pub fn check_durability(incarnation: &Incarnation, report: &mut Report) {
 
 /// The content is a sequence of whole payloads that were sent, without gaps or overlaps.
 pub fn check_dense_offsets(model: &StreamModel, incarnation: &Incarnation, report: &mut Report) {
-    let mut previous_end = 0;
+    let mut previous_end = model.inherited_bytes.len() as u64;
     for (&start, id) in &incarnation.layout {
         let write = model.writes.get(id);
         let is_adjacent =

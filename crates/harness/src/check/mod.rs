@@ -5,6 +5,7 @@
 //! and with the responses that ended before its request started.
 
 mod content;
+mod forks;
 mod model;
 mod order;
 mod producers;
@@ -21,7 +22,9 @@ use anyhow::{bail, ensure};
 
 use self::model::StreamModel;
 use self::report::{Promise, Report};
-use crate::history::{Entry, HISTORY_VERSION, HistoryWriter, Operation, ReadMode, Request, read_entries};
+use crate::history::{
+    Entry, FORK_NUMBER_BASE, HISTORY_VERSION, HistoryWriter, Operation, ReadMode, Request, read_entries,
+};
 
 /// A history is split by stream into partitions of about this compressed size, which bounds memory.
 const PARTITION_BYTES: u64 = 16 << 20;
@@ -58,7 +61,7 @@ fn build_report(path: &Path, partition_bytes: u64) -> anyhow::Result<Report> {
     for entry in entries {
         match entry? {
             ref entry @ Entry::Operation(Operation { stream, .. }) => {
-                writers[(stream % partition_count) as usize].write_entry(entry);
+                writers[(stream % FORK_NUMBER_BASE % partition_count) as usize].write_entry(entry);
             }
             Entry::Unreachable { node, start_us, end_us } => {
                 facts.unreachable_times.entry(node).or_default().push(start_us..end_us);
@@ -84,46 +87,66 @@ fn check_partition(path: &Path, facts: &RunFacts, report: &mut Report) -> anyhow
             streams.entry(operation.stream).or_default().push(operation);
         }
     }
-    streams.into_iter().for_each(|(stream, operations)| check_stream(facts, stream, operations, report));
+    let mut forks = streams.split_off(&FORK_NUMBER_BASE);
+    for (stream, operations) in streams {
+        check_family(facts, (stream, operations), forks.remove(&(FORK_NUMBER_BASE + stream)), report);
+    }
     Ok(())
 }
 
-fn check_stream(facts: &RunFacts, stream: u64, mut operations: Vec<Operation>, report: &mut Report) {
+/// Checks a stream, and its fork if it has one.
+fn check_family(
+    facts: &RunFacts,
+    (stream, mut operations): (u64, Vec<Operation>),
+    fork_operations: Option<Vec<Operation>>,
+    report: &mut Report,
+) {
     operations.sort_by_key(|operation| operation.start_us);
-    report.current_stream = stream;
+    let source = StreamModel::new(facts.run_id, stream, &operations, Vec::new());
+    check_stream(facts, &source, report);
+    let Some(mut operations) = fork_operations else { return };
+    operations.sort_by_key(|operation| operation.start_us);
+    report.current_stream = FORK_NUMBER_BASE + stream;
+    let inherited_bytes = forks::check_fork_creation(&source, &operations, report);
+    forks::merge_incarnations(&mut operations, inherited_bytes.len() as u64);
+    let fork = StreamModel::new(facts.run_id, report.current_stream, &operations, inherited_bytes);
+    check_stream(facts, &fork, report);
+}
+
+fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
+    report.current_stream = model.stream;
     report.stream_count += 1;
-    report.operation_count += operations.len() as u64;
-    for operation in &operations {
+    report.operation_count += model.operations.len() as u64;
+    for operation in model.operations {
         responses::check_response(operation, report);
         let unreachable_times = facts.unreachable_times.get(&operation.node).map_or(&[][..], Vec::as_slice);
         responses::check_answer_time(operation, unreachable_times, report);
     }
-    let model = StreamModel::new(facts.run_id, stream, &operations);
     for (&number, incarnation) in &model.incarnations {
         content::check_durability(incarnation, report);
-        content::check_dense_offsets(&model, incarnation, report);
-        content::check_refusals(&model, incarnation, report);
-        content::check_returned_bytes(&model, number, incarnation, report);
+        content::check_dense_offsets(model, incarnation, report);
+        content::check_refusals(model, incarnation, report);
+        content::check_returned_bytes(model, number, incarnation, report);
         producers::check_retries(incarnation, report);
-        producers::check_producer_order(&model, incarnation, report);
+        producers::check_producer_order(model, incarnation, report);
         order::check_read_after_acknowledgement(incarnation, report);
-        order::check_append_order(&model, incarnation, report);
-        order::check_closure(&model, incarnation, report);
+        order::check_append_order(model, incarnation, report);
+        order::check_closure(model, incarnation, report);
         responses::measure_tail_delay(incarnation, report);
     }
-    producers::check_single_copies(&model, report);
-    producers::check_producer_refusals(&model, report);
-    order::check_offset_refusals(&model, report);
-    order::check_lifetime(&model, report);
-    responses::measure_write_pause(&model, report);
-    check_recovery(facts, &model, report);
+    producers::check_single_copies(model, report);
+    producers::check_producer_refusals(model, report);
+    order::check_offset_refusals(model, report);
+    order::check_lifetime(model, report);
+    responses::measure_write_pause(model, report);
+    check_recovery(facts, model, report);
 }
 
 /// Once the faults stop, every writer finishes, every tail reaches the closure, and the stream reads back.
 fn check_recovery(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
-    let is_read_back = model.operations.iter().any(|Operation { request, response, .. }| {
+    let is_read_back = model.operations.iter().any(|operation @ Operation { request, response, .. }| {
         matches!(request, Request::Read { mode: ReadMode::ReadBack, .. })
-            && (response.is_up_to_date || response.is_closed || response.status == 404)
+            && (response.is_up_to_date || response.is_closed || operation.is_stream_absent())
     });
     report.check(
         Promise::Recovery,

@@ -111,14 +111,22 @@ pub struct StreamModel<'a> {
     pub stream: u64,
     /// Sorted by `start_us`.
     pub operations: &'a [Operation],
+    /// The bytes that a fork has from its source.
+    pub inherited_bytes: Vec<u8>,
     pub writes: HashMap<u32, Write<'a>>,
     pub incarnations: BTreeMap<u64, Incarnation<'a>>,
 }
 
 impl<'a> StreamModel<'a> {
-    pub fn new(run_id: u64, stream: u64, operations: &'a [Operation]) -> Self {
-        let mut model =
-            Self { run_id, stream, operations, writes: HashMap::new(), incarnations: BTreeMap::new() };
+    pub fn new(run_id: u64, stream: u64, operations: &'a [Operation], inherited_bytes: Vec<u8>) -> Self {
+        let mut model = Self {
+            run_id,
+            stream,
+            operations,
+            inherited_bytes,
+            writes: HashMap::new(),
+            incarnations: BTreeMap::new(),
+        };
         for operation in operations {
             model.add_write(operation);
             for observation in list_observations(operation) {
@@ -126,7 +134,10 @@ impl<'a> StreamModel<'a> {
                 incarnation.observations.push(observation);
             }
         }
-        model.incarnations.values_mut().for_each(Incarnation::build_layout);
+        for incarnation in model.incarnations.values_mut() {
+            incarnation.build_layout();
+            incarnation.layout = incarnation.layout.split_off(&(model.inherited_bytes.len() as u64));
+        }
         model
     }
 
@@ -154,7 +165,7 @@ impl<'a> StreamModel<'a> {
     }
 
     pub fn build_content(&self, incarnation: &Incarnation) -> Content {
-        let mut runs: Vec<(u64, Vec<u8>)> = Vec::new();
+        let mut runs = vec![(0, self.inherited_bytes.clone())];
         for (start, write) in self.list_stored_writes(incarnation) {
             let bytes = build_payload_bytes(self.run_id, self.stream, write.payload);
             match runs.last_mut() {

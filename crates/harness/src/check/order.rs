@@ -70,7 +70,7 @@ pub fn check_closure(model: &StreamModel, incarnation: &Incarnation, report: &mu
 
 impl<'a> StreamModel<'a> {
     /// Returns the requests that may remove an incarnation: deletions, and creations with a TTL.
-    fn list_removal_attempts(&self) -> impl Iterator<Item = &'a Operation> + use<'a> {
+    pub fn list_removal_attempts(&self) -> impl Iterator<Item = &'a Operation> + use<'a> {
         self.operations.iter().filter(|operation| {
             matches!(operation.request, Request::Delete | Request::Create { ttl_seconds: Some(_) })
                 && !operation.response.is_refusal()
@@ -87,7 +87,9 @@ pub fn check_lifetime(model: &StreamModel, report: &mut Report) {
     let mut endings: Vec<(&Operation, u64)> = Vec::new();
     for operation in model.operations {
         let number = match (operation.request, operation.response.status) {
-            (_, 404) | (Request::Delete, 204) => seen.get_value_before(operation.start_us),
+            (Request::Fork { .. }, _) => None,
+            _ if operation.is_stream_absent() => seen.get_value_before(operation.start_us),
+            (Request::Delete, 204) => seen.get_value_before(operation.start_us),
             (Request::Read { cursor, .. }, 410) => cursor.get_incarnation(),
             _ => None,
         };
@@ -95,6 +97,7 @@ pub fn check_lifetime(model: &StreamModel, report: &mut Report) {
     }
     endings.extend(observations().map(|item| (item.operation, item.offset.incarnation.saturating_sub(1))));
     check_ending_causes(model, &endings, report);
+    check_creation_causes(model, report);
 
     let ended = Watermark::new(endings.iter().map(|ending| (ending.0.end_us, *ending)), |ending| ending.1);
     for observation in observations() {
@@ -105,6 +108,20 @@ pub fn check_lifetime(model: &StreamModel, report: &mut Report) {
             ("an incarnation returned after it had ended".into(), vec![earlier, observation.operation])
         });
     }
+}
+
+/// Each incarnation has a request of its own that was not refused.
+fn check_creation_causes(model: &StreamModel, report: &mut Report) {
+    let is_creation =
+        |item: &&Operation| matches!(item.request, Request::Create { .. } | Request::Fork { .. });
+    let attempts = model.operations.iter().filter(is_creation);
+    let cause_count = attempts.clone().filter(|attempt| !attempt.response.is_refusal()).count();
+    report.check(Promise::RefusalStoresNothing, cause_count >= model.incarnations.len(), || {
+        (
+            format!("{cause_count} requests created {} incarnations", model.incarnations.len()),
+            attempts.collect(),
+        )
+    });
 }
 
 /// A DELETE without an answer can take effect at any later time, so causes are counted, not matched.
@@ -143,7 +160,7 @@ fn find_last_renewal(incarnation: &Incarnation) -> Option<u64> {
     let renewals = operations.filter(|operation| match operation.request {
         Request::Create { .. } => operation.response.status == 201,
         Request::Append { .. } | Request::Read { .. } => operation.response.is_success(),
-        Request::Head | Request::Delete => false,
+        Request::Head | Request::Delete | Request::Fork { .. } => false,
     });
     renewals.map(|operation| operation.start_us).max()
 }

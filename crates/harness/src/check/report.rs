@@ -23,6 +23,7 @@ pub enum Promise {
     RefusalStoresNothing,
     Closure,
     Lifetime,
+    Forks,
     NoEarlyExpiry,
     BoundedAnswerTime,
     DocumentedResponses,

@@ -17,12 +17,17 @@ pub fn check_response(operation: &Operation, report: &mut Report) {
     let Response { status, code, .. } = response;
     let is_documented = match (request, *status, code.as_str()) {
         (_, 0 | 503, _) | (Request::Delete, 204, _) => true,
-        (Request::Head, 404, _) | (Request::Read { mode: ReadMode::Sse { .. }, .. }, 200, _) => true,
-        (Request::Create { .. }, 200 | 201, _)
+        (Request::Head, 404 | 410, _) | (Request::Read { mode: ReadMode::Sse { .. }, .. }, 200, _) => true,
+        (Request::Create { .. } | Request::Fork { .. }, 200 | 201, _)
         | (Request::Append { .. } | Request::Read { mode: ReadMode::LongPoll, .. }, 204, _)
         | (Request::Append { producer: Some(_), .. } | Request::Read { .. } | Request::Head, 200, _)
         | (Request::Append { .. }, 409, "stream_closed") => response.next_offset.is_some(),
-        (Request::Create { .. }, 409, "configuration_mismatch")
+        (Request::Create { .. } | Request::Fork { .. }, 409, "configuration_mismatch" | "held_by_forks")
+        | (Request::Fork { .. }, 404, "stream_not_found")
+        | (Request::Fork { .. }, 410, "stream_recreated")
+        | (Request::Fork { .. }, 500, "storage_corrupt")
+        | (Request::Fork { .. }, 504, "outcome_unknown")
+        | (Request::Append { .. } | Request::Read { .. } | Request::Delete, 410, "stream_soft_deleted")
         | (Request::Create { .. } | Request::Append { .. } | Request::Delete, 504, "outcome_unknown")
         | (Request::Append { .. } | Request::Read { .. } | Request::Delete, 404, "stream_not_found")
         | (Request::Append { producer: Some(_), .. }, 403, "stale_epoch")
@@ -37,6 +42,9 @@ pub fn check_response(operation: &Operation, report: &mut Report) {
     report.check(Promise::DocumentedResponses, is_documented && response.syntax_error.is_none(), || {
         ("the response is malformed or not documented for this request".into(), vec![operation])
     });
+    if response.is_batch_item {
+        report.count_event("appends in batches");
+    }
     match status {
         0 => report.count_event("no response"),
         200..300 => {}

@@ -12,13 +12,15 @@ const SSE: ReadMode = ReadMode::Sse { is_base64: false, max_event_count: 9 };
 #[derive(Clone)]
 struct History {
     operations: Vec<Operation>,
+    fork_operations: Option<Vec<Operation>>,
     incarnation: u64,
     time_us: u64,
 }
 
 impl History {
     fn create(ttl_seconds: Option<u64>) -> Self {
-        Self { operations: Vec::new(), incarnation: 0, time_us: 0 }.add_create(ttl_seconds)
+        Self { operations: Vec::new(), fork_operations: None, incarnation: 0, time_us: 0 }
+            .add_create(ttl_seconds)
     }
 
     /// Payloads 0 and 1 are stored, by sequence numbers 0 and 1 of epoch 0.
@@ -104,7 +106,7 @@ impl History {
 
     fn build_report(&self, facts: &RunFacts) -> Report {
         let mut report = Report::default();
-        check_stream(facts, 0, self.operations.clone(), &mut report);
+        check_family(facts, (0, self.operations.clone()), self.fork_operations.clone(), &mut report);
         report
     }
 
@@ -266,6 +268,22 @@ fn detect_lost_or_resurrected_stream() {
     delete(503).add_create(None).finish(&[]).assert_violates(Promise::Lifetime);
     delete(204).add_create(None).finish_as_absent().assert_violates(Promise::Lifetime);
     delete(204).add_head(Some(2)).finish_as_absent().assert_violates(Promise::Lifetime);
+}
+
+#[test]
+fn detect_wrong_fork() {
+    let source = History::create_with_two_appends().finish(&[0, 1]);
+    let request = Request::Fork { offset: Offset { incarnation: 1, position: LENGTH } };
+    let empty_fork = History { operations: Vec::new(), ..source.clone() };
+    let add_fork = |fork: History| History { fork_operations: Some(fork.operations), ..source.clone() };
+    let fork = empty_fork.clone().add_operation(request, 201, "", Some(1));
+    add_fork(fork.clone().finish(&[0])).assert_valid();
+    add_fork(fork.clone().finish(&[1])).assert_violates(Promise::ExactReads);
+    add_fork(fork.finish(&[0, 1])).assert_violates(Promise::DenseOffsets);
+    let refused = empty_fork.clone().add_operation(request, 404, "stream_not_found", None);
+    add_fork(refused.finish_as_absent()).assert_violates(Promise::Forks);
+    add_fork(empty_fork.add_operation(request, 503, "", None).finish(&[0]))
+        .assert_violates(Promise::RefusalStoresNothing);
 }
 
 #[test]

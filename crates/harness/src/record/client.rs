@@ -12,12 +12,11 @@ use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::{Recorder, http, sse};
+use super::http::{self, REQUEST_TIMEOUT};
+use super::{Recorder, sse};
 use crate::history::{Entry, Offset, Operation, Payload, ReadMode, Request, Response};
 use crate::payload::HEADER_BYTES;
 
-/// Above the checker's limit, so that a late answer is seen as late.
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a client waits before it also tries another node. The first attempt stays open.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -127,7 +126,7 @@ impl StreamClient {
         let Recorder { history, endpoints, .. } = &*self.recorder;
         let node = self.lock_rng().random_range(0..endpoints.len());
         let start_us = history.get_time_us();
-        let result = self.exchange_messages(&endpoints[node], request).await;
+        let result = self.exchange_messages(node, request).await;
         let end_us = history.get_time_us();
         let response = result.unwrap_or_else(|error| http::describe_failure(&error));
         let offset = response.next_offset.or(response.events.last().map(|event| event.next_offset));
@@ -141,20 +140,25 @@ impl StreamClient {
         response
     }
 
-    async fn exchange_messages(&self, endpoint: &str, request: Request) -> anyhow::Result<Response> {
-        let Recorder { history, clients, run_id, .. } = &*self.recorder;
-        let client = &clients[usize::from(self.draw_bool(0.5))];
-        let http_request = http::build_request(endpoint, *run_id, self.stream, request);
-        let response = timeout(REQUEST_TIMEOUT, client.request(http_request)).await??;
-        match request {
-            Request::Read { mode: ReadMode::Sse { max_event_count, .. }, .. } if response.status() == 200 => {
-                Ok(sse::read_events(response, max_event_count, self.is_transient, history).await)
-            }
-            _ => {
-                let is_read_back = matches!(request, Request::Read { mode: ReadMode::ReadBack, .. });
-                let reading = http::read_response(request, response, is_read_back || self.is_transient);
-                timeout(REQUEST_TIMEOUT, reading).await?
+    async fn exchange_messages(&self, node: usize, request: Request) -> anyhow::Result<Response> {
+        let Recorder { history, clients, endpoints, batchers, run_id, .. } = &*self.recorder;
+        let (client, endpoint) = (&clients[usize::from(self.draw_bool(0.5))], endpoints[node].as_str());
+        let mut http_request = http::build_request(endpoint, *run_id, self.stream, request);
+        if matches!(request, Request::Append { .. }) && self.draw_bool(0.25) {
+            let name = http::get_stream_name(*run_id, self.stream);
+            match batchers[node].send_append((client, endpoint), &name, http_request).await {
+                Ok(receiver) => return Ok(receiver.await?),
+                Err(unsent_request) => http_request = unsent_request,
             }
         }
+        let response = timeout(REQUEST_TIMEOUT, client.request(http_request)).await??;
+        let lists_headers = match request {
+            Request::Read { mode: ReadMode::Sse { max_event_count, .. }, .. } if response.status() == 200 => {
+                return Ok(sse::read_events(response, max_event_count, self.is_transient, history).await);
+            }
+            Request::Read { mode, .. } => Some(mode == ReadMode::ReadBack || self.is_transient),
+            _ => None,
+        };
+        timeout(REQUEST_TIMEOUT, http::read_response(response, lists_headers)).await?
     }
 }

@@ -10,9 +10,13 @@ use hyper::body::Incoming;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde_json::Value;
 
-use crate::history::{Cursor, Offset, ReadMode, Request, Response};
+use crate::history::{Cursor, FORK_NUMBER_BASE, Offset, ReadMode, Request, Response};
 use crate::payload::{build_payload_bytes, summarize_body};
+
+/// Above the checker's limit, so that a late answer is seen as late.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub type HttpClient = Client<HttpConnector, Full<Bytes>>;
 pub type HttpRequest = http::Request<Full<Bytes>>;
@@ -52,6 +56,12 @@ pub fn build_request(endpoint: &str, run_id: u64, stream: u64, request: Request)
             }
             body = payload.map_or(body, |payload| build_payload_bytes(run_id, stream, payload));
             Method::POST
+        }
+        Request::Fork { offset } => {
+            let source_name = get_stream_name(run_id, stream - FORK_NUMBER_BASE);
+            headers.push(("stream-forked-from", format!("/v1/stream/{source_name}")));
+            headers.push(("stream-fork-offset", format_offset(offset)));
+            Method::PUT
         }
         Request::Delete => Method::DELETE,
         Request::Head => Method::HEAD,
@@ -99,34 +109,39 @@ pub fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name)?.to_str().ok()
 }
 
-/// Reads any response but a successful SSE response.
-pub async fn read_response(
-    request: Request,
-    response: http::Response<Incoming>,
-    lists_headers: bool,
-) -> anyhow::Result<Response> {
-    let (parts, body) = response.into_parts();
-    let bytes = body.collect().await?.to_bytes();
+/// Interprets the head of a response or of a batch result. `problem` is its error body.
+pub fn parse_head<'a>(status: u16, get_value: impl Fn(&str) -> Option<&'a str>, problem: &Value) -> Response {
     let mut response = Response {
-        status: parts.status.as_u16(),
-        is_up_to_date: get_header(&parts.headers, "stream-up-to-date") == Some("true"),
-        is_closed: get_header(&parts.headers, "stream-closed") == Some("true"),
+        status,
+        code: problem["code"].as_str().unwrap_or_default().into(),
+        is_up_to_date: get_value("stream-up-to-date") == Some("true"),
+        is_closed: get_value("stream-closed") == Some("true"),
         ..Response::default()
     };
-    match get_header(&parts.headers, "stream-next-offset").map(parse_offset).transpose() {
+    match get_value("stream-next-offset").map(parse_offset).transpose() {
         Ok(offset) => response.next_offset = offset,
         Err(error) => response.syntax_error = Some(error.to_string()),
     }
-    if response.status == 503 && !parts.headers.contains_key("retry-after") {
+    if status == 503 && get_value("retry-after").is_none() {
         response.syntax_error = Some("503 without Retry-After".into());
     }
-    if !response.is_success() {
-        let problem: serde_json::Value = serde_json::from_slice(&bytes).unwrap_or_default();
-        response.code = problem["code"].as_str().unwrap_or_default().into();
-    } else if matches!(request, Request::Read { .. }) {
-        response.body = Some(summarize_body(&bytes, lists_headers));
-    }
-    Ok(response)
+    response
+}
+
+/// Reads any response but a successful SSE response. `lists_headers` is absent unless it answers a read.
+pub async fn read_response(
+    response: http::Response<Incoming>,
+    lists_headers: Option<bool>,
+) -> anyhow::Result<Response> {
+    let (parts, body) = response.into_parts();
+    let (bytes, is_success) = (body.collect().await?.to_bytes(), parts.status.is_success());
+    let problem = if is_success { Value::Null } else { serde_json::from_slice(&bytes).unwrap_or_default() };
+    let body =
+        lists_headers.filter(|_| is_success).map(|lists_headers| summarize_body(&bytes, lists_headers));
+    Ok(Response {
+        body,
+        ..parse_head(parts.status.as_u16(), |name| get_header(&parts.headers, name), &problem)
+    })
 }
 
 /// Describes an attempt that got no complete response. No fault explains a breach of HTTP itself.

@@ -11,7 +11,7 @@ use super::Recorder;
 use super::client::StreamClient;
 use super::readers::{draw_probe, read_back_stream, run_probes, run_tail};
 use super::writers::{close_stream, run_plain_writer, run_producer};
-use crate::history::Request;
+use crate::history::{FORK_NUMBER_BASE, Offset, Request};
 
 const CREATE_REQUEST: Request = Request::Create { ttl_seconds: None };
 const KEPT_REQUEST_COUNT: usize = 3;
@@ -24,25 +24,53 @@ pub struct FinishedStream {
     acknowledged_requests: Vec<Request>,
 }
 
+impl FinishedStream {
+    fn new(client: Arc<StreamClient>, acknowledged_requests: &[Request]) -> Self {
+        let sample = acknowledged_requests.choose_multiple(&mut *client.lock_rng(), KEPT_REQUEST_COUNT);
+        Self { acknowledged_requests: sample.copied().collect(), client }
+    }
+}
+
 /// Runs the lifecycle that belongs to `slot_index`, so that every kind is active at all times.
-pub async fn run_lifecycle(recorder: &Arc<Recorder>, slot_index: usize, stream: u64) -> FinishedStream {
+pub async fn run_lifecycle(recorder: &Arc<Recorder>, slot_index: usize, stream: u64) -> Vec<FinishedStream> {
     let kind_index = slot_index % 8;
     let client = StreamClient::new(recorder.clone(), stream, matches!(kind_index, 1 | 2));
-    let mut acknowledged_requests = Vec::new();
+    let (mut acknowledged_requests, mut fork) = (Vec::new(), None);
+    let run_new_log = async |producer_count, append_counts| {
+        client.send_with_retries(CREATE_REQUEST).await;
+        let requests = run_log(&client, producer_count, client.draw_number(append_counts)).await;
+        // Deleted streams give compaction and garbage collection work next to live bytes.
+        if client.draw_bool(0.25) {
+            read_back_stream(&client).await;
+            client.send_with_retries(Request::Delete).await;
+        }
+        requests
+    };
     match kind_index {
         1 => run_recreated_stream(&client).await,
         2 => run_expiring_stream(&client).await,
-        3 => acknowledged_requests = run_log(&client, 10, client.draw_number(20..=200)).await,
-        4 => acknowledged_requests = run_log(&client, 1, client.draw_number(1_000..=10_000)).await,
-        _ => acknowledged_requests = run_log(&client, 1, client.draw_number(5..=200)).await,
+        3 => acknowledged_requests = run_new_log(10, 20..=200).await,
+        4 => acknowledged_requests = run_new_log(1, 1_000..=10_000).await,
+        5 => (acknowledged_requests, fork) = tokio::join!(run_new_log(1, 5..=100), run_fork(&client)),
+        _ => acknowledged_requests = run_new_log(1, 5..=200).await,
     }
-    let sample = acknowledged_requests.choose_multiple(&mut *client.lock_rng(), KEPT_REQUEST_COUNT);
-    FinishedStream { acknowledged_requests: sample.copied().collect(), client }
+    [FinishedStream::new(client, &acknowledged_requests)].into_iter().chain(fork).collect()
+}
+
+/// Forks `source` at any byte, while it is written, tiered or deleted, and then uses the fork as a log.
+async fn run_fork(source: &Arc<StreamClient>) -> Option<FinishedStream> {
+    source.sleep_intervals(50.0).await;
+    let tail = source.get_greatest_offset()?;
+    let offset = Offset { position: source.draw_number(0..=tail.position), ..tail };
+    let client = StreamClient::new(source.recorder.clone(), FORK_NUMBER_BASE + source.stream, false);
+    let is_created = client.send_with_retries(Request::Fork { offset }).await.is_success();
+    let requests =
+        if is_created { run_log(&client, 1, client.draw_number(1..=30)).await } else { Vec::new() };
+    Some(FinishedStream::new(client, &requests))
 }
 
 /// Producers, a plain writer, tails and probes on one stream. The closure may race with the writers.
 async fn run_log(client: &Arc<StreamClient>, producer_count: u32, append_count: u64) -> Vec<Request> {
-    client.send_with_retries(CREATE_REQUEST).await;
     let write_and_close = async {
         let producers = (1..producer_count).map(|id| run_producer(client, id, append_count));
         let first_producer = async {
@@ -56,13 +84,7 @@ async fn run_log(client: &Arc<StreamClient>, producer_count: u32, append_count: 
         [requests, other_requests.concat()].concat()
     };
     let write_and_tail = async { tokio::join!(write_and_close, run_tail(client), run_tail(client)).0 };
-    let requests = run_with_probes(client, write_and_tail).await;
-    // Deleted streams give compaction and garbage collection work next to live bytes.
-    if client.draw_bool(0.25) {
-        read_back_stream(client).await;
-        client.send_with_retries(Request::Delete).await;
-    }
-    requests
+    run_with_probes(client, write_and_tail).await
 }
 
 /// Deletes and re-creates one name under a writer and readers.

@@ -1,5 +1,6 @@
 //! Concurrent black-box clients that write a history.
 
+mod batch;
 mod client;
 mod http;
 mod lifecycles;
@@ -58,6 +59,8 @@ pub struct Recorder {
     run_id: u64,
     /// HTTP/1.1 and HTTP/2.
     clients: [http::HttpClient; 2],
+    /// One for each endpoint.
+    batchers: Vec<Arc<batch::Batcher>>,
     attempt_permits: Arc<Semaphore>,
     is_stopping: AtomicBool,
     next_stream: AtomicU64,
@@ -78,6 +81,7 @@ impl Recorder {
         let version = HISTORY_VERSION;
         history.write_entry(&Entry::Start { version, run_id, unix_time_ms, endpoints: endpoints.clone() });
         Ok(Arc::new(Self {
+            batchers: endpoints.iter().map(|_| Arc::default()).collect(),
             history,
             options,
             endpoints,
@@ -134,9 +138,9 @@ impl Recorder {
         while !self.is_stopping() {
             let stream = self.next_stream.fetch_add(1, Ordering::Relaxed);
             self.active_streams.lock().insert(stream);
-            let finished_stream = lifecycles::run_lifecycle(&self, slot_index, stream).await;
+            let finished_streams = lifecycles::run_lifecycle(&self, slot_index, stream).await;
             self.active_streams.lock().remove(&stream);
-            self.finished_streams.lock().push(finished_stream);
+            self.finished_streams.lock().extend(finished_streams);
         }
     }
 

@@ -64,6 +64,10 @@ pub enum Fault {
 }
 
 impl Fault {
+    fn is_reboot(self) -> bool {
+        matches!(self, Self::Reboot | Self::RebootAll)
+    }
+
     fn is_data_loss(self) -> bool {
         matches!(self, Self::Wipe | Self::Rollback | Self::StaleQuorum | Self::Damage | Self::Replace)
     }
@@ -76,6 +80,8 @@ pub struct FaultInjector<'a> {
     /// The rest of a shuffled list of the faults, so that a short run has each of them.
     pending_faults: Vec<Fault>,
     drained_node_id: Option<u32>,
+    /// A node was lost for good, and may still be a voter of some groups.
+    has_removed_voter: bool,
 }
 
 impl<'a> FaultInjector<'a> {
@@ -86,6 +92,7 @@ impl<'a> FaultInjector<'a> {
             rng: StdRng::seed_from_u64(seed),
             pending_faults: Vec::new(),
             drained_node_id: None,
+            has_removed_voter: false,
         }
     }
 
@@ -96,8 +103,10 @@ impl<'a> FaultInjector<'a> {
             self.pending_faults.shuffle(&mut self.rng);
         }
         let fault = self.pending_faults.pop().context("no fault is selected")?;
-        if fault.is_data_loss() {
+        // A reboot beside a voter that never returns needs `cluster recover`, which may lose data.
+        if fault.is_data_loss() || (fault.is_reboot() && self.has_removed_voter) {
             self.cluster.wait_until_replicated()?;
+            self.has_removed_voter = false;
         } else if self.rng.random_bool(0.5) {
             self.cluster.wait_until_ready()?;
         }
@@ -106,7 +115,9 @@ impl<'a> FaultInjector<'a> {
         self.inject_fault(fault, node)?;
         let second_fault = *faults.choose(&mut self.rng).expect("faults is not empty");
         let is_membership_change = matches!(fault, Fault::Drain | Fault::Replace);
-        let can_be_second = !second_fault.is_data_loss() && second_fault != Fault::Drain;
+        let can_be_second = !second_fault.is_data_loss()
+            && second_fault != Fault::Drain
+            && !(second_fault.is_reboot() && self.has_removed_voter);
         if can_be_second && (is_membership_change || self.rng.random_bool(0.4)) {
             self.sleep_milliseconds(0..1_500);
             let node = self.draw_node(None);
@@ -293,6 +304,7 @@ impl<'a> FaultInjector<'a> {
         let old_id = std::mem::replace(&mut self.cluster.node_ids[node], new_id);
         self.history.write_note(format!("node.id {new_id} replaces node.id {old_id}"));
         self.drained_node_id.take_if(|id| *id == old_id);
+        self.has_removed_voter = true;
         self.cluster.wipe_node(node)?;
         self.cluster.remove_marker(node);
         self.cluster.start_node(node)?;

@@ -7,6 +7,7 @@ mod faults;
 mod network;
 mod process;
 mod scenarios;
+mod socket_owner;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -20,6 +21,9 @@ use self::faults::Fault;
 use self::scenarios::Scenario;
 use crate::check::check_history;
 use crate::record::{Recorder, WorkloadOptions};
+
+/// The object that describes the cluster for `cluster restore`.
+const METADATA_OBJECT_COUNT: u64 = 1;
 
 #[derive(Debug, clap::Args)]
 pub struct RunOptions {
@@ -114,8 +118,9 @@ fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
     (0..cluster.nodes.len()).for_each(|node| cluster.kill_node(node));
     cluster.heal_faults()?;
     let start_time = Instant::now();
-    let is_empty =
-        |cluster: &Cluster| cluster.get_store_stats().is_some_and(|stats| stats["object_count"] == 0);
+    let is_empty = |cluster: &Cluster| {
+        cluster.get_store_stats().is_some_and(|stats| stats["object_count"] == METADATA_OBJECT_COUNT)
+    };
     cluster.wait_until("the bucket is empty", is_empty).with_context(|| {
         format!("the object store reports {}", cluster.get_store_stats().unwrap_or_default())
     })?;

@@ -1,10 +1,10 @@
 //! TCP proxies in front of each node's peer port and of the object store, with faults on each directed link.
 
 use std::collections::HashMap;
+use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
@@ -14,6 +14,8 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
+
+use super::socket_owner::{find_socket_inode, has_socket};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Host {
@@ -88,6 +90,7 @@ impl Network {
         Ok(())
     }
 
+    /// The lookup is deferred until a fault makes it matter.
     fn identify_source(
         self: &Arc<Self>,
         source: Option<Host>,
@@ -95,20 +98,14 @@ impl Network {
         listen_port: u16,
     ) -> Source {
         let network = self.clone();
-        let find_source = move || source.or_else(|| network.find_socket_owner(address.port(), listen_port));
-        tokio::task::spawn_blocking(find_source).map(|result| result.ok().flatten()).boxed().shared()
+        async move { source.or_else(|| network.find_socket_owner(address.port(), listen_port)) }
+            .boxed()
+            .shared()
     }
 
-    /// The kernel's table can skip a socket while others come and go, hence the repeated lookups.
     fn find_socket_owner(&self, local_port: u16, remote_port: u16) -> Option<Host> {
-        let inode = (0..3).find_map(|_| find_socket_inode(local_port, remote_port))?;
-        let (link_target, pids) = (format!("socket:[{inode}]"), self.node_pids.lock().clone());
-        let has_socket = |pid: u32| {
-            let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
-            descriptors
-                .any(|entry| fs::read_link(entry.path()).is_ok_and(|path| path.as_os_str() == &*link_target))
-        };
-        pids.into_iter().find(|&(_, pid)| has_socket(pid)).map(|(node, _)| Host::Node(node))
+        let (inode, pids) = (find_socket_inode(local_port, remote_port)?, self.node_pids.lock().clone());
+        pids.into_iter().find(|&(_, pid)| has_socket(pid, inode)).map(|(node, _)| Host::Node(node))
     }
 
     async fn forward_connection(
@@ -155,14 +152,6 @@ impl Network {
             }
         }
     }
-}
-
-fn find_socket_inode(local_port: u16, remote_port: u16) -> Option<u64> {
-    use std::io::BufRead;
-    let loopback = u32::from_ne_bytes(Ipv4Addr::LOCALHOST.octets());
-    let addresses = format!("{loopback:08X}:{local_port:04X} {loopback:08X}:{remote_port:04X}");
-    let mut lines = io::BufReader::new(fs::File::open("/proc/net/tcp").ok()?).lines().map_while(Result::ok);
-    lines.find(|line| line.contains(&addresses))?.split_whitespace().nth(9)?.parse().ok()
 }
 
 #[cfg(test)]
