@@ -72,7 +72,7 @@ async fn handle_request(
     request: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     let (parts, body) = request.into_parts();
-    let mut response = find_denial(&server, &parts);
+    let (mut response, is_head) = (find_denial(&server, &parts), parts.method == http::Method::HEAD);
     if response.is_none()
         && let Ok(body) = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(drop)
     {
@@ -86,5 +86,7 @@ async fn handle_request(
     if status == 503 {
         builder = builder.header(RETRY_AFTER, "1");
     }
+    // hyper omits the body of a response to HEAD only in HTTP/1.1.
+    let body = if is_head { Bytes::new() } else { body };
     Ok(builder.body(Full::new(body)).expect("the status and headers are valid"))
 }
