@@ -16,6 +16,8 @@ use super::faults::{Fault, FaultInjector};
 use super::network::{Host, LinkFault};
 use crate::record::Recorder;
 
+/// Time for `tailwater bench` to create its streams.
+const SETUP_SECONDS: u64 = 10;
 const MIB: u64 = 1 << 20;
 const HOT_BYTES: &[u8] = b"written during the stall";
 
@@ -239,11 +241,11 @@ impl ScenarioRun<'_> {
             // Requests to the failed node itself would measure the client's timeout.
             let mut urls = cluster.list_urls();
             urls.remove(node);
-            let (start_seconds, rate) = (SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + 3, self.options.rate);
+            let (start_seconds, rate) = (SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + SETUP_SECONDS, self.options.rate);
             let arguments =
                 format!("--rate {rate} --duration 8s --request-timeout 30s --start-at {start_seconds}");
             let bench = Bench::start(cluster, &urls, &arguments)?;
-            sleep(Duration::from_secs(7));
+            sleep(Duration::from_secs(SETUP_SECONDS + 4));
             self.injector.inject_fault(fault, node)?;
             self.finish_bench(bench)
                 .with_context(|| format!("the cluster did not fail over after {fault:?}"))?;
