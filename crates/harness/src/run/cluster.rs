@@ -49,6 +49,8 @@ pub struct Cluster {
     pub object_store: Option<Process>,
     /// A node whose files were damaged, and which may therefore exit with an error.
     pub damaged_node: Option<usize>,
+    /// A node that is draining or drained, and therefore not ready.
+    pub drained_node: Option<usize>,
     ended_peak_memory_bytes: u64,
     ports: PortRange,
 }
@@ -61,6 +63,7 @@ impl Cluster {
             node_ids: (1..=config.node_count as u32).collect(),
             object_store: None,
             damaged_node: None,
+            drained_node: None,
             ended_peak_memory_bytes: 0,
             ports: PortRange::reserve(),
             config,
@@ -270,9 +273,12 @@ impl Cluster {
     pub fn wait_until_ready(&mut self) -> anyhow::Result<()> {
         for node in 0..self.nodes.len() {
             let is_ready = |cluster: &Self| {
-                let has_leaders = |status: Value| status["groups_available"] == status["groups_total"];
+                let has_leaders = |status: Value| {
+                    status["initialized"] == true && status["groups_available"] == status["groups_total"]
+                };
                 cluster.nodes[node].is_none()
-                    || (fetch_text(&cluster.get_url(node), "/readyz").is_some()
+                    || ((cluster.drained_node == Some(node)
+                        || fetch_text(&cluster.get_url(node), "/readyz").is_some())
                         && cluster.get_status(node).is_some_and(has_leaders))
             };
             self.wait_until("every node is ready", is_ready)

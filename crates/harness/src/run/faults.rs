@@ -79,7 +79,8 @@ pub struct FaultInjector<'a> {
     rng: StdRng,
     /// The rest of a shuffled list of the faults, so that a short run has each of them.
     pending_faults: Vec<Fault>,
-    drained_node_id: Option<u32>,
+    /// The node that lost data last.
+    last_lost_node: Option<usize>,
     /// A node was lost for good, and may still be a voter of some groups.
     has_removed_voter: bool,
 }
@@ -91,7 +92,7 @@ impl<'a> FaultInjector<'a> {
             history,
             rng: StdRng::seed_from_u64(seed),
             pending_faults: Vec::new(),
-            drained_node_id: None,
+            last_lost_node: None,
             has_removed_voter: false,
         }
     }
@@ -103,6 +104,14 @@ impl<'a> FaultInjector<'a> {
             self.pending_faults.shuffle(&mut self.rng);
         }
         let fault = self.pending_faults.pop().context("no fault is selected")?;
+        // A drained node is never ready, so `/readyz` cannot show that it has recovered from a loss.
+        if let Some(node) = self
+            .cluster
+            .drained_node
+            .filter(|&node| fault.is_data_loss() && self.last_lost_node == Some(node))
+        {
+            self.toggle_drain(node)?;
+        }
         // A reboot beside a voter that never returns needs `cluster recover`, which may lose data.
         if fault.is_data_loss() || (fault.is_reboot() && self.has_removed_voter) {
             self.cluster.wait_until_replicated()?;
@@ -112,6 +121,7 @@ impl<'a> FaultInjector<'a> {
         }
         self.sleep_milliseconds(0..1_000);
         let node = self.draw_node(None);
+        self.last_lost_node = fault.is_data_loss().then_some(node).or(self.last_lost_node);
         self.inject_fault(fault, node)?;
         let second_fault = *faults.choose(&mut self.rng).expect("faults is not empty");
         let is_membership_change = matches!(fault, Fault::Drain | Fault::Replace);
@@ -288,13 +298,17 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn toggle_drain(&mut self, node: usize) -> anyhow::Result<()> {
-        if let Some(id) = self.drained_node_id.take() {
-            self.history.write_note(format!("undrain node.id {id}"));
-            self.cluster.change_membership(&["undrain", &id.to_string()])?;
+        if let Some(node) = self.cluster.drained_node.take() {
+            self.history.write_note(format!("undrain node {node}"));
+            self.cluster.change_membership(&["undrain", &self.cluster.node_ids[node].to_string()])?;
         } else if self.cluster.nodes.len() > usize::from(self.cluster.config.replica_count) {
             self.cluster.wait_until_replicated()?;
-            let id = *self.drained_node_id.insert(self.cluster.node_ids[node]);
-            self.cluster.change_membership(&["drain", "--no-wait", &id.to_string()])?;
+            self.cluster.drained_node = Some(node);
+            self.cluster.change_membership(&[
+                "drain",
+                "--no-wait",
+                &self.cluster.node_ids[node].to_string(),
+            ])?;
         }
         Ok(())
     }
@@ -303,7 +317,7 @@ impl<'a> FaultInjector<'a> {
         let new_id = self.cluster.node_ids.iter().max().expect("there are nodes") + 1;
         let old_id = std::mem::replace(&mut self.cluster.node_ids[node], new_id);
         self.history.write_note(format!("node.id {new_id} replaces node.id {old_id}"));
-        self.drained_node_id.take_if(|id| *id == old_id);
+        self.cluster.drained_node.take_if(|drained_node| *drained_node == node);
         self.has_removed_voter = true;
         self.cluster.wipe_node(node)?;
         self.cluster.remove_marker(node);

@@ -241,7 +241,8 @@ impl ScenarioRun<'_> {
             // Requests to the failed node itself would measure the client's timeout.
             let mut urls = cluster.list_urls();
             urls.remove(node);
-            let (start_seconds, rate) = (SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + SETUP_SECONDS, self.options.rate);
+            let (start_seconds, rate) =
+                (SystemTime::UNIX_EPOCH.elapsed()?.as_secs() + SETUP_SECONDS, self.options.rate);
             let arguments =
                 format!("--rate {rate} --duration 8s --request-timeout 30s --start-at {start_seconds}");
             let bench = Bench::start(cluster, &urls, &arguments)?;
