@@ -2,10 +2,11 @@
 
 use std::future::poll_fn;
 use std::rc::Rc;
+use std::time::Duration;
 
 use tailwater_router::{Chunk, Tail, TailItem};
 use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, Rejection, StreamInfo, StreamOffset};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::event_stream::EventStream;
 use super::page_stream::PART_BYTES;
@@ -18,9 +19,17 @@ use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, Header, ResponseHead, build_token};
 use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
 
+/// Limit on opening a tail and reading its first bytes. These are up to three requests in sequence, each of
+/// which the router retries for 20 s.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(25);
+
 const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
     &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
+
+fn build_open_timeout_problem() -> Problem {
+    Problem::new(ErrorCode::NoLeader, format!("the live read could not start within {OPEN_TIMEOUT:?}"))
+}
 
 impl StreamService {
     async fn open_tail(&self, query: &ReadQuery) -> Result<(Tail, Permit), Problem> {
@@ -33,7 +42,8 @@ impl StreamService {
     }
 
     pub(super) async fn serve_long_poll(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let mut response = self.wait_for_bytes(query).await?;
+        let result = timeout(OPEN_TIMEOUT + self.config.long_poll_timeout, self.wait_for_bytes(query)).await;
+        let mut response = result.map_err(|_| build_open_timeout_problem())??;
         if response.head.close_reason.is_none() {
             response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
         }
@@ -67,6 +77,11 @@ impl StreamService {
     }
 
     pub(super) async fn open_event_stream(&self, query: &ReadQuery) -> Result<Response, Problem> {
+        let result = timeout(OPEN_TIMEOUT, self.build_event_response(query)).await;
+        result.map_err(|_| build_open_timeout_problem())?
+    }
+
+    async fn build_event_response(&self, query: &ReadQuery) -> Result<Response, Problem> {
         let (mut tail, permit) = self.open_tail(query).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);
