@@ -28,7 +28,12 @@ export async function registerSuite({ groupCount, settings = [], prepareRequest 
     }
     await prepareRequest(new URL(url), options);
     const nodeIndex = options.method === "PUT" ? 0 : requestCount++ % cluster.nodes.length;
-    return sendRequest(url.replace(baseUrl, cluster.nodes[nodeIndex].url), options);
+    const response = await sendRequest(url.replace(baseUrl, cluster.nodes[nodeIndex].url), options);
+    if (response.status >= 500) {
+      // The suite reports only the status.
+      console.error(`${options.method ?? "GET"} ${url}: ${await response.clone().text()}`);
+    }
+    return response;
   });
   runConformanceTests({ baseUrl, longPollTimeoutMs: LONG_POLL_TIMEOUT_MS });
   return cluster;
