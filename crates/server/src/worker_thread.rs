@@ -21,6 +21,8 @@ use crate::transport::{InboundConnection, OutboundConfig, TcpPeerSender, receive
 
 /// Accepted connections that may wait for one worker.
 const CONNECTION_QUEUE_LENGTH: usize = 1024;
+/// Most bytes that a client's socket holds beyond those in flight.
+const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Clients may use this share of the limit on open files. The rest is for peers and storage.
 const CLIENT_FILE_PERCENT: u64 = 90;
 
@@ -108,6 +110,7 @@ async fn serve_clients(
 ) {
     let max_connection_count = build_gateway_config(&server).max_connection_count;
     while let Some(stream) = streams.recv().await {
+        limit_unsent_bytes(&stream);
         let is_full = counters.connection_count.load(Ordering::Relaxed) > max_connection_count;
         let counters = counters.clone();
         let release_connection = move || counters.connection_count.fetch_sub(1, Ordering::Relaxed);
@@ -132,6 +135,15 @@ async fn serve_clients(
                 release_connection();
             }
         }
+    }
+}
+
+/// Without this, a slow reader holds megabytes of kernel memory and receives events that are seconds old.
+/// With it, the reader's tail waits as a cursor and its events are coalesced.
+fn limit_unsent_bytes(stream: &std::net::TcpStream) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES) {
+        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT on a client connection");
     }
 }
 
