@@ -7,6 +7,7 @@
 use std::io::Write;
 
 use rand::RngCore;
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const CORPUS_BYTES: usize = 32 << 20;
@@ -21,15 +22,29 @@ pub fn mix_seed(seed: u64, value: u64) -> u64 {
     xxh3_64_with_seed(&value.to_le_bytes(), seed)
 }
 
+/// The offsets that a JSON message takes beyond its text: the server's separator and two quotes.
+pub const MESSAGE_OVERHEAD_BYTES: usize = 3;
+
+/// The variant of the content.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContentFormat {
+    #[default]
+    Text,
+    TextWithoutSpaces,
+    /// Each append is one JSON string. Its text is the content at the offsets that it occupies.
+    Json,
+}
+
 /// Newline-delimited JSON deltas with words of a skewed frequency, like a model's streamed output.
 pub struct Corpus {
     text: Vec<u8>,
+    pub format: ContentFormat,
 }
 
 impl Corpus {
-    /// Generates the corpus, with `separator` between words. Saved records depend on the exact result, so it
-    /// uses no random number generator whose algorithm could change.
-    pub fn generate(separator: u8) -> Self {
+    /// Saved records depend on the exact result, so it uses no random number generator whose algorithm could
+    /// change.
+    pub fn generate(format: ContentFormat) -> Self {
         const LETTERS: &[u8; 32] = b"eeeetttaaooiinnsshrrdlcumwfgypbv";
         let create_word = |index: u64| -> Vec<u8> {
             let bits = mix_seed(1, index);
@@ -37,6 +52,7 @@ impl Corpus {
             (1..=length).map(|letter_index| LETTERS[(bits >> (5 * letter_index)) as usize % 32]).collect()
         };
         let vocabulary: Vec<Vec<u8>> = (0..1 << VOCABULARY_BITS).map(create_word).collect();
+        let separator = if format == ContentFormat::TextWithoutSpaces { b'_' } else { b' ' };
         let mut text = Vec::with_capacity(CORPUS_BYTES + 2 * PAGE_BYTES);
         while text.len() < CORPUS_BYTES + PAGE_BYTES {
             text.extend_from_slice(br#"{"type":"text_delta","index":0,"text":""#);
@@ -49,7 +65,10 @@ impl Corpus {
             }
             text.extend_from_slice(b"\"}\n");
         }
-        Self { text }
+        if format == ContentFormat::Json {
+            text.iter_mut().filter(|byte| matches!(byte, b'"' | b'\n')).for_each(|byte| *byte = b'\'');
+        }
+        Self { text, format }
     }
 
     fn get_slices(&self, seed: u64, mut position: u64, mut length: usize) -> impl Iterator<Item = &[u8]> {
@@ -68,6 +87,39 @@ impl Corpus {
     /// Appends `length` bytes of the stream with `seed`, from `position`, to `output`.
     pub fn write_content(&self, seed: u64, position: u64, length: usize, output: &mut Vec<u8>) {
         self.get_slices(seed, position, length).for_each(|slice| output.extend_from_slice(slice));
+    }
+
+    /// Appends the body of the write that occupies `length` offsets from `position`.
+    pub fn write_body(&self, seed: u64, position: u64, length: usize, output: &mut Vec<u8>) {
+        if self.format != ContentFormat::Json || length == 0 {
+            return self.write_content(seed, position, length, output);
+        }
+        output.push(b'"');
+        self.write_content(seed, position + 2, length - MESSAGE_OVERHEAD_BYTES, output);
+        output.push(b'"');
+    }
+
+    /// Verifies a part of the JSON arrays that a read returns, and returns the position after it. The error
+    /// is the position of the first wrong byte.
+    pub fn verify_messages(
+        &self,
+        seed: u64,
+        mut position: u64,
+        is_in_message: &mut bool,
+        mut actual: &[u8],
+    ) -> Result<u64, u64> {
+        loop {
+            let (run, rest) = actual.split_at(memchr::memchr(b'"', actual).unwrap_or(actual.len()));
+            if *is_in_message {
+                self.find_mismatch(seed, position, run).map_or(Ok(()), Err)?;
+                position += run.len() as u64;
+            } else if !run.iter().all(|byte| b"[,] \n".contains(byte)) {
+                return Err(position);
+            }
+            let Some((_quote, rest)) = rest.split_first() else { return Ok(position) };
+            position += if *is_in_message { 1 } else { 2 };
+            (*is_in_message, actual) = (!*is_in_message, rest);
+        }
     }
 
     /// Returns the position of the first byte of `actual` that differs from the stream with `seed`.
@@ -167,7 +219,7 @@ mod tests {
 
     use super::*;
 
-    static CORPUS: LazyLock<Corpus> = LazyLock::new(|| Corpus::generate(b' '));
+    static CORPUS: LazyLock<Corpus> = LazyLock::new(|| Corpus::generate(ContentFormat::Text));
 
     #[test]
     fn compress_three_to_four_times() {
@@ -187,6 +239,26 @@ mod tests {
         assert!(CORPUS.find_mismatch(8, 0, &content).is_some());
         content[9000] ^= 1;
         assert_eq!(CORPUS.find_mismatch(7, 4000, &content[4000..]), Some(9000));
+    }
+
+    #[test]
+    fn verify_json_messages_split_at_every_length() {
+        let (corpus, mut array) = (Corpus::generate(ContentFormat::Json), Vec::new());
+        for (separator, position, length) in [(b'[', 0, 200), (b',', 200, 3), (b',', 203, 50)] {
+            array.push(separator);
+            corpus.write_body(7, position, length, &mut array);
+        }
+        array.push(b']');
+        assert_eq!(serde_json::from_slice::<Vec<String>>(&array).unwrap().len(), 3);
+        let verify_array = |array: &[u8], read_bytes| {
+            let mut is_in_message = false;
+            array
+                .chunks(read_bytes)
+                .try_fold(0, |position, part| corpus.verify_messages(7, position, &mut is_in_message, part))
+        };
+        assert!((1..=array.len()).all(|read_bytes| verify_array(&array, read_bytes) == Ok(253)));
+        array[220] ^= 0x80;
+        assert_eq!(verify_array(&array, 64), Err(220));
     }
 
     #[test]

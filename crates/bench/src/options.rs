@@ -8,8 +8,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use clap::{Args, ValueEnum};
 use humantime::parse_duration;
+use tailwater_types::MediaType;
 
 use crate::BenchError;
+use crate::content::{ContentFormat, MESSAGE_OVERHEAD_BYTES};
 use crate::http::{ClientConfig, Endpoint};
 
 const MAX_APPEND_BYTES: u64 = 64 << 20;
@@ -127,7 +129,8 @@ pub struct WorkloadOptions {
     /// Make every append exactly --append-bytes long
     #[arg(long)]
     pub(crate) fixed_size: bool,
-    /// Content type of the streams; one that is not text/* makes SSE use base64
+    /// Content type of the streams; application/json sends one string per append, and other types outside
+    /// text/* make SSE use base64
     #[arg(long, default_value = "text/plain")]
     pub(crate) content_type: String,
     /// Separate words with underscores, for servers that drop leading spaces in SSE
@@ -258,16 +261,20 @@ impl WorkloadOptions {
             self.history_rate > 0 || matches!(self.workload, Workload::Zipf | Workload::Spread);
         let needs_readers =
             self.idle_tails > 0 || self.viral_readers > 0 || self.workload == Workload::Shared;
-        let is_valid_content_type = http::HeaderValue::from_str(&self.content_type).is_ok()
-            && !self.content_type.to_ascii_lowercase().starts_with("application/json");
         require(!needs_streams || self.streams > 0, "zipf, spread and --history-rate need --streams")?;
         require(
             !needs_readers || self.readers != ReaderKind::None,
             "--readers none conflicts with --idle-tails, --viral-readers and the shared workload",
         )?;
         require(
-            is_valid_content_type,
-            "--content-type must be a valid header value other than application/json",
+            http::HeaderValue::from_str(&self.content_type).is_ok(),
+            "--content-type must be a valid header value",
+        )?;
+        let is_valid_for_json = self.workload != Workload::Shared
+            && !(1..MESSAGE_OVERHEAD_BYTES as u64).contains(&self.initial_bytes.0);
+        require(
+            is_valid_for_json || self.get_content_format() != ContentFormat::Json,
+            "application/json conflicts with the shared workload, and with --initial-bytes 1 or 2",
         )?;
         require(
             (1..=MAX_APPEND_BYTES).contains(&self.append_bytes.0),
@@ -284,6 +291,14 @@ impl WorkloadOptions {
             self.viral_endpoint.is_none_or(|index| index < endpoint_count),
             "--viral-endpoint must be less than the number of endpoints",
         )
+    }
+
+    pub(crate) fn get_content_format(&self) -> ContentFormat {
+        match (MediaType::parse(&self.content_type), self.no_spaces) {
+            (MediaType::Json, _) => ContentFormat::Json,
+            (_, true) => ContentFormat::TextWithoutSpaces,
+            (_, false) => ContentFormat::Text,
+        }
     }
 
     pub(crate) fn get_max_in_flight(&self) -> u32 {

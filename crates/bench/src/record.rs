@@ -5,6 +5,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::BenchError;
+use crate::content::ContentFormat;
 use crate::stream_key::StreamKey;
 
 const MAGIC: &[u8] = b"tailwater-bench-record";
@@ -21,7 +22,7 @@ pub struct RecordEntry {
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Record {
-    pub no_spaces: bool,
+    pub format: ContentFormat,
     pub entries: Vec<RecordEntry>,
 }
 

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use crate::content::{Corpus, mix_seed};
+use crate::content::{ContentFormat, Corpus, mix_seed};
 use crate::http::ClientConfig;
 use crate::options::require;
 use crate::record::{Record, RecordEntry};
@@ -39,6 +39,7 @@ impl Run {
     fn new(
         client: &ClientOptions,
         workload: WorkloadOptions,
+        format: ContentFormat,
         default_thread_count: u64,
     ) -> Result<Self, BenchError> {
         raise_open_file_limit();
@@ -47,7 +48,7 @@ impl Run {
         Ok(Self {
             client_config: client.build_client_config()?,
             client: client.clone(),
-            corpus: Corpus::generate(if workload.no_spaces { b'_' } else { b' ' }),
+            corpus: Corpus::generate(format),
             run_id: workload.start_at.map_or_else(rand::random, |start_at| mix_seed(0, start_at) as u32),
             thread_count: client.threads.map_or(default_thread_count, |count| count.get().into()),
             existing_population: Vec::new(),
@@ -123,7 +124,8 @@ pub fn run_workload(client: &ClientOptions, workload: &WorkloadOptions) -> Resul
         let file = std::fs::OpenOptions::new().create(true).append(true).open(path);
         file.map_err(|error| BenchError::for_file(path, error))?;
     }
-    let mut run = Run::new(client, workload.clone(), estimate_thread_count(workload))?;
+    let mut run =
+        Run::new(client, workload.clone(), workload.get_content_format(), estimate_thread_count(workload))?;
     run.existing_population = existing_population;
     let (report, mut entries) = run.run_workers(|worker, _| {
         let entries = worker.run_workload()?;
@@ -134,16 +136,20 @@ pub fn run_workload(client: &ClientOptions, workload: &WorkloadOptions) -> Resul
     })?;
     if let Some(path) = &workload.save_record {
         entries.extend(other_entries);
-        Record { no_spaces: workload.no_spaces, entries }.save(path)?;
+        Record { format: run.corpus.format, entries }.save(path)?;
     }
     Ok(report)
 }
 
 /// Reads every stream of a saved record and verifies its content and its length.
 pub fn verify_record(client: &ClientOptions, path: &Path) -> Result<Report, BenchError> {
-    let Record { no_spaces, entries } = Record::load(path)?;
-    let workload = WorkloadOptions { no_spaces, ..WorkloadOptions::create_idle() };
-    let run = Run::new(client, workload, (entries.len() as u64).div_ceil(POPULATION_STREAMS_PER_THREAD))?;
+    let Record { format, entries } = Record::load(path)?;
+    let run = Run::new(
+        client,
+        WorkloadOptions::create_idle(),
+        format,
+        (entries.len() as u64).div_ceil(POPULATION_STREAMS_PER_THREAD),
+    )?;
     let chunk_length = entries.len().div_ceil(run.thread_count).max(1);
     let verify_chunk = |worker: &mut Worker, thread_index| {
         worker
@@ -158,8 +164,8 @@ fn load_population(workload: &WorkloadOptions) -> Result<(Vec<RecordEntry>, Vec<
     let Some(path) = &workload.from_record else { return Ok(Default::default()) };
     let record = Record::load(path)?;
     require(
-        record.no_spaces == workload.no_spaces,
-        "--no-spaces differs from the run that saved --from-record",
+        record.format == workload.get_content_format(),
+        "--no-spaces or a JSON --content-type differs from the run that saved --from-record",
     )?;
     let (mut population, other_entries): (Vec<_>, Vec<_>) =
         record.entries.into_iter().partition(|entry| entry.key.kind == StreamKind::Population);

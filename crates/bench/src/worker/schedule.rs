@@ -8,9 +8,10 @@ use rand::prelude::*;
 use super::reader::{Purpose, ReadState};
 use super::stream::{ChatPlan, Stream};
 use super::{MILLISECOND, SECOND, Timer, Worker, to_micros};
-use crate::content::{draw_exponential, mix_seed};
-use crate::options::{Workload, WorkloadOptions};
+use crate::content::{ContentFormat, MESSAGE_OVERHEAD_BYTES, draw_exponential, mix_seed};
+use crate::options::Workload;
 use crate::record::RecordEntry;
+use crate::run::Run;
 use crate::stream_key::{StreamKey, StreamKind};
 
 const RESPONSE_APPENDS: RangeInclusive<u16> = 20..=500;
@@ -101,7 +102,7 @@ impl Worker<'_> {
             let resume_time = time + self.rng.random_range(OFFLINE_DURATION);
             self.disconnect_until(reader_index as usize, resume_time);
         }
-        let length = draw_append_length(&self.run.workload, &mut self.rng);
+        let length = draw_append_length(self.run, &mut self.rng);
         self.enqueue_append(stream_index, time, length);
         let next_index =
             if chat.remaining_appends == 0 { self.create_chat_stream(time, false) } else { stream_index };
@@ -128,7 +129,7 @@ impl Worker<'_> {
                 .get_stream_index(member_index)
                 .unwrap_or_else(|| self.activate_member(member_index))
         });
-        let length = draw_append_length(&self.run.workload, &mut self.rng);
+        let length = draw_append_length(self.run, &mut self.rng);
         self.enqueue_append(stream_index, time, length);
         self.set_random_append_timer();
     }
@@ -174,7 +175,7 @@ impl Worker<'_> {
         let workload = &self.run.workload;
         let time = self.start_time + u64::from(sequence) * SECOND / u64::from(workload.viral_rate.get());
         let mut rng = SmallRng::seed_from_u64(mix_seed(self.run.run_id.into(), sequence.into()));
-        (time, draw_append_length(workload, &mut rng))
+        (time, draw_append_length(self.run, &mut rng))
     }
 
     /// Fills the mirror with the whole schedule and schedules the late readers. The first worker of the
@@ -213,7 +214,9 @@ impl Worker<'_> {
 }
 
 /// A tenth of the mean, plus an exponentially distributed remainder.
-fn draw_append_length(workload: &WorkloadOptions, rng: &mut SmallRng) -> u32 {
+fn draw_append_length(run: &Run, rng: &mut SmallRng) -> u32 {
+    let workload = &run.workload;
+    let min_length = if run.corpus.format == ContentFormat::Json { MESSAGE_OVERHEAD_BYTES } else { 1 };
     let scale = if workload.fixed_size { 1.0 } else { 0.1 + 0.9 * draw_exponential(rng) };
-    ((workload.append_bytes.0 as f64 * scale).round() as u32).max(1)
+    ((workload.append_bytes.0 as f64 * scale).round() as u32).max(min_length as u32)
 }

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Worker;
 use super::reader::{Purpose, ReadState};
 use super::stream::{Append, get_traffic_report};
-use crate::content::InterleavedVerifier;
+use crate::content::{ContentFormat, InterleavedVerifier};
 use crate::http::{HeaderValue, ResponseHead, parse_decimal};
 use crate::options::OffsetFormat;
 use crate::sse::SseItem;
@@ -25,6 +25,8 @@ pub struct ReadCursor {
     /// The `Stream-Cursor` to echo.
     pub cache_cursor: SmallVec<[u8; 16]>,
     pub is_closed: bool,
+    /// Whether `received_position` is inside the string of a JSON message.
+    is_in_message: bool,
     interleaved_verifier: Option<Box<InterleavedVerifier>>,
 }
 
@@ -37,12 +39,13 @@ impl ReadCursor {
             offset: HeaderValue::from_slice(b"-1"),
             cache_cursor: SmallVec::new(),
             is_closed: false,
+            is_in_message: false,
             interleaved_verifier: (key.kind == StreamKind::Shared).then(Box::default),
         }
     }
 
     pub fn discard_uncommitted_bytes(&mut self) {
-        self.received_position = self.committed_position;
+        (self.received_position, self.is_in_message) = (self.committed_position, false);
         if let Some(verifier) = &mut self.interleaved_verifier {
             verifier.truncate(self.committed_position);
         }
@@ -115,7 +118,13 @@ impl Worker<'_> {
 
     fn verify_content(&mut self, index: usize, content: &[u8]) -> Result<(), String> {
         let cursor = &mut self.readers[index].cursor;
-        if let Some(verifier) = &mut cursor.interleaved_verifier {
+        if self.run.corpus.format == ContentFormat::Json {
+            let (seed, position) = (cursor.key.get_seed(), cursor.received_position);
+            let result = self.run.corpus.verify_messages(seed, position, &mut cursor.is_in_message, content);
+            cursor.received_position =
+                result.map_err(|position| format!("wrong byte at position {position}"))?;
+            return Ok(());
+        } else if let Some(verifier) = &mut cursor.interleaved_verifier {
             verifier.add_bytes(content);
         } else if let Some(position) =
             self.run.corpus.find_mismatch(cursor.key.get_seed(), cursor.received_position, content)

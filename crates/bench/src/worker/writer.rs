@@ -102,7 +102,7 @@ impl Worker<'_> {
         let mut digits = itoa::Buffer::new();
         let (method, sequence_text, header_count) = match operation {
             Operation::Create { .. } => {
-                corpus.write_content(seed, 0, stream.acknowledged_length as usize, body);
+                corpus.write_body(seed, 0, stream.acknowledged_length as usize, body);
                 ("PUT", "", 1)
             }
             Operation::Append { sequence } => {
@@ -110,7 +110,7 @@ impl Worker<'_> {
                 if let Some(writer_index) = stream.writer_index {
                     write_record_header(writer_index, append.length as usize, body);
                 }
-                corpus.write_content(
+                corpus.write_body(
                     seed,
                     append.end_position - u64::from(append.length),
                     append.length as usize,

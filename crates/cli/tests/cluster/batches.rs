@@ -50,10 +50,9 @@ fn store_pipelined_appends_once_and_in_order_through_node_failure() {
 }
 
 #[test]
-fn verify_batched_chat_traffic_with_bench() {
+fn verify_batched_json_chat_traffic_with_bench() {
     let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
-    let arguments =
-        "--rate 500 --warmup 0s --duration 2s --batch-interval 20ms --close-ratio 0.5 --read-back";
+    let arguments = "--rate 500 --warmup 0s --duration 2s --batch-interval 20ms --close-ratio 0.5 --content-type application/json --read-back";
     let mut command = Command::new(PROGRAM);
     command.args(["bench", "--endpoint", &list_urls(&cluster).join(",")]).args(arguments.split(' '));
     let output = command.output().unwrap();
