@@ -111,6 +111,11 @@ impl RouterHandle {
         self.0.borrow_mut().tails.requests.sheds_write(name, is_quiet_client, unsubmitted_count)
     }
 
+    /// Starts or prolongs shedding, for a standing queue in front of the router.
+    pub fn begin_shedding(&self) {
+        self.0.borrow_mut().tails.requests.begin_shedding();
+    }
+
     /// Executes `operation` at most once, retrying through elections for up to 20 s.
     ///
     /// The request is submitted by this call, not by the first poll. Dropping the future stops the

@@ -38,7 +38,7 @@ fn adjust_slice_count(slice_count: usize, elapsed: Duration) -> usize {
 
 /// Moves this task to the end of the run queue. `yield_now` would also wait for the runtime's next poll
 /// of the sockets, which is a whole cycle of the worker.
-async fn run_queued_tasks() {
+pub async fn run_queued_tasks() {
     let mut has_yielded = false;
     std::future::poll_fn(|context| {
         if std::mem::replace(&mut has_yielded, true) {

@@ -30,12 +30,21 @@ pub struct SharedBuffers {
     fields: FieldList,
     date: DateCache,
     backlog: Backlog,
+    /// The bytes that the latest turn has read.
+    pub read_bytes: usize,
 }
 
 impl SharedBuffers {
     pub fn new(backlog: Backlog) -> Self {
-        let (output, fields, date) = Default::default();
-        Self { input: vec![0; MAX_UNPARSED_BYTES + TURN_INPUT_BYTES].into(), output, fields, date, backlog }
+        let (output, fields, date, read_bytes) = Default::default();
+        Self {
+            input: vec![0; MAX_UNPARSED_BYTES + TURN_INPUT_BYTES].into(),
+            output,
+            fields,
+            date,
+            backlog,
+            read_bytes,
+        }
     }
 }
 
@@ -109,6 +118,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         options: TurnOptions,
     ) -> Poll<Result<(), Disconnect>> {
         buffers.output.clear();
+        buffers.read_bytes = 0;
         buffers.date.begin_turn();
         self.send_unsent(context)?;
         let has_more_input = !self.is_input_closed
@@ -152,6 +162,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut unread = ReadBuf::new(&mut buffers.input[prefix.len()..][..TURN_INPUT_BYTES]);
         let has_more_input = !is_full && self.read_socket(context, &mut unread)?;
         let (read_length, is_accepting) = (unread.filled().len(), self.session.is_accepting_input());
+        buffers.read_bytes = read_length;
         let mut input = &prefix[..];
         if read_length > 0 {
             buffers.input[..prefix.len()].copy_from_slice(&prefix);

@@ -18,13 +18,15 @@ use tokio::time::{Instant, Sleep};
 use super::TICKS_PER_TIMEOUT;
 use super::backlog::Backlog;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
-use super::refusal_pacer::RefusalPacer;
+use super::input_gate::{InputGate, InputPass};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
 use crate::service::fan_out::run_fan_out;
 use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
+/// About 20 chat appends.
+const BUSY_READ_BYTES: usize = 8 << 10;
 /// How long input is discarded before a close, so that a TCP reset does not overtake the last response.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -35,7 +37,7 @@ pub struct Gateway(Rc<GatewayState>);
 struct GatewayState {
     dispatcher: Rc<Dispatcher>,
     buffers: RefCell<SharedBuffers>,
-    refusal_pacer: RefCell<RefusalPacer>,
+    input_gate: InputGate,
     /// The task of every open connection, to wake when draining begins.
     connections: RefCell<Slab<Waker>>,
     is_draining: Cell<bool>,
@@ -45,12 +47,14 @@ impl Gateway {
     /// Creates the gateway, on the worker's `LocalSet`. `admin` serves the paths outside `/v1/stream/`.
     pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
         tokio::task::spawn_local(run_fan_out(router.clone()));
+        let input_gate = InputGate::new();
+        tokio::task::spawn_local(input_gate.clone().run_slices(router.clone()));
         let service = StreamService::new(router, config);
         let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
         Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog)),
-            refusal_pacer: RefCell::default(),
+            input_gate,
             connections: RefCell::default(),
             is_draining: Cell::new(false),
         }))
@@ -103,24 +107,10 @@ impl Gateway {
                 Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
             let mut timer = pin!(tokio::time::sleep(self.get_tick_interval()));
             let mut is_timer_registered = false;
-            let mut input_pause = None;
+            let mut pass = InputPass::default();
             let run_turn = |context: &mut Context<'_>| {
-                input_pause.take_if(|pause: &mut Pin<Box<Sleep>>| pause.as_mut().poll(context).is_ready());
-                let options = TurnOptions {
-                    idle_tick_limit: self.poll_tick(timer.as_mut(), &mut is_timer_registered, context),
-                    is_draining: self.0.is_draining.get(),
-                    is_input_paused: input_pause.is_some(),
-                };
-                let previous_count = metrics.shed_writes.get_value();
-                let result = connection.run_turn(context, &mut self.0.buffers.borrow_mut(), options);
-                if let refusal_count @ 1.. = (metrics.shed_writes.get_value() - previous_count) as u32
-                    && let Some(end) =
-                        self.0.refusal_pacer.borrow_mut().record_refusals(refusal_count, Instant::now())
-                {
-                    input_pause = Some(Box::pin(tokio::time::sleep_until(end)));
-                    context.waker().wake_by_ref();
-                }
-                result
+                let idle_tick_limit = self.poll_tick(timer.as_mut(), &mut is_timer_registered, context);
+                self.run_turn(&mut connection, &mut pass, idle_tick_limit, context)
             };
             match unconstrained(poll_fn(run_turn)).await {
                 Ok(()) => Box::pin(close_socket(&mut connection.socket, &[])).await,
@@ -129,6 +119,29 @@ impl Gateway {
                 Err(error) => tracing::debug!(%error, "client connection failed"),
             }
         }
+    }
+
+    /// A connection is busy after a turn that has read much, or has had a write refused.
+    fn run_turn(
+        &self,
+        connection: &mut Connection<impl AsyncRead + AsyncWrite + Unpin>,
+        pass: &mut InputPass,
+        idle_tick_limit: Option<u32>,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), Disconnect>> {
+        let (gate, shed_writes) = (&self.0.input_gate, &self.get_service().metrics.shed_writes);
+        let is_input_paused = !gate.try_pass(pass, context.waker());
+        let start = (!is_input_paused && !matches!(pass, InputPass::Quiet)).then(Instant::now);
+        let (buffers, previous_shed_count) = (&mut *self.0.buffers.borrow_mut(), shed_writes.get_value());
+        let options = TurnOptions { idle_tick_limit, is_draining: self.0.is_draining.get(), is_input_paused };
+        let result = connection.run_turn(context, buffers, options);
+        start.into_iter().for_each(|start| gate.record_turn(start));
+        if !is_input_paused {
+            let is_busy =
+                buffers.read_bytes >= BUSY_READ_BYTES || shed_writes.get_value() > previous_shed_count;
+            *pass = if is_busy { InputPass::Busy } else { InputPass::Quiet };
+        }
+        result
     }
 
     /// Returns `idle_timeout` in checks if a periodic check is due. A task's waker does not change, so the

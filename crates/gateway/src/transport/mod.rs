@@ -9,7 +9,7 @@ mod connection;
 mod exchange;
 mod exchange_table;
 mod gateway;
-mod refusal_pacer;
+mod input_gate;
 mod response_head;
 mod upload;
 mod wake_queue;

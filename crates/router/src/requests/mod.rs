@@ -6,7 +6,7 @@ mod route;
 mod search;
 mod shedding;
 
-use std::collections::{BTreeMap};
+use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
 
 use rand::rngs::SmallRng;

@@ -49,6 +49,10 @@ impl Requests {
         last_refusal_time.take_if(|time| self.now - *time >= RELEASE_DELAY);
     }
 
+    pub fn begin_shedding(&mut self) {
+        self.shedding.last_refusal_time = Some(self.now);
+    }
+
     /// Returns whether to refuse a write to `name`. `unsubmitted_count` writes are admitted and not yet
     /// submitted.
     pub fn sheds_write(

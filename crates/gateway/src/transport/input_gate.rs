@@ -1,0 +1,155 @@
+//! Bounds the time that busy connections spend on new requests in one cycle of the worker.
+//!
+//! Accepted work, peer connections and quiet clients share the thread with them. Without a bound, a few
+//! hundred busy connections delay every Raft message by their whole backlog, and clients that retry at
+//! once turn all CPU time into refusals. See `journal/overload.md`.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::rc::Rc;
+use std::task::{Poll, Waker};
+use std::time::Duration;
+
+use tailwater_router::RouterHandle;
+use tokio::time::Instant;
+
+use crate::service::fan_out::run_queued_tasks;
+
+const SLICE_TIME: Duration = Duration::from_millis(2);
+/// If connections wait in every cycle for this long, the queue is in their sockets, where the router
+/// cannot see it.
+const STANDING_QUEUE_TIME: Duration = Duration::from_millis(700);
+
+/// One worker's queue of busy connections.
+#[derive(Clone)]
+pub struct InputGate(Rc<RefCell<GateState>>);
+
+struct GateState {
+    slice_start: Instant,
+    used_time: Duration,
+    waiting_tasks: VecDeque<Waker>,
+    /// The ticket of the first of `waiting_tasks`. Lower ones have been granted.
+    first_ticket: u64,
+    granting_task: Option<Waker>,
+}
+
+/// One connection's standing with the gate.
+#[derive(Default, Clone, Copy)]
+pub enum InputPass {
+    /// It reads at any time.
+    #[default]
+    Quiet,
+    Busy,
+    Waiting {
+        ticket: u64,
+    },
+}
+
+impl GateState {
+    fn begin_slice(&mut self, now: Instant) {
+        (self.slice_start, self.used_time) = (now, Duration::ZERO);
+    }
+}
+
+impl InputGate {
+    pub fn new() -> Self {
+        Self(Rc::new(RefCell::new(GateState {
+            slice_start: Instant::now(),
+            used_time: Duration::ZERO,
+            waiting_tasks: VecDeque::new(),
+            first_ticket: 0,
+            granting_task: None,
+        })))
+    }
+
+    /// Returns whether a connection may read in this turn. Otherwise `task` is woken when it may.
+    pub fn try_pass(&self, pass: &mut InputPass, task: &Waker) -> bool {
+        let state = &mut *self.0.borrow_mut();
+        match *pass {
+            InputPass::Quiet => true,
+            InputPass::Waiting { ticket } => ticket < state.first_ticket,
+            InputPass::Busy if state.waiting_tasks.is_empty() && state.used_time < SLICE_TIME => true,
+            InputPass::Busy => {
+                *pass = InputPass::Waiting { ticket: state.first_ticket + state.waiting_tasks.len() as u64 };
+                state.waiting_tasks.push_back(task.clone());
+                state.granting_task.take().into_iter().for_each(Waker::wake);
+                false
+            }
+        }
+    }
+
+    /// Charges a busy connection's turn, which began at `start`.
+    pub fn record_turn(&self, start: Instant) {
+        let state = &mut *self.0.borrow_mut();
+        // Below half of the thread's time, nothing has to wait.
+        if state.waiting_tasks.is_empty() && start > state.slice_start + 2 * SLICE_TIME {
+            state.begin_slice(start);
+        }
+        state.used_time += start.elapsed();
+    }
+
+    /// Lets waiting connections read in their order of arrival, for one slice per cycle. Never completes.
+    pub async fn run_slices(self, router: RouterHandle) {
+        loop {
+            self.wait_for_connection().await;
+            let start = Instant::now();
+            // This resumes after the runtime's next poll of the sockets.
+            tokio::task::yield_now().await;
+            while !self.0.borrow().waiting_tasks.is_empty() {
+                if start.elapsed() >= STANDING_QUEUE_TIME {
+                    router.begin_shedding();
+                }
+                self.0.borrow_mut().begin_slice(Instant::now());
+                while self.grant_next() {
+                    run_queued_tasks().await;
+                }
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    async fn wait_for_connection(&self) {
+        poll_fn(|context| {
+            let state = &mut *self.0.borrow_mut();
+            if !state.waiting_tasks.is_empty() {
+                return Poll::Ready(());
+            }
+            state.granting_task = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await;
+    }
+
+    fn grant_next(&self) -> bool {
+        let state = &mut *self.0.borrow_mut();
+        let Some(task) = state.waiting_tasks.pop_front_if(|_| state.used_time < SLICE_TIME) else {
+            return false;
+        };
+        state.first_ticket += 1;
+        task.wake();
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queue_only_busy_connections_and_grant_in_order() {
+        let gate = InputGate::new();
+        let mut passes = [InputPass::Busy, InputPass::Quiet, InputPass::Busy];
+        let mut try_passes = || passes.each_mut().map(|pass| gate.try_pass(pass, Waker::noop()));
+        assert_eq!(try_passes(), [true; 3]);
+
+        gate.0.borrow_mut().used_time = SLICE_TIME;
+        assert_eq!(try_passes(), [false, true, false]);
+        assert!(!gate.grant_next());
+
+        gate.0.borrow_mut().begin_slice(Instant::now());
+        assert!(gate.grant_next());
+        assert_eq!(try_passes(), [true, true, false]);
+        assert!(!gate.try_pass(&mut InputPass::Busy, Waker::noop()), "a newcomer overtakes the queue");
+    }
+}
