@@ -80,6 +80,7 @@ impl Client {
     pub async fn write(&self, stream: &Stream, operation: Operation) -> Result<Outcome, RouteError> {
         let (process, router) = self.draw_router().ok_or(UNREACHABLE)?;
         let invocation = stream.model.borrow_mut().begin_write(&operation);
+        let start_time = Instant::now();
         let (name, sent_operation) = (stream.name.clone(), operation.clone());
         let result =
             self.send_request(&process, async move { router.write(name, sent_operation).await }).await;
@@ -87,6 +88,17 @@ impl Client {
         let (byte_count, producer) = (operation.get_byte_count(), operation.get_producer());
         tracing::debug!(name = %stream.name, via = %process.node_id, byte_count, ?producer, ?result, "write");
         extend_trace(&codec::encode(&result.as_ref().ok()));
+        if let Ok(Outcome::Appended(_)) = result {
+            // A crash would have to fall into a window of milliseconds to show this from the outside.
+            let synced_count = self.cluster.count_synced_machines(start_time);
+            let is_durable = synced_count > self.cluster.settings.get_minority_size();
+            verify!(
+                "sync before acknowledgement",
+                is_durable,
+                "{}: acknowledged after {synced_count} nodes synced",
+                stream.name
+            );
+        }
         stream.model.borrow_mut().finish_write(&invocation, &operation, &result);
         result.inspect_err(|error| check_error(*error))
     }

@@ -115,6 +115,11 @@ impl Cluster {
         self.machines.borrow().get((id.0 as usize).checked_sub(1)?).cloned()
     }
 
+    /// Returns how many machines, retired ones included, have synced their WAL at or after `time`.
+    pub fn count_synced_machines(&self, time: Instant) -> usize {
+        self.machines.borrow().iter().filter(|machine| machine.last_sync_time.get() >= time).count()
+    }
+
     pub fn list_serving_processes(&self) -> Vec<Rc<Process>> {
         self.machines.borrow().iter().filter_map(|machine| machine.get_serving_process()).collect()
     }

@@ -115,6 +115,7 @@ impl Host {
         node.wait_for_cluster().await?;
         machine.wait_for_disk().await;
         let parts = node.recover()?;
+        machine.last_sync_time.set(Instant::now());
         let wal =
             Rc::new(WalDriver { committer: RefCell::new(parts.wal_committer), submitted: Notify::new() });
         let mut routers = Vec::new();
@@ -228,6 +229,7 @@ impl WalDriver {
             self.submitted.notified().await;
             machine.wait_for_disk().await;
             self.committer.borrow_mut().commit_pending()?;
+            machine.last_sync_time.set(Instant::now());
         }
     }
 }

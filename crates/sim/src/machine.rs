@@ -38,6 +38,8 @@ pub(crate) struct Machine {
     pub may_fail: Cell<bool>,
     /// Whether the node was removed from the cluster for good.
     pub is_retired: Cell<bool>,
+    /// When the WAL was last synced, by any process.
+    pub last_sync_time: Cell<Instant>,
     pub max_disk_delay: Cell<Duration>,
     /// No disk operation finishes before this time.
     pub disk_hung_until: Cell<Instant>,
@@ -57,6 +59,7 @@ impl Machine {
             is_damaged: Cell::new(false),
             may_fail: Cell::new(false),
             is_retired: Cell::new(false),
+            last_sync_time: Cell::new(Instant::now()),
             max_disk_delay: Cell::new(max_disk_delay),
             disk_hung_until: Cell::new(Instant::now()),
         })

@@ -67,7 +67,7 @@ impl Outbox for SimulatedSender {
         if !matches!(message, Message::Heartbeat(_)) {
             tracing::trace!(%destination, ?message);
         }
-        self.cluster.invariants.check_message(&self.process, destination, &message);
+        self.cluster.invariants.check_message(&self.cluster, &self.process, destination, &message);
         let (_, messages) = self.links.entry(destination).or_insert_with(|| {
             let link = Rc::new(Link {
                 path: (self.process.node_id, destination),

@@ -2,8 +2,10 @@
 
 use rustc_hash::FxHashMap;
 use tailwater_types::{GroupId, LogIndex, Message, NodeId, RaftBody, RunId, Term, VotePhase};
+use tokio::time::Instant;
 
 use super::Invariant;
+use crate::cluster::Cluster;
 use crate::model::REJOIN;
 use crate::process::Process;
 use crate::run_state::{count_path, verify};
@@ -13,6 +15,8 @@ pub(super) struct Consensus {
     leaders: FxHashMap<(GroupId, Term), RunId>,
     /// The candidate that each verified voter voted for.
     votes: FxHashMap<(GroupId, Term, NodeId), NodeId>,
+    /// When the first vote of each term was requested.
+    election_times: FxHashMap<(GroupId, Term), Instant>,
     committed_terms: FxHashMap<(GroupId, LogIndex), Term>,
     /// The [`Process::distrust_count`] of each run that has asked to rejoin.
     rejoining_runs: FxHashMap<RunId, u32>,
@@ -57,7 +61,7 @@ impl Consensus {
 }
 
 impl Invariant for Consensus {
-    fn check_message(&mut self, sender: &Process, destination: NodeId, message: &Message) {
+    fn check_message(&mut self, cluster: &Cluster, sender: &Process, destination: NodeId, message: &Message) {
         let Message::Raft { group, message } = message else { return };
         let (group, term, node) = (*group, message.term, sender.node_id);
         match &message.body {
@@ -78,6 +82,13 @@ impl Invariant for Consensus {
             }
             RaftBody::VoteResponse { phase: VotePhase::Vote, is_granted: true, .. } => {
                 self.check_verified(sender, group);
+                let sync_time = cluster.find_machine(node).map(|machine| machine.last_sync_time.get());
+                let is_durable = sync_time.as_ref() >= self.election_times.get(&(group, term));
+                verify!(
+                    "sync before vote",
+                    is_durable,
+                    "node {node} voted in term {term} of group {group} without a sync"
+                );
                 let candidate = *self.votes.entry((group, term, node)).or_insert(destination);
                 verify!(
                     "one vote per term",
@@ -93,6 +104,9 @@ impl Invariant for Consensus {
                     .is_some_and(|descriptor| descriptor.replica_count == 1) => {}
             RaftBody::AppendResponse { .. } | RaftBody::VoteResponse { .. } => {
                 self.check_verified(sender, group)
+            }
+            RaftBody::VoteRequest { phase: VotePhase::Vote, .. } => {
+                self.election_times.entry((group, term)).or_insert_with(Instant::now);
             }
             RaftBody::Verify { run_id, .. } => {
                 count_path("replica rejoins");

@@ -21,7 +21,14 @@ use crate::process::{Process, Sample};
 
 trait Invariant {
     /// Sees every message to another node, when it is sent.
-    fn check_message(&mut self, _sender: &Process, _destination: NodeId, _message: &Message) {}
+    fn check_message(
+        &mut self,
+        _cluster: &Cluster,
+        _sender: &Process,
+        _destination: NodeId,
+        _message: &Message,
+    ) {
+    }
 
     /// Sees each node's state a few times a second.
     fn check_sample(&mut self, _cluster: &Cluster, _process: &Process, _sample: &Sample) {}
@@ -49,15 +56,15 @@ impl Default for Invariants {
 }
 
 impl Invariants {
-    pub fn check_message(&self, sender: &Process, destination: NodeId, message: &Message) {
+    pub fn check_message(&self, cluster: &Cluster, sender: &Process, destination: NodeId, message: &Message) {
         if let Some((destination, message)) = tailwater_node::decode_relayed_message(message) {
             crate::run_state::count_path("message relayed");
-            return self.check_message(sender, destination, &message);
+            return self.check_message(cluster, sender, destination, &message);
         }
         self.0
             .borrow_mut()
             .iter_mut()
-            .for_each(|invariant| invariant.check_message(sender, destination, message));
+            .for_each(|invariant| invariant.check_message(cluster, sender, destination, message));
     }
 
     pub fn check_sample(&self, cluster: &Cluster, process: &Process, sample: &Sample) {
