@@ -26,6 +26,8 @@ pub struct NodeParts {
     pub services: Vec<Service>,
     /// The writer of the WAL.
     pub wal_committer: WalCommitter,
+    /// What the WAL and the freshness marker showed about the disk.
+    pub trust: Trust,
 }
 
 impl Node {
@@ -47,7 +49,7 @@ impl Node {
             let founding_map = ClusterMap::create_founding(&identity.descriptor);
             checkpoint.groups = self.write_founder_checkpoint(&store, &founding_map)?;
         }
-        let (groups, queue, writer) = self.replay_wal(identity, checkpoint)?;
+        let (groups, queue, writer, trust) = self.replay_wal(identity, checkpoint)?;
         if identity.needs_bootstrap {
             Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.environment.disk)?;
         }
@@ -62,7 +64,7 @@ impl Node {
         for group in groups {
             workers[usize::from(group.group.get_worker(self.config.worker_count))].groups.push(group);
         }
-        Ok(NodeParts { workers, services, wal_committer })
+        Ok(NodeParts { workers, services, wal_committer, trust })
     }
 
     fn write_founder_checkpoint(
@@ -98,7 +100,7 @@ impl Node {
         &self,
         identity: &Identity,
         checkpoint: Recovered,
-    ) -> Result<(Vec<RecoveredGroup>, WalQueue, WalWriter), NodeError> {
+    ) -> Result<(Vec<RecoveredGroup>, WalQueue, WalWriter, Trust), NodeError> {
         let mut recovery = Recovery::default();
         for SavedGroup { group, raft_state, header } in checkpoint.groups {
             recovery.add_group(group, &raft_state, header)?;
@@ -136,7 +138,7 @@ impl Node {
             recovery.replay_batch(queue.submit(&batch), &batch)?;
             writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?;
         }
-        Ok((recovery.finish().collect(), queue, writer))
+        Ok((recovery.finish().collect(), queue, writer, trust))
     }
 
     fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery) -> Trust {

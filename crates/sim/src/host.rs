@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, WalCommitter, Worker};
-use tailwater_types::UnixMillis;
+use tailwater_types::{Trust, UnixMillis};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -115,6 +115,7 @@ impl Host {
         node.wait_for_cluster().await?;
         machine.wait_for_disk().await;
         let parts = node.recover()?;
+        self.check_trust(parts.trust);
         machine.last_sync_time.set(Instant::now());
         let wal =
             Rc::new(WalDriver { committer: RefCell::new(parts.wal_committer), submitted: Notify::new() });
@@ -136,6 +137,20 @@ impl Host {
             self.sample_node(&node, &wal).await;
             sleep(cluster.settings.sample_interval).await;
         }
+    }
+
+    /// Peers repair a node that has lost its data, so clients would notice only if it happened to a majority.
+    fn check_trust(&self, trust: Trust) {
+        let Self { machine, process, .. } = self;
+        let may_be_lost = !machine.has_recovered.replace(true)
+            || machine.is_damaged.get()
+            || !process.drive.damaged_paths.lock().is_empty();
+        verify!(
+            "crash consistency",
+            trust != Trust::Lost || may_be_lost,
+            "node {} lost data without a disk fault",
+            machine.id
+        );
     }
 
     fn build_config(&self) -> NodeConfig {
@@ -185,12 +200,12 @@ impl Host {
         // A replica that was verified only in memory would be lost again after a crash.
         if self.machine.is_damaged.get()
             && is_verified(&sample.stats)
-            && !self.process.drive.has_damaged_file()
+            && !self.process.drive.has_damaged_hot_file()
         {
             let sync_count = wal.get_next_sync_count(&sample.stats);
             let stats = node.get_stats().await;
             if is_verified(&stats)
-                && !self.process.drive.has_damaged_file()
+                && !self.process.drive.has_damaged_hot_file()
                 && stats.wal_sync_count >= sync_count
             {
                 tracing::info!("node is restored");

@@ -34,6 +34,8 @@ pub(crate) struct Machine {
     pub distrust_count: Cell<u32>,
     /// True from a loss of synced data until all replicas are durably verified again.
     pub is_damaged: Cell<bool>,
+    /// Whether any process has finished recovery.
+    pub has_recovered: Cell<bool>,
     /// Whether a fault may make the node stop with an error.
     pub may_fail: Cell<bool>,
     /// Whether the node was removed from the cluster for good.
@@ -57,6 +59,7 @@ impl Machine {
             is_powered: Cell::new(true),
             distrust_count: Cell::new(0),
             is_damaged: Cell::new(false),
+            has_recovered: Cell::new(false),
             may_fail: Cell::new(false),
             is_retired: Cell::new(false),
             last_sync_time: Cell::new(Instant::now()),

@@ -216,7 +216,7 @@ async fn run_node(
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     node.wait_for_cluster().await?;
-    let NodeParts { workers, services, mut wal_committer } = node.recover()?;
+    let NodeParts { workers, services, mut wal_committer, .. } = node.recover()?;
     node.fence_outdated_replicas().await;
     let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
     router_sender.send(workers[0].get_router()).ok();

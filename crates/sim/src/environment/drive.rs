@@ -10,11 +10,13 @@ use tailwater_storage::{
     RowStore, WalPosition,
 };
 
+pub(crate) const HOT_DIRECTORY: &str = "hot";
+
 #[derive(Default)]
 pub(crate) struct Drive {
     pub files: Arc<MemoryDisk>,
     rows: MemoryRowStore,
-    /// Hot files with damage, which the node notices only when it reads the damaged bytes.
+    /// Every file that a fault has damaged.
     pub damaged_paths: Mutex<Vec<String>>,
     /// The process crashes when the files' count of injected errors reaches this. Zero: never.
     crash_error_count: AtomicU64,
@@ -39,8 +41,12 @@ impl Drive {
         copy
     }
 
-    pub fn has_damaged_file(&self) -> bool {
-        self.damaged_paths.lock().iter().any(|path| self.files.open_file(path).is_ok())
+    /// The node notices damage in a hot file only when it reads the damaged bytes.
+    pub fn has_damaged_hot_file(&self) -> bool {
+        self.damaged_paths
+            .lock()
+            .iter()
+            .any(|path| path.starts_with(HOT_DIRECTORY) && self.files.open_file(path).is_ok())
     }
 
     /// Lets `operation_count` more operations succeed. The next one has no effect and kills the process.

@@ -9,7 +9,7 @@ mod network;
 
 pub(crate) use bucket::{Bucket, CORRUPT_GET_PATH, StoreFaults};
 pub(crate) use control::start_control_transport;
-pub(crate) use drive::Drive;
+pub(crate) use drive::{Drive, HOT_DIRECTORY};
 pub(crate) use executor::start_executor;
 pub(crate) use link::SimulatedSender;
 pub(crate) use network::Network;

@@ -6,13 +6,12 @@ use tailwater_storage::{Disk, FreshnessMarker};
 
 use super::{draw_victim, hold_fault};
 use crate::cluster::Cluster;
-use crate::environment::Drive;
+use crate::environment::{Drive, HOT_DIRECTORY};
 use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_magnitude, draw_range};
 use crate::run_state::count_path;
 
 pub(crate) const DAMAGED_FILE_PATH: &str = "file damaged";
-const HOT_DIRECTORY: &str = "hot";
 
 /// Returns whether the fault model allows `machine` to lose synced data now.
 fn can_damage(cluster: &Cluster, machine: &Machine) -> bool {
@@ -107,7 +106,7 @@ fn damage_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
         drive.files.flip_bit(&path, 8 * offset + draw_range(0..8))
     };
     result.expect("no error is injected");
-    drive.damaged_paths.lock().extend(path.starts_with(HOT_DIRECTORY).then_some(path));
+    drive.damaged_paths.lock().push(path);
 }
 
 pub(super) async fn damage_file_of_stopped_node(cluster: Rc<Cluster>) {
