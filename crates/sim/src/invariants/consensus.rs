@@ -1,5 +1,7 @@
 //! Raft's safety properties, checked on the messages between replicas.
 
+use std::ops::RangeInclusive;
+
 use rustc_hash::FxHashMap;
 use tailwater_types::{GroupId, LogIndex, Message, NodeId, RaftBody, RunId, Term, VotePhase};
 use tokio::time::Instant;
@@ -13,6 +15,8 @@ use crate::run_state::{count_path, verify};
 #[derive(Default)]
 pub(super) struct Consensus {
     leaders: FxHashMap<(GroupId, Term), RunId>,
+    /// The indexes of the earlier terms' entries that each leader did not know to be committed.
+    inherited_indexes: FxHashMap<(GroupId, Term), RangeInclusive<LogIndex>>,
     /// The candidate that each verified voter voted for.
     votes: FxHashMap<(GroupId, Term, NodeId), NodeId>,
     /// When the first vote of each term was requested.
@@ -67,6 +71,17 @@ impl Invariant for Consensus {
         match &message.body {
             RaftBody::Append { previous, entries, commit_index, .. } => {
                 self.check_leader(sender, group, term);
+                // A sole voter sends its first append only when it gets a learner.
+                let last_inherited_index = if previous.term < term { previous.index } else { 0 };
+                let inherited_indexes = self
+                    .inherited_indexes
+                    .entry((group, term))
+                    .or_insert(commit_index + 1..=last_inherited_index);
+                verify!(
+                    "commit only in the own term",
+                    !inherited_indexes.contains(commit_index),
+                    "the leader of group {group} in term {term} committed index {commit_index} of an earlier term"
+                );
                 let terms = std::iter::once(previous.term).chain(entries.iter().map(|entry| entry.term));
                 (previous.index..=*commit_index)
                     .zip(terms)
