@@ -1,0 +1,39 @@
+# Bugs found by simulation
+
+The simulator is described in [docs/simulator.md](../docs/simulator.md). Seeds are not listed, because a seed's run changes
+with every commit. None of these bugs lost data or gave a wrong answer: all were stalls or leaks. Most were found by the
+checks that faults must *end* in recovery, and that a majority must stay available while one fault *lasts*.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | A group took no writes while its leader's disk hung. | A transfer waits until the whole log is committed. Without the leader's own sync that needs both followers, and one needed a snapshot, which the hung disk could not serve. The transfer timed out and restarted forever. | After 2 s of a hung disk the leader steps down, if the verified followers form a quorum. |
+| 2 | The same, with an idle leader. | Only a slow WAL sync counted as a stall. The router's search for the leader is a read; it waited for a row load, so no write was ever sent, and nothing touched the WAL. | Row loads without progress also count as a stall. |
+| 3 | A follower installed snapshots forever and never rejoined. | The leader's log moved past each snapshot. The follower said nothing until the next heartbeat, up to 500 ms later, and log pressure dropped the logs of all groups at once. | The follower acknowledges at once. Logs are kept back to the previous checkpoint, and groups give them up in a fixed order, only as far as necessary. See the limit below. |
+| 4 | Appends were refused as overloaded while one follower's disk hung. | Entries kept only for that follower counted against the log budget, and were freed only every 100 ms. | They are freed before any write is refused. |
+| 5 | A one-replica group never had a leader again after a restart during a move. | A replica campaigns only once it knows another node's clock. Its only peer was a learner without a log, which sends no heartbeats. | A sole voter falls back to its own clock. |
+| 6 | A group was unavailable for 15 s after failover. | The follower that the new leader needed was still fetching a snapshot from the old, silent leader: three timeouts of 5 s. Queued fetches would each have waited 5 s more. | An offer from another source cancels all fetches from a source that is down or stalled. |
+| 7 | A group was unavailable for good, with one damaged leader. | Two of four followers needed a snapshot and asked only the leader, whose fragments were damaged. The leader could neither commit nor transfer without them. | Followers of a damaged leader also fetch from the other voters. |
+| 8 | Uploaded bytes were still on disk after two minutes. | A checkpoint trims a bounded number of rows, and a backlog did not bring the next checkpoint forward. | A backlog shortens the interval to a fifth. |
+| 9 | A leader kept a subscription that no router knew of. | The router ignored the late reply to a subscribing read that it had abandoned. Only the next push ends such a subscription, and a closed stream has none. | The router unsubscribes on a late reply. After a failed stored read the leader sends an empty push, for the same effect. |
+| 10 | Clients of a node that could not reach the leader failed, although both were healthy. | Nothing routed around a partial partition. | The relay in [partial-partitions.md](partial-partitions.md), which was already being written. |
+
+Found by reading the shard, not by a seed: after a process pause, requests were stamped with the time of the last tick, so
+a TTL could start early by the length of the pause. The upper time bound now grows with the age of its estimate.
+
+## What is not fixed
+
+- **Bug 3 has a limit.** If one group's own appends during a snapshot transfer exceed about three quarters of the shard's log
+  memory, its follower is overtaken again and again until the load drops. Only refusing appends, or keeping the log on
+  disk, would prevent that, and a slow follower must not stop a leader. The swarm therefore pauses its clients while it
+  waits for a rejoin in seeds with a tiny log budget. That is a change to the test, and the only one that made it weaker.
+- **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
+  not notice a hung disk.
+
+## Failures that were the simulator's own
+
+| Report | Why it was wrong |
+|---|---|
+| A replica counted without rejoining | Two overlapping rollbacks had restored the current disk. |
+| `Corrupt` without a cause | The check knew only corrupt GETs, and not yet damaged hot files. |
+| Unavailable under a minority outage | Another node had undetected damage, so a majority was faulty. A damaged node is now the first victim. |
+| An orphan stayed | It was the cluster's catalog object. |
