@@ -35,7 +35,7 @@ The slow requests came every two seconds, with the checkpoints. The guesses, in 
 | Capturing or freeing a checkpoint blocks the worker | Timed each call | Wrong: a few calls of 4-8 ms |
 | Page faults | Timed each poll | Right: polls came in multiples of 8 ms, the cost of one fresh huge page in this virtual machine. mimalloc purged each checkpoint's buffers and faulted them in again. It now keeps freed pages for 5 minutes. |
 | Small pages would spread that cost | Huge pages off | Worse: p99 1,490 ms (one run, on a busy machine) |
-| The checkpoint thread takes the workers' CPU | A profile for each core in 20 ms steps | Partly: at any niceness tried, Linux put **both** workers on one core while the checkpoint had the other. Workers are now bound to cores; p99 went from 110-176 ms to 42-78 ms. |
+| The checkpoint thread takes the workers' CPU | A profile for each core in 20 ms steps | Partly: at any niceness tried, Linux put **both** workers on one core while the checkpoint had the other. Workers are now bound to cores; p99 went from 110-176 ms to 42-78 ms, in a build that also had the new HTTP layer. |
 | Niceness 12, or zstd level -3 or -20, for checkpoints | Ran each | No effect on p99 that stood out from the noise. Not kept. |
 | Row loads wait for a lock that the checkpoint holds | Read the code | Wrong |
 | The load generator itself | Its lag report: p99 40-75 ms | Right. The S3 stand-in shared its cores and faulted in huge pages for every new thread of an upload burst. With huge pages off in that process, p99 was 21 ms. |
