@@ -11,7 +11,7 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
-const PROGRAM =
+export const PROGRAM =
   process.env.TEST_PROGRAM ?? fileURLToPath(new URL("../../target/debug/tailwater", import.meta.url));
 // Only detects a hang; it is not a statement about speed.
 const WAIT_TIMEOUT_MS = 120_000;

@@ -1,0 +1,49 @@
+import { type Closure, parseClosure } from "./protocol.js";
+
+/** An error that the client does not retry. `code` is the server's error code, or one of the client's. */
+export class TailwaterError extends Error {
+  override name = "TailwaterError";
+
+  constructor(
+    readonly code: string,
+    detail: string,
+    options?: ErrorOptions,
+  ) {
+    super(`${code}: ${detail}`, options);
+  }
+}
+
+/** The server refused the request. */
+export class ResponseError extends TailwaterError {
+  override name = "ResponseError";
+
+  constructor(
+    code: string,
+    detail: string,
+    readonly status: number,
+    readonly headers: Headers,
+  ) {
+    super(code, detail);
+  }
+}
+
+/** The append was refused because the stream is closed. */
+export class StreamClosedError extends ResponseError {
+  override name = "StreamClosedError";
+  readonly closure: Closure = parseClosure(this.headers);
+}
+
+/** The append was refused because a producer with the same ID and a higher epoch has appended. */
+export class FencedError extends ResponseError {
+  override name = "FencedError";
+  readonly currentEpoch = Number(this.headers.get("Producer-Epoch"));
+}
+
+/** No attempt succeeded within `retryTimeoutMs`. A write may or may not have been stored. */
+export class RetryTimeoutError extends TailwaterError {
+  override name = "RetryTimeoutError";
+
+  constructor(timeoutMs: number, cause: unknown) {
+    super("retry_timeout", `no attempt succeeded in ${timeoutMs} ms; the last error was ${cause}`, { cause });
+  }
+}

@@ -1,0 +1,90 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, StreamClosedError } from "@tailwater/client";
+import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import { AbstractChat } from "ai";
+import { FaultProxy } from "./fault-proxy.js";
+import { startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+
+/** The SDK's chat logic, which `useChat` wraps, with its state in memory. */
+class MemoryChat extends AbstractChat {
+  constructor(options) {
+    const messages = [];
+    const state = {
+      status: "ready",
+      messages,
+      pushMessage: (message) => messages.push(message),
+      replaceMessage: (index, message) => messages.splice(index, 1, message),
+      snapshot: (value) => structuredClone(value),
+    };
+    super({ ...options, state });
+  }
+
+  getResponseText() {
+    return this.messages.find(({ role }) => role === "assistant")?.parts[0]?.text;
+  }
+}
+
+test("AI SDK transport", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const proxy = await FaultProxy.start(context, endpoints[0]);
+  const createChat = (id, fetch = async () => Response.json({ stream: id })) => {
+    const transport = new TailwaterChatTransport({ client: new Client({ endpoints: [proxy.url] }), fetch });
+    return new MemoryChat({ id, transport });
+  };
+  const createDelta = (delta) => ({ type: "text-delta", id: "text", delta });
+  const startResponse = async (chatId) => {
+    const stream = new Client({ endpoints }).getStream(chatId);
+    await stream.create({ contentType: "application/json" });
+    const producer = stream.createMessageProducer();
+    const chat = createChat(chatId);
+    const completion = chat.sendMessage({ text: "Hi" });
+    await producer.submit({ type: "start", messageId: "response" });
+    await producer.submit({ type: "text-start", id: "text" });
+    await producer.append(createDelta("Hello"));
+    await waitUntil("the first delta arrives", () => chat.getResponseText() === "Hello");
+    return { chat, completion, producer };
+  };
+
+  await context.test("continues across a cut socket, and resumes in a second chat", async () => {
+    const { chat, completion, producer } = await startResponse("resume");
+    proxy.cutConnections();
+    const secondChat = createChat("resume");
+    const resumption = secondChat.resumeStream();
+    await producer.pipeFrom([createDelta(" world"), { type: "text-end", id: "text" }, { type: "finish" }]);
+    await Promise.all([completion, resumption]);
+    for (const finishedChat of [chat, secondChat]) {
+      assert.deepEqual([finishedChat.status, finishedChat.getResponseText()], ["ready", "Hello world"]);
+    }
+  });
+
+  await context.test("cancelResponse stops the producer", async () => {
+    const { chat, completion, producer } = await startResponse("cancel");
+    await chat.transport.cancelResponse("cancel");
+    await completion;
+    assert.deepEqual([chat.status, chat.getResponseText()], ["ready", "Hello"]);
+    await assert.rejects(producer.append(createDelta("late")), StreamClosedError);
+  });
+
+  await context.test("stop disconnects without closing, and resumeStream repeats no text", async () => {
+    const { chat, completion, producer } = await startResponse("stop");
+    await chat.stop();
+    await completion;
+    await producer.pipeFrom([createDelta(" again")]);
+    await chat.resumeStream();
+    assert.deepEqual([chat.messages.length, chat.getResponseText()], [2, "Hello again"]);
+  });
+
+  await context.test("a failed stream is a chat error", async () => {
+    const { chat, completion, producer } = await startResponse("failure");
+    await producer.close("failed");
+    await completion;
+    assert.deepEqual([chat.status, chat.error.message], ["error", "The response failed."]);
+  });
+
+  await context.test("204 means that no response is active", async () => {
+    const chat = createChat("idle", async () => new Response(null, { status: 204 }));
+    await chat.resumeStream();
+    assert.deepEqual([chat.status, chat.messages], ["ready", []]);
+  });
+});

@@ -1,0 +1,185 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, FencedError, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
+import { collectChunks, collectText, readNextData, startCluster, TEST_OPTIONS } from "./support.js";
+
+test("client", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const client = new Client({ endpoints: endpoints.map((url) => `${url}/`) });
+  const createStream = async (name, options) => {
+    const stream = client.getStream(name);
+    await stream.create(options);
+    return stream;
+  };
+
+  await context.test("reads all byte values from any position", async () => {
+    const contentType = "application/octet-stream";
+    const stream = await createStream("bytes/ü ?#%", { contentType });
+    const expected = Buffer.from(Array.from({ length: 7_000_000 }, (_, index) => index % 257));
+    const producer = stream.createProducer({ contentType });
+    const buffer = Buffer.alloc(100_000);
+    for (let start = 0; start < expected.length; start += buffer.length) {
+      expected.copy(buffer, 0, start);
+      await producer.submit(buffer);
+    }
+    assert.match(await producer.flush(), /_0*7000000$/);
+    for (const offset of [0, 1234, expected.length]) {
+      const chunks = await collectChunks(stream.readBytes({ offset, live: false }));
+      assert.ok(Buffer.concat(chunks.map(({ data }) => data)).equals(expected.subarray(offset)));
+    }
+  });
+
+  await context.test("saves text offsets between characters", async () => {
+    const stream = await createStream("text");
+    const producer = stream.createProducer();
+    const expected = "\ufeff a\r\né€😀\n\ndata: x";
+    let text = "";
+    let offset;
+    for (const byte of Buffer.from(expected)) {
+      await producer.append(Uint8Array.of(byte));
+      for await (const chunk of stream.readText({ offset, live: false })) {
+        text += chunk.data;
+        offset = chunk.offset;
+      }
+    }
+    assert.equal(text, expected);
+    await producer.append(Uint8Array.of(0xe2));
+    await producer.close();
+    assert.equal(await collectText(stream.readText({ offset })), "\ufffd");
+  });
+
+  await context.test("starts at the tail", async () => {
+    const stream = await createStream("now");
+    const producer = stream.createProducer();
+    const offset = await producer.append("old");
+    const reader = stream.readText({ offset: "now" });
+    assert.equal((await reader.next()).value.offset, offset);
+    await producer.pipeFrom(["new"]);
+    assert.equal(await collectText(reader), "new");
+  });
+
+  await context.test("keeps JSON messages whole, and closes as failed if the source throws", async () => {
+    const stream = await createStream("json", { contentType: "application/json" });
+    const expected = [{ text: "a\r\n😀" }, [1, [2]], [], null, ""];
+    function* generateMessages() {
+      yield* expected;
+      throw new Error("source error");
+    }
+    await assert.rejects(stream.createMessageProducer().pipeFrom(generateMessages()), /source error/);
+    const chunks = await collectChunks(stream.readMessages());
+    assert.deepEqual(
+      chunks.flatMap(({ data }) => data),
+      expected,
+    );
+    assert.equal(chunks.at(-1).closeReason, "failed");
+  });
+
+  await context.test("reports closure by a reader", async () => {
+    const stream = await createStream("closure");
+    const producer = stream.createProducer();
+    const offset = await producer.append("a");
+    const closure = { offset, closeReason: "cancelled" };
+    assert.deepEqual(await stream.close("cancelled"), closure);
+    await producer.submit("b");
+    await assert.rejects(producer.flush(), StreamClosedError);
+    await assert.rejects(producer.close(), { closure });
+    assert.equal(producer.acknowledgedOffset, offset);
+    assert.ok(producer.signal.aborted);
+    assert.deepEqual(await stream.close("completed"), closure);
+  });
+
+  await context.test("reports fencing and a reused epoch", async () => {
+    const stream = await createStream("fencing");
+    const createProducer = (epoch) => stream.createProducer({ identity: { id: "writer", epoch } });
+    const oldProducer = createProducer(1);
+    await oldProducer.append("a");
+    await assert.rejects(createProducer(1).append("x"), { code: "epoch_in_use" });
+    await assert.rejects(createProducer(1).close(), { code: "epoch_in_use" });
+    await createProducer(2).append("b");
+    await assert.rejects(oldProducer.append("y"), FencedError);
+    await assert.rejects(oldProducer.close(), { currentEpoch: 2 });
+    assert.equal(await collectText(stream.readText({ live: false })), "ab");
+  });
+
+  await context.test("does not continue in a recreated stream", async () => {
+    const stream = await createStream("recreated");
+    const producer = stream.createProducer();
+    const offset = await producer.append("a");
+    const reader = stream.readText();
+    await readNextData(reader);
+    await stream.delete();
+    await stream.delete();
+    await assert.rejects(collectText(reader), { code: "stream_not_found" });
+    await stream.create();
+    await assert.rejects(producer.append("b"), { code: "producer_seq_gap" });
+    await assert.rejects(collectText(stream.readText({ offset })), { code: "stream_recreated" });
+  });
+
+  await context.test("resends appends that overtook a delayed one", async () => {
+    let releaseAppend;
+    const gapResponse = new Promise((resolve) => {
+      releaseAppend = resolve;
+    });
+    const delayAppend = async (url, request) => {
+      if (request.headers["Producer-Seq"] === "1") await gapResponse;
+      const response = await fetch(url, request);
+      if (response.status === 409) releaseAppend();
+      return response;
+    };
+    const stream = new Client({ endpoints, fetch: delayAppend }).getStream("gap");
+    await stream.create();
+    const producer = stream.createProducer();
+    await producer.append("0");
+    await producer.pipeFrom("123456789");
+    assert.equal(await collectText(stream.readText()), "0123456789");
+  });
+
+  await context.test("retries 503, 504 and a foreign 200 with the same tuple", async () => {
+    const stream = await createStream("retries");
+    const statuses = [503, 504, 200];
+    const tuples = [];
+    const replaceResponse = async (url, request) => {
+      tuples.push(JSON.stringify(request.headers));
+      const status = statuses.shift();
+      const response = status === 503 ? undefined : await fetch(url, request);
+      return status ? new Response("", { status }) : response;
+    };
+    const producer = new Client({ endpoints, fetch: replaceResponse }).getStream("retries").createProducer();
+    await producer.append("once");
+    assert.deepEqual(tuples, Array(4).fill(tuples[0]));
+    assert.equal(await collectText(stream.readText({ live: false })), "once");
+  });
+
+  await context.test("sends no retry before Retry-After", async () => {
+    let requestCount = 0;
+    const refuseRequest = async () => {
+      requestCount++;
+      return new Response("", { status: 503, headers: { "Retry-After": "3600" } });
+    };
+    const stream = new Client({ endpoints, fetch: refuseRequest }).getStream("refused");
+    await assert.rejects(stream.createProducer().append("a"), RetryTimeoutError);
+    assert.equal(requestCount, endpoints.length);
+  });
+
+  await context.test("aborts a waiting reader", async () => {
+    const controller = new AbortController();
+    const reader = (await createStream("abort")).readText({ signal: controller.signal });
+    await reader.next();
+    const text = collectText(reader);
+    controller.abort();
+    await assert.rejects(text, { name: "AbortError" });
+  });
+
+  await context.test("refuses invalid arguments", async () => {
+    assert.throws(() => new Client({ endpoints: ["localhost:4437"] }), /not an HTTP URL/);
+    assert.throws(() => client.getStream("a/../b"), /dot segment/);
+    const stream = await createStream("arguments");
+    const producer = stream.createProducer();
+    await assert.rejects(producer.append("\ud83d"), /surrogate/);
+    await assert.rejects(producer.append(new Uint8Array(9 << 20)), RangeError);
+    await producer.pipeFrom(["", "valid"]);
+    await assert.rejects(producer.append("late"), { code: "producer_closed" });
+    await assert.rejects(collectChunks(stream.readMessages()), { code: "not_json_stream" });
+    assert.equal(await collectText(stream.readText()), "valid");
+  });
+});

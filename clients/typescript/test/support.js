@@ -1,0 +1,38 @@
+import { DevCluster } from "../../../tests/official-client/dev-cluster.js";
+
+export { PROGRAM, TEST_OPTIONS, waitUntil } from "../../../tests/official-client/dev-cluster.js";
+
+export async function startCluster(context, settings = []) {
+  const cluster = await DevCluster.start(context, {
+    groupCount: 16,
+    settings: ["node.threads=2", ...settings],
+  });
+  return { cluster, endpoints: cluster.nodes.map(({ url }) => url) };
+}
+
+/** Returns a seeded generator of integers below its argument. */
+export function createRandom(seed) {
+  let state = seed;
+  return (limit) => {
+    state = (state * 48271) % 2147483647;
+    return state % limit;
+  };
+}
+
+export async function collectChunks(reader) {
+  const chunks = [];
+  for await (const chunk of reader) chunks.push(chunk);
+  return chunks;
+}
+
+export async function collectText(reader) {
+  return (await collectChunks(reader)).map(({ data }) => data).join("");
+}
+
+/** Reads until the next chunk that has data. */
+export async function readNextData(reader) {
+  for (;;) {
+    const { value } = await reader.next();
+    if (value.data.length > 0) return value.data;
+  }
+}
