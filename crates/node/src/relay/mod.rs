@@ -18,6 +18,10 @@ use tailwater_types::{Bytes, Message, NodeId, Outbox, RunId, WorkerIndex, codec}
 use self::path::{Path, PathAction};
 use crate::{AddressBook, Dispatcher, Event, Mailboxes, Node, PeerSender};
 
+/// A node relays only through this many nodes, which follow it in the order of IDs. Otherwise slow
+/// paths, and each search for a dead node, would open connections to the whole cluster.
+const MAX_CANDIDATE_COUNT: usize = 8;
+
 /// The payload of a [`Message::Relay`].
 #[derive(Debug, Serialize, Deserialize)]
 enum Envelope {
@@ -185,9 +189,14 @@ impl<S: PeerSender> RelayingSender<S> {
     fn choose_candidates(&mut self, destination: NodeId) -> Vec<NodeId> {
         self.search_count += 1;
         let is_working = |node: &NodeId| self.paths.get(node).is_some_and(|path| path.is_working(self.now));
-        let nodes = self.addresses.list_nodes().into_iter();
-        let (working_nodes, other_nodes): (Vec<_>, Vec<_>) =
-            nodes.filter(|node| ![self.node_id, destination].contains(node)).partition(is_working);
+        let mut nodes = self.addresses.list_nodes();
+        nodes.retain(|node| ![self.node_id, destination].contains(node));
+        if nodes.len() > MAX_CANDIDATE_COUNT {
+            let first_index = nodes.partition_point(|&node| node < self.node_id);
+            nodes.rotate_left(first_index);
+            nodes.truncate(MAX_CANDIDATE_COUNT);
+        }
+        let (working_nodes, other_nodes): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_working);
         // A multiplicative hash keeps concurrent searches from each seeing only some of the candidates.
         let index = ((self.search_count as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
         let choose_node = |nodes: Vec<NodeId>| Some(nodes[index.checked_rem(nodes.len())?]);

@@ -80,7 +80,7 @@ impl Outbox for MemorySender {
         if self.network.1.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0)) {
             return;
         }
-        let address = self.source.get_addresses().find_address(destination).unwrap();
+        let Some(address) = self.source.get_addresses().find_address(destination) else { return };
         let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
         if let Some(node) = self.network.find_node(&address).filter(is_same_cluster) {
             let mut dispatcher = Dispatcher::new(node.get_mailboxes().clone(), 0);
@@ -152,12 +152,16 @@ pub struct Launcher {
 
 impl Launcher {
     pub fn start_node(&mut self, id: u32, machine: &Machine) -> Result<Process, NodeError> {
+        self.start_node_at(id, &format!("{}{id}", self.address_prefix), machine)
+    }
+
+    pub fn start_node_at(&mut self, id: u32, address: &str, machine: &Machine) -> Result<Process, NodeError> {
         self.run_count += 1;
         let format_address = |id| format!("{}{id}", self.address_prefix);
         let config = NodeConfig {
             node_id: NodeId(id),
             zone: String::new(),
-            address: format_address(id),
+            address: address.into(),
             seeds: (1..=3).map(format_address).collect(),
             worker_count: self.worker_count,
             memory_budget_bytes: 256 << 20,
@@ -181,7 +185,7 @@ impl Launcher {
             seed: self.run_count,
         };
         let node = Node::open(config, environment)?;
-        self.network.0.lock().insert(format_address(id), node.clone());
+        self.network.0.lock().insert(address.into(), node.clone());
         let (router_sender, router) = oneshot::channel();
         let task = spawn_local(run_node(node.clone(), self.network.clone(), router_sender));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })

@@ -1,0 +1,117 @@
+//! Joining, leaving, and service without the metadata group.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_node::{MemberChange, MemberChangeError, NodeError};
+use tailwater_types::NodeId;
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::{build_name, check_streams, create_streams};
+
+const GROUP_COUNT: u32 = 8;
+
+/// Founds three nodes, adds more, and waits until their replicas have arrived.
+async fn grow_cluster(launcher: &mut Launcher, node_count: u32) -> (Vec<Machine>, BTreeMap<u32, Process>) {
+    let (machines, processes) = launcher.create_cluster().await;
+    let (mut machines, mut processes) = (machines.to_vec(), (1..).zip(processes).collect::<BTreeMap<_, _>>());
+    create_streams(&processes[&1], 0..40).await;
+    for id in 4..=node_count {
+        machines.push(Machine::default());
+        processes.insert(id, launcher.start_node(id, machines.last().unwrap()).unwrap());
+    }
+    wait_until(async || {
+        let status = processes[&1].node.get_cluster_status().await;
+        let holder_count = status.nodes.iter().filter(|node| node.replica_count > 0).count();
+        status.groups_to_move == Some(0) && holder_count == node_count as usize
+    })
+    .await;
+    sleep(Duration::from_secs(5)).await;
+    (machines, processes)
+}
+
+#[test]
+fn serve_and_fail_over_without_metadata_group() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = grow_cluster(&mut launcher, 6).await;
+        let map = processes[&1].node.get_cluster_map().unwrap();
+        // The metadata group stays on the founders. A group that at most one of them holds keeps a quorum.
+        let count_founders = |voters: &[NodeId]| voters.iter().filter(|node| node.0 <= 3).count();
+        let get_voters = |index: usize| &map.get_group(build_name(index).get_group(GROUP_COUNT)).voters;
+        let indexes: Vec<_> = (40..140).filter(|&index| count_founders(get_voters(index)) <= 1).collect();
+        assert!(
+            indexes.iter().any(|&index| get_voters(index)[0].0 <= 3),
+            "no group has to fail over: {map:?}"
+        );
+        processes.retain(|id, _| *id > 3);
+
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(processes[&4].node.get_cluster_status().await.coordinator, None);
+        let result = processes[&4].node.change_members(MemberChange::Drain(vec![NodeId(5)])).await;
+        assert_eq!(result, Err(MemberChangeError::Unavailable));
+        for index in indexes {
+            create_streams(&processes[&(4 + index as u32 % 3)], index..index + 1).await;
+        }
+    });
+}
+
+#[test]
+fn discard_replicas_of_node_that_returns_after_removal() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+        processes.remove(&2);
+        processes[&5].node.change_members(MemberChange::Remove(vec![NodeId(2)])).await.unwrap();
+        wait_until(async || processes[&5].node.get_cluster_status().await.nodes.len() == 4).await;
+        sleep(Duration::from_secs(10)).await;
+        let list_terms = async || {
+            let statuses = processes[&1].node.list_group_statuses().await;
+            statuses.into_iter().map(|status| (status.group, status.term)).collect::<Vec<_>>()
+        };
+        let terms = list_terms().await;
+
+        let removed_process = launcher.start_node(2, &machines[1]).unwrap();
+        removed_process.wait_for_router().await;
+        assert!(!removed_process.node.list_group_statuses().await.is_empty());
+        wait_until(async || removed_process.node.list_group_statuses().await.is_empty()).await;
+        assert!(removed_process.node.find_unready_cause().await.unwrap().contains("not a member"));
+        assert_eq!(list_terms().await, terms);
+        check_streams(&removed_process, 40).await;
+    });
+}
+
+#[test]
+fn restore_replicas_of_wiped_node_that_joined_later() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = grow_cluster(&mut launcher, 4).await;
+        let replica_count = processes
+            .remove(&4)
+            .unwrap()
+            .node
+            .get_cluster_map()
+            .unwrap()
+            .groups
+            .iter()
+            .filter(|placement| placement.voters.contains(&NodeId(4)))
+            .count();
+        let process = launcher.start_node(4, &Machine::default()).unwrap();
+        assert!(!process.is_ready().await);
+        wait_until(async || process.is_ready().await).await;
+        assert_eq!(process.node.list_group_statuses().await.len(), replica_count);
+        processes.remove(&1);
+        check_streams(&process, 40).await;
+    });
+}
+
+#[test]
+fn refuse_empty_node_with_used_id_at_another_address() {
+    run_test(async |mut launcher| {
+        let (_machines, _processes) = launcher.create_cluster().await;
+        let mut process = launcher.start_node_at(2, "elsewhere", &Machine::default()).unwrap();
+        let error = (&mut process.task).await.unwrap().unwrap_err();
+        assert!(matches!(
+            error,
+            NodeError::NotAdmitted { cause: MemberChangeError::AddressConflict { .. }, .. }
+        ));
+    });
+}
