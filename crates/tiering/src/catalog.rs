@@ -76,6 +76,13 @@ impl TieringContext {
     }
 }
 
+/// Returns whether `store` answers that it has no catalog object of `cluster_id`.
+pub async fn is_catalog_missing(store: &dyn ObjectStore, cluster_id: ClusterId) -> bool {
+    let path = build_catalog_path(cluster_id);
+    let result = send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await;
+    result.is_err_and(|error| error.is_not_found())
+}
+
 /// Returns `cluster_id`, or else the bucket's only cluster, and its group count.
 pub async fn find_restore_source(
     store: &dyn ObjectStore,

@@ -24,7 +24,7 @@ mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
 pub use bucket::{format_object_path, parse_object_path};
-pub use catalog::{CatalogError, find_restore_source};
+pub use catalog::{CatalogError, find_restore_source, is_catalog_missing};
 pub use context::{TieringConfig, TieringContext};
 pub use host::{LedGroup, ProposalResult, TieringHost};
 pub use maintenance::LifecycleConfig;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, ClusterMap, MemberChange, MemberChangeError};
+use tailwater_tiering::is_catalog_missing;
 use tokio::time::{sleep, timeout};
 
 use super::MapUpdate;
@@ -62,6 +63,13 @@ impl Node {
             if map.check_replacement(&node).map_err(refuse)? {
                 return Ok(Some(map));
             } else if !has_joined {
+                // Objects that a node uploads to another bucket are lost to the cluster.
+                if is_catalog_missing(&*self.environment.object_store, cluster_id).await {
+                    tracing::warn!(
+                        "not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL"
+                    );
+                    break;
+                }
                 let change = MemberChange::Join(node.clone());
                 match self
                     .call_node(

@@ -145,7 +145,7 @@ pub struct Launcher {
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
     network: Network,
-    object_store: Arc<InMemory>,
+    pub object_store: Arc<InMemory>,
     start_time: Instant,
     run_count: u64,
 }

@@ -36,15 +36,21 @@ fn serve_and_fail_over_without_metadata_group() {
     run_test(async |mut launcher| {
         let (_machines, mut processes) = grow_cluster(&mut launcher, 6).await;
         let map = processes[&1].node.get_cluster_map().unwrap();
-        // The metadata group stays on the founders. A group that at most one of them holds keeps a quorum.
-        let count_founders = |voters: &[NodeId]| voters.iter().filter(|node| node.0 <= 3).count();
         let get_voters = |index: usize| &map.get_group(build_name(index).get_group(GROUP_COUNT)).voters;
-        let indexes: Vec<_> = (40..140).filter(|&index| count_founders(get_voters(index)) <= 1).collect();
-        assert!(
-            indexes.iter().any(|&index| get_voters(index)[0].0 <= 3),
-            "no group has to fail over: {map:?}"
-        );
-        processes.retain(|id, _| *id > 3);
+        let list_surviving_streams = |failed_nodes: [u32; 2]| {
+            let has_quorum =
+                move |&index: &usize| !failed_nodes.iter().all(|&id| get_voters(index).contains(&NodeId(id)));
+            (40..140).filter(has_quorum).collect::<Vec<_>>()
+        };
+        // The metadata group stays on the founders. Two of them fail, and one of those leads a surviving group.
+        let causes_failover = |failed_nodes: &[u32; 2]| {
+            list_surviving_streams(*failed_nodes)
+                .into_iter()
+                .any(|index| failed_nodes.contains(&get_voters(index)[0].0))
+        };
+        let failed_nodes = [[1, 2], [1, 3], [2, 3]].into_iter().find(causes_failover).unwrap();
+        let indexes = list_surviving_streams(failed_nodes);
+        processes.retain(|id, _| !failed_nodes.contains(id));
 
         sleep(Duration::from_secs(5)).await;
         assert_eq!(processes[&4].node.get_cluster_status().await.coordinator, None);
@@ -113,5 +119,17 @@ fn refuse_empty_node_with_used_id_at_another_address() {
             error,
             NodeError::NotAdmitted { cause: MemberChangeError::AddressConflict { .. }, .. }
         ));
+    });
+}
+
+#[test]
+fn keep_node_with_another_bucket_out_of_cluster() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        launcher.object_store = Default::default();
+        let process = launcher.start_node(4, &Machine::default()).unwrap();
+        sleep(Duration::from_secs(20)).await;
+        assert!(process.node.get_descriptor().is_none());
+        assert_eq!(processes[0].node.get_cluster_status().await.nodes.len(), 3);
     });
 }
