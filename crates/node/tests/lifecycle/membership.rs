@@ -34,7 +34,7 @@ async fn grow_cluster(launcher: &mut Launcher, node_count: u32) -> (Vec<Machine>
 #[test]
 fn serve_and_fail_over_without_metadata_group() {
     run_test(async |mut launcher| {
-        let (_machines, mut processes) = grow_cluster(&mut launcher, 6).await;
+        let (_machines, mut processes) = grow_cluster(&mut launcher, 5).await;
         let map = processes[&1].node.get_cluster_map().unwrap();
         let get_voters = |index: usize| &map.get_group(build_name(index).get_group(GROUP_COUNT)).voters;
         let list_surviving_streams = |failed_nodes: [u32; 2]| {
@@ -57,7 +57,7 @@ fn serve_and_fail_over_without_metadata_group() {
         let result = processes[&4].node.change_members(MemberChange::Drain(vec![NodeId(5)])).await;
         assert_eq!(result, Err(MemberChangeError::Unavailable));
         for index in indexes {
-            create_streams(&processes[&(4 + index as u32 % 3)], index..index + 1).await;
+            create_streams(&processes[&(4 + index as u32 % 2)], index..index + 1).await;
         }
     });
 }

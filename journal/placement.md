@@ -1,0 +1,73 @@
+# Placement and the metadata group
+
+## Problem
+
+The first version computed placement from the founders' list: a ring, on which a group takes three neighbours. A cluster
+could not grow, shrink or replace a dead node. A placement must keep a quorum through the loss of a zone, move little,
+balance the nodes, and give each node few replication peers, because batches are per peer.
+
+## Where replicas go
+
+`cargo run -p tailwater-placement --example compare_placements` uses 3,072 groups, 3 replicas and 3 zones. "Moved" is
+the replicas copied, divided by the fewest that bring every node to its share. Below 1, the new nodes are left short.
+
+| Nodes | Strategy | Moved | Peers, mean / most | Copysets | Replicas per node |
+|---|---|---|---|---|---|
+| 3 to 12 | Rendezvous hashing in each zone | 1.00 | 8.0 / 8 | 64 | 729-812 |
+| | Ring, recomputed | 1.00 | 4.0 / 4 | 12 | 768-769 |
+| | **Incremental** | 1.00 | 5.0 / 6 | 28 | 768-769 |
+| 24 to 25 | Rendezvous | 0.63 | 16.6 / 17 | 574 | 304-421 |
+| | Ring | 5.22 | 4.0 / 5 | 25 | 124-492 |
+| | **Incremental** | 1.00 | 5.0 / 14 | 31 | 341-385 |
+| 24 to 23 | Rendezvous | 0.83 | 15.3 / 16 | 448 | 345-472 |
+| | Ring | 4.72 | 4.0 / 6 | 23 | 268-669 |
+| | **Incremental** | 1.00 | 5.7 / 9 | 37 | 384-439 |
+| 99 to 102 | Rendezvous | 0.52 | 63.2 / 68 | 2,955 | 67-121 |
+| | Ring | 16.74 | 4.0 / 4 | 102 | 90-92 |
+| | **Incremental** | 1.00 | 4.3 / 8 | 109 | 90-91 |
+| 3 to 48, three at a time | Rendezvous | 0.97 | 32.0 / 32 | 2,154 | 161-221 |
+| | Ring | 2.95 | 4.0 / 4 | 48 | 192-193 |
+| | **Incremental** | 1.00 | 2.0 / 2 | 16 | 192-193 |
+| 3 to 999 | Rendezvous | 1.03 | 18.2 / 35 | 3,073 | 1-18 |
+| | Ring | 1.02 | 4.0 / 4 | 999 | 9-11 |
+| | **Incremental** | 1.03 | 7.6 / 14 | 1,461 | 9-10 |
+
+Hashing needs no stored placement, but nearly every pair of nodes shares a group, so nearly every double failure stops
+one. The ring has the fewest peers, but one new node shifts every range, and unequal zones unbalance it. The ring
+remains the founding placement. From there the incremental planner moves a replica only from a node above its share to one
+below, and prefers a destination that already shares groups with the remaining replicas. The slowest plan, 3 to 999
+nodes, took 0.55 s in a development build.
+
+It has two weak cases. A single new node must take replicas from every node of its zone, so it gets many peers (14). And
+nodes that arrive exactly one per zone form disjoint triples, so a failed node's leaderships fall on only two others.
+
+## Where the map lives
+
+These options were reasoned about, not measured.
+
+| Option | Outcome |
+|---|---|
+| A stream of changes in an extra group, tailed by every node | Rejected. Appends are refused when the hot budget is full, which is when nodes must be added. Untiered bytes are never freed, and retention would need an exception. |
+| Gossip | Rejected. Two planners could start conflicting moves. |
+| The whole map as one value in the extra group's header | Chosen. Checkpoints and snapshots carry it unchanged. Each change writes the whole map to the log, at most five times a second. |
+
+Each entry has the version of its last change, so any node can send the changes since any version without a log.
+
+A move is one entry. Shards first drove every group toward the map's voters at all times; a leader with an old map would
+then undo a later move. Now a leader changes its membership only while the entry says that the group is moving.
+
+## Leaders
+
+In the planner's model, 12 nodes had Zipf loads with ±50% noise each second, and the busiest groups all on one node. The
+busiest node went from 6.9 to 2.35 times the mean in 1,941 transfers. Then 11 more followed in 300 s. The floor is 2.3,
+because those groups share three nodes. Moving replicas by load would lower it; that is not built.
+
+## What tests found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Simulator, 8 of 200 seeds | A replica removed during its node's absence stayed forever. Nobody sent that node heartbeats, so it knew no time and never campaigned, and only a campaign reveals a removal. | It asks the target voters without needing a time. |
+| Simulator | A sole voter that restarted in a move waited for a clock from its learner, which did not know it yet. | Only voting peers are waited for. |
+| Simulator | A wiped node took an old map from its seed, found no replica missing, and reported ready. The next wipe then destroyed a majority. | After an untrusted start, readiness waits for the coordinator's map. |
+| `dev --nodes 100` on an overloaded machine | Each idle node had 204 to 212 sockets. Slow paths search for a relay among all nodes, which is the likely cause. | Relays come from eight fixed nodes, and idle connections close. |
+| Reading the router | Idle tails on 1,000 nodes would cost each router about 5,000 pings a second. | 100 a second in all. A paused leader of idle tails is then noticed in up to 10 s instead of 0.7 s. |
