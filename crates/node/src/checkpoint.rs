@@ -33,6 +33,7 @@ const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 pub(crate) struct CheckpointState {
     requested: Notify,
     is_upload_waiting: AtomicBool,
+    is_forced: AtomicBool,
     /// Notified after each checkpoint.
     pub committed: Notify,
     pub committed_count: AtomicU64,
@@ -41,6 +42,12 @@ pub(crate) struct CheckpointState {
 impl CheckpointState {
     pub fn request_now(&self) {
         self.requested.notify_one();
+    }
+
+    /// Requests a checkpoint that is written even if nothing has changed.
+    pub fn force_checkpoint(&self) {
+        self.is_forced.store(true, Ordering::Release);
+        self.request_now();
     }
 
     pub fn request_for_upload(&self) {
@@ -76,11 +83,12 @@ pub(crate) async fn run_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result
 
 async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
     let start_time = Instant::now();
+    let is_forced = shared.checkpoints.is_forced.swap(false, Ordering::Acquire);
     let wal_replay_from = shared.wal.queue.get_next_sequence();
     node.call_workers(|context| context.shard.begin_checkpoint()).await;
     let captures = capture_groups(node).await;
     let wall_time = node.get_wall_time();
-    if captures.is_empty() && !shared.store.is_maintenance_due(wall_time) {
+    if captures.is_empty() && !is_forced && !shared.store.is_maintenance_due(wall_time) {
         return Ok(());
     }
 

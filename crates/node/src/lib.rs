@@ -13,6 +13,7 @@ mod cluster;
 mod config;
 mod control;
 mod dispatch;
+mod erasure;
 mod error;
 mod file_format;
 mod forced_recovery;

@@ -30,6 +30,7 @@ pub(crate) async fn run_maintenance(
         run_jobs(jobs, |job| job.run(node, shared)),
         maintain_disk(node, shared),
         compact_rows(node, shared),
+        crate::erasure::erase_superseded_files(node, shared),
         crate::repair::watch_disk(node, shared),
         node.retry_fencing().map(Ok),
         snapshot_server.run().map(Ok),

@@ -40,7 +40,7 @@ pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure}
 pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,
-    encode_founder_state,
+    encode_empty_batch, encode_founder_state,
 };
 pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;

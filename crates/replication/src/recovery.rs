@@ -57,6 +57,11 @@ pub fn decode_applied_position(raft_state: &[u8]) -> Result<LogPosition, FormatE
     Ok(RaftState::decode(raft_state)?.replica.applied)
 }
 
+/// Returns a WAL batch that changes nothing.
+pub fn encode_empty_batch() -> Vec<u8> {
+    codec::encode(&FORMAT_VERSION)
+}
+
 /// Returns the WAL batch that lowers every replica's trust to `trust`.
 ///
 /// Unless its WAL is verified, a node must make this its first batch, sync it, and pass it to

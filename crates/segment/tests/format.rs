@@ -215,3 +215,62 @@ fn merge_contiguous_runs_and_keep_runs_around_a_gap() {
     let result = merge_runs([build_run(1, 0, b"ab"), build_run(1, 1, b"bc")]);
     assert!(matches!(result, Err(SegmentError::OverlappingRuns { .. })));
 }
+
+fn rewrite_in_steps(mut rewriter: impl Rewriter) -> RewriteOutput {
+    while !rewriter.advance(100).unwrap() {}
+    rewriter.finish()
+}
+
+fn store_runs(runs: &[StreamRun], block_bytes: usize) -> StoredSegment {
+    let bytes = encode_runs(runs, block_bytes);
+    StoredSegment::new(Footer::decode(&bytes).unwrap(), bytes.into()).unwrap()
+}
+
+fn decode_output(output: RewriteOutput) -> Vec<StreamRun> {
+    let RewriteOutput::Segment(segment) = output else { panic!("expected a segment, got {output:?}") };
+    Footer::decode(&segment.bytes).unwrap().decode_runs(&segment.bytes, u64::MAX).unwrap()
+}
+
+#[test]
+fn merge_objects_like_decoded_runs_also_beyond_32_bit_offsets() {
+    for seed in 0..100 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let first_runs = generate_runs(&mut random);
+        let continue_run = |run: &StreamRun| {
+            let gap = [0, 0, 0, 1 << 33][random.random_range(0..4)];
+            let data = vec![b'z'; random.random_range(0..3) * 200];
+            build_run(run.stream_id.0, run.start_offset + run.data.len() as u64 + gap, &data)
+        };
+        let second_runs: Vec<_> = first_runs.iter().step_by(2).map(continue_run).collect();
+        let merger = Merger::new(
+            vec![store_runs(&first_runs, 64), store_runs(&second_runs, 500)],
+            WriterOptions::default(),
+        );
+        let expected_runs = merge_runs(first_runs.into_iter().chain(second_runs)).unwrap();
+        assert_eq!(decode_output(rewrite_in_steps(merger)), expected_runs, "seed {seed}");
+    }
+}
+
+#[test]
+fn erase_only_the_listed_streams_and_prefixes() {
+    for seed in 0..100 {
+        let mut runs = generate_runs(&mut SmallRng::seed_from_u64(seed));
+        let input = store_runs(&runs, [64, 4096][seed as usize % 2]);
+        let cut = runs[3].data.len() / 2;
+        let scopes = [
+            (1, ErasureScope::All),
+            (3, ErasureScope::Prefix(runs[3].start_offset + cut as u64)),
+            (5, ErasureScope::AllButMarker(IDENTITY.first_segment)),
+            (7, ErasureScope::AllButMarker(SegmentId(99))),
+        ];
+        let erasures = scopes.map(|(index, scope)| Erasure { stream_id: runs[index].stream_id, scope });
+        for (index, byte_count) in [(3, cut), (5, runs[5].data.len())] {
+            runs[index].start_offset += runs[index].data.split_to(byte_count).len() as u64;
+        }
+        runs[5].receipts.clear();
+        runs.remove(7);
+        runs.remove(1);
+        let output = rewrite_in_steps(Eraser::new(input, erasures.to_vec().into()));
+        assert_eq!(decode_output(output), runs, "seed {seed}");
+    }
+}

@@ -46,10 +46,20 @@ pub(crate) struct Cluster {
 impl Cluster {
     /// Starts the machines and founds a cluster on them.
     pub async fn found(settings: Settings) -> Rc<Self> {
+        let bucket = Bucket::new(settings.max_store_delay);
+        Self::start(settings, bucket, false).await
+    }
+
+    /// Starts new machines and restores the only cluster in `bucket` on them.
+    pub async fn restore(settings: Settings, bucket: Arc<Bucket>) -> Rc<Self> {
+        Self::start(settings, bucket, true).await
+    }
+
+    async fn start(settings: Settings, bucket: Arc<Bucket>, is_restore: bool) -> Rc<Self> {
         tracing::info!(?settings);
         let cluster = Rc::new(Self {
             network: Network::new(settings.max_network_delay),
-            bucket: Bucket::new(settings.max_store_delay),
+            bucket,
             invariants: Invariants::default(),
             streams: RefCell::default(),
             faults_ended: Flag::default(),
@@ -68,7 +78,12 @@ impl Cluster {
             (founder.get_node().clone(), &cluster.settings);
         let (group_count, replica_count) = (*group_count, Some(*replica_count));
         let result = founder
-            .run(async move { node.initialize_cluster(group_count, replica_count).await.map(drop) })
+            .run(async move {
+                match is_restore {
+                    true => node.restore_cluster(None, replica_count).await.map(drop),
+                    false => node.initialize_cluster(group_count, replica_count).await.map(drop),
+                }
+            })
             .await;
         verify!("founding", matches!(result, Some(Ok(()))), "cluster initialization gave {result:?}");
         cluster.wait_for_processes("recover", Process::is_serving).await;

@@ -151,6 +151,8 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     snapshots.max_session_count = draw_limit(snapshots.max_session_count, 2, 4);
     node.tuning.budgets = Some(Budgets {
         upload_bytes: draw_limit(budgets.upload_bytes, 8 * record_bytes, 200 * record_bytes),
+        compaction_bytes: draw_limit(budgets.compaction_bytes, 100, 1 << 20),
+        object_cache_bytes: draw_limit(budgets.object_cache_bytes, 1, 4096),
         footer_cache_bytes: draw_limit(budgets.footer_cache_bytes, 1, 4096),
         stored_read_bytes: draw_limit(budgets.stored_read_bytes, 1, 256 << 10),
         row_cache_bytes: draw_limit(budgets.row_cache_bytes, 1, 4096),

@@ -16,10 +16,17 @@ const REQUIRED_PATHS: &[&str] = &[
     "damaged replica found",
     "disk rolled back",
     "disk wiped",
+    "deleted_objects",
+    "deleted_orphans",
+    "erased_objects",
+    "erasure_rounds",
+    "expired_streams",
     "file damaged",
+    "hedged_gets",
     "hot_reads",
     "leadership transfer",
     "message relayed",
+    "merges",
     "messages lost",
     "node stopped by an error",
     "old sequence number retried",
@@ -98,6 +105,16 @@ fn drain_after_store_stall() {
 #[test]
 fn catch_up_under_load() {
     assert_seeds_pass("catch-up", 0..1);
+}
+
+#[test]
+fn expire_streams_and_empty_the_bucket() {
+    assert!(assert_seeds_pass("retention", 0..40).coverage["expired_streams"] > 0);
+}
+
+#[test]
+fn restore_cluster_under_faults() {
+    assert!(assert_seeds_pass("restore", 0..40).coverage["restored_bytes"] > 0);
 }
 
 #[test]

@@ -73,6 +73,7 @@ fn erase_deleted_bytes_from_an_object_with_live_streams() {
 
     assert_eq!(send_with_retries("DELETE", streams[1].get_url(0), &[], &[]).status, 204);
     wait_until("no object has the bytes", || !contains_bytes(&store_directory, &secret[50_000..50_064]));
+    wait_until("no file has the bytes", || !contains_bytes(cluster.get_directory(), &secret[50_000..50_064]));
     streams[0].assert_reads_back(1);
 }
 

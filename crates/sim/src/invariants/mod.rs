@@ -3,6 +3,7 @@
 mod agreement;
 mod consensus;
 mod erasure;
+mod garbage;
 mod memory;
 mod objects;
 mod placement;
@@ -51,6 +52,7 @@ impl Default for Invariants {
             Box::new(placement::Placement),
             Box::new(objects::Objects),
             Box::new(erasure::Erasure::default()),
+            Box::new(garbage::Garbage),
         ]))
     }
 }

@@ -52,7 +52,9 @@ impl Invariant for Objects {
         if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
             require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
             // The cluster's own records are directly under its ID.
-            let mut group_paths = bucket.objects.keys().filter(|path| path.parts().count() > 2);
+            let prefix = Path::from(cluster_id.to_string());
+            let mut group_paths =
+                bucket.objects.keys().filter(|path| path.prefix_matches(&prefix) && path.parts().count() > 2);
             let orphan = group_paths.find(|path| !referenced_paths.contains(*path));
             require!(orphan.is_none(), "{orphan:?} is an orphan");
         }

@@ -5,6 +5,7 @@ mod fan_out;
 mod forks;
 mod large_cluster;
 mod leader_change;
+mod lifecycle;
 mod membership;
 mod store_stall;
 mod swarm;
@@ -39,6 +40,8 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
     Scenario { name: "catch-up", run: || catch_up::run_catch_up().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
+    Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
+    Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
 ];
 

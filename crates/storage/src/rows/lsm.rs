@@ -27,6 +27,9 @@ const LEVEL_ZERO_COMPACTION_THRESHOLD: u8 = 8;
 /// Beyond this many runs, commits compact first. The manifest stores the count in one byte.
 const MAX_LEVEL_ZERO_RUNS: usize = 64;
 
+/// A full compaction of more than this would keep level 0 waiting for too long.
+const MAX_FULL_COMPACTION_BYTES: u64 = 1 << 30;
+
 /// Settings of an [`LsmRowStore`].
 #[derive(Debug, Clone, Copy)]
 pub struct LsmConfig {
@@ -138,5 +141,14 @@ impl RowStore for LsmRowStore {
             self.publish_snapshot();
         }
         Ok(has_changed)
+    }
+
+    fn drop_superseded_values(&self) -> io::Result<()> {
+        let _guard = self.compaction_lock.lock();
+        if self.get_disk_bytes() <= MAX_FULL_COMPACTION_BYTES && self.tree.table_count() > 1 {
+            self.tree.major_compact(TABLE_BYTES, SeqNo::MAX).map_err(convert_error)?;
+            self.publish_snapshot();
+        }
+        Ok(())
     }
 }

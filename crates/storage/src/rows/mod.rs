@@ -33,6 +33,11 @@ pub trait RowStore: Send + Sync {
     /// Runs one compaction step, concurrently with commits. Returns whether it did any work.
     fn compact(&self) -> io::Result<bool>;
 
+    /// Removes overwritten and deleted values from the disk, if the store is small enough to rewrite.
+    fn drop_superseded_values(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Fails if a read of any snapshot has found damage. Never blocks on I/O.
     fn check_damage(&self) -> io::Result<()> {
         Ok(())

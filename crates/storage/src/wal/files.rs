@@ -53,7 +53,7 @@ pub struct FileSets {
     pub live: VecDeque<(FileName, u64)>,
     /// Files that may be overwritten.
     pub spare: Vec<FileName>,
-    /// Files that may hold evidence of damage. They stay untouched until a new frame is durable.
+    /// Files that are retired or may hold evidence of damage. They stay untouched until a new frame is durable.
     pub quarantined: Vec<FileName>,
     pub next_number: u64,
 }
@@ -62,6 +62,8 @@ pub struct FileSets {
 struct PoolState {
     files: FileSets,
     release_sequence: u64,
+    /// Files with lower numbers are removed instead of recycled.
+    first_reusable_number: u64,
     has_committed: bool,
     /// Files acquired by the writer since the last maintenance call.
     acquired_count: usize,
@@ -71,8 +73,12 @@ struct PoolState {
 
 impl PoolState {
     fn release_files(&mut self) {
-        while self.files.live.len() > 1 && self.files.live[0].1 < self.release_sequence {
-            self.files.spare.extend(self.files.live.pop_front().map(|(name, _)| name));
+        let FileSets { live, spare, quarantined, .. } = &mut self.files;
+        while live.len() > 1
+            && let Some((name, _)) =
+                live.pop_front_if(|(_, last_sequence)| *last_sequence < self.release_sequence)
+        {
+            if name.number < self.first_reusable_number { &mut *quarantined } else { &mut *spare }.push(name);
         }
     }
 
@@ -140,6 +146,13 @@ impl FilePool {
         let mut state = self.state.lock();
         state.release_sequence = state.release_sequence.max(sequence);
         state.release_files();
+    }
+
+    /// Marks every existing file for removal once it is released.
+    pub fn retire_files(&self) {
+        let state = &mut *self.state.lock();
+        state.first_reusable_number = state.files.next_number;
+        state.files.quarantined.append(&mut state.files.spare);
     }
 
     pub fn get_live_bytes(&self) -> u64 {

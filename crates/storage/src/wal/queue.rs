@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::{Condvar, Mutex};
 
@@ -21,6 +22,7 @@ struct Shared {
     pending: Mutex<Pending>,
     work_available: Condvar,
     files: FilePool,
+    needs_new_file: AtomicBool,
 }
 
 /// A handle for submitting batches and releasing checkpointed ones.
@@ -38,7 +40,12 @@ impl WalQueue {
             is_closed: false,
         };
         Self {
-            shared: Arc::new(Shared { pending: Mutex::new(pending), work_available: Condvar::new(), files }),
+            shared: Arc::new(Shared {
+                pending: Mutex::new(pending),
+                work_available: Condvar::new(),
+                files,
+                needs_new_file: AtomicBool::new(false),
+            }),
         }
     }
 
@@ -87,6 +94,19 @@ impl WalQueue {
     /// Without it the WAL stays correct, but commits are slower while it grows, and it never shrinks.
     pub fn maintain_files(&self) -> io::Result<()> {
         self.shared.files.maintain_files()
+    }
+
+    /// Makes the next batch start a fresh file. All older files are then removed, not recycled, as soon
+    /// as they are released, and with them every released batch. Blocks on disk.
+    pub fn retire_files(&self) -> io::Result<()> {
+        self.shared.files.retire_files();
+        self.maintain_files()?;
+        self.shared.needs_new_file.store(true, Ordering::Release);
+        Ok(())
+    }
+
+    pub(super) fn take_new_file_request(&self) -> bool {
+        self.shared.needs_new_file.swap(false, Ordering::Acquire)
     }
 
     /// Makes [`super::WalWriter::wait_for_work`] return `false` once no batch is pending.

@@ -86,6 +86,9 @@ impl WalWriter {
 
     fn write_frame(&mut self, header: &FrameHeader) -> io::Result<FileName> {
         let frame_bytes = header.get_stored_bytes();
+        if self.queue.take_new_file_request() {
+            self.active_file = None;
+        }
         let active = match &mut self.active_file {
             Some(active) if frame_bytes <= active.name.length - active.next_offset => active,
             slot => {

@@ -39,6 +39,8 @@ use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_REWRITES: usize = 16;
 const MAX_CONCURRENT_BATCHES: usize = 4;
+/// Rounds follow each other, so a round that takes too few tombstones would fall behind.
+const MIN_PLAN_BYTES: usize = 2 << 10;
 const MAX_REQUEST_ATTEMPTS: u32 = 6;
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -74,8 +76,8 @@ pub(crate) struct Maintenance {
 impl Maintenance {
     pub fn new(context: Arc<TieringContext>) -> Self {
         let config = &context.config;
-        let plan_bytes = config.compaction_budget_bytes / 4;
-        let rewrite_bytes = config.compaction_budget_bytes - plan_bytes;
+        let plan_bytes = MIN_PLAN_BYTES.max(config.compaction_budget_bytes / 4);
+        let rewrite_bytes = config.compaction_budget_bytes / 4 * 3;
         Self {
             requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
             rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),

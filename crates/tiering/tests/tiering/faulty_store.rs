@@ -1,6 +1,7 @@
 //! An in-memory object store with injected faults.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -9,17 +10,25 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::*;
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 /// The active faults, and a record of requests.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Clone)]
 pub struct StoreState {
     pub latency: Duration,
+    /// Makes the latency log-normal, with `latency` as its median and this multiple as its 99th percentile.
+    pub latency_p99_factor: Option<f64>,
     /// Requests that start while this is set never finish.
     pub is_stalled: bool,
     /// This many PUTs take effect and then fail.
     pub ambiguous_put_count: usize,
     /// This many GETs return changed bytes.
     pub corrupt_get_count: usize,
+    /// This many keys of batch DELETEs fail.
+    pub failed_delete_count: usize,
+    pub get_count: usize,
+    pub list_count: usize,
     /// The path and size of every PUT.
     pub puts: Vec<(Path, usize)>,
 }
@@ -27,14 +36,19 @@ pub struct StoreState {
 #[derive(Debug, Default)]
 pub struct FaultyStore {
     pub objects: InMemory,
-    pub state: Mutex<StoreState>,
+    pub state: Arc<Mutex<StoreState>>,
 }
 
 impl FaultyStore {
     async fn delay_request(&self) {
         let (latency, is_stalled) = {
             let state = self.state.lock();
-            (state.latency, state.is_stalled)
+            let mut random = SmallRng::seed_from_u64(state.get_count as u64);
+            let normal_value = (0..12).map(|_| random.random::<f64>()).sum::<f64>() - 6.0;
+            (
+                state.latency.mul_f64(state.latency_p99_factor.unwrap_or(1.0).powf(normal_value / 2.326)),
+                state.is_stalled,
+            )
         };
         if is_stalled { std::future::pending().await } else { tokio::time::sleep(latency).await }
     }
@@ -64,6 +78,7 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.state.lock().get_count += 1;
         self.delay_request().await;
         let mut result = self.objects.get_opts(path, options.clone()).await?;
         if take_fault(&mut self.state.lock().corrupt_get_count) {
@@ -84,10 +99,16 @@ impl ObjectStore for FaultyStore {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        self.objects.delete_stream(paths)
+        let state = self.state.clone();
+        let inject_error = move |path| match take_fault(&mut state.lock().failed_delete_count) {
+            true => Err(Error::Generic { store: "FaultyStore", source: "injected error".into() }),
+            false => path,
+        };
+        self.objects.delete_stream(paths.map(inject_error).boxed())
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        self.state.lock().list_count += 1;
         self.objects.list(prefix)
     }
 

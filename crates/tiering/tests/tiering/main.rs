@@ -2,6 +2,7 @@
 
 mod backend;
 mod faulty_store;
+mod lifecycle;
 mod node;
 mod read;
 mod upload;

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, ReplicaStore, StoreConfig};
+use tailwater_replica_store::{
+    Checkpoint, GroupAction, GroupCheckpoint, GroupView, ReplicaStore, StoreConfig,
+};
 use tailwater_storage::{MemoryDisk, MemoryRowStore};
 use tailwater_streams::*;
 use tailwater_tiering::*;
@@ -27,8 +29,10 @@ pub struct Shard {
     start: Instant,
     last_index: Cell<u64>,
     pub term: Cell<Term>,
-    /// This many `CommitObject` proposals are applied and answered `Unknown`.
+    /// This many commits and replacements of objects are applied and answered `Unknown`.
     pub lost_reply_count: RefCell<usize>,
+    /// Commits and replacements of objects apply after this delay.
+    pub commit_delay: Cell<Duration>,
     pub ignores_checkpoint_requests: Cell<bool>,
 }
 
@@ -67,6 +71,15 @@ impl Shard {
         )
     }
 
+    pub fn apply_named_operation(&self, name: &str, operation: Operation) -> ApplyResult {
+        let name = StreamName::parse(name).unwrap();
+        self.apply_command(GROUP, Command::Stream(StreamCommand { name, session: None, operation }))
+    }
+
+    pub fn open_view(&self) -> GroupView {
+        self.replicas.open_view(GROUP)
+    }
+
     pub fn get_status(&self, group: GroupId) -> TieringStatus {
         self.machines.borrow().get_tiering_status(group)
     }
@@ -93,10 +106,13 @@ impl TieringHost for Host {
     }
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
+        let is_commit = matches!(command, Command::CommitObject(_) | Command::ReplaceObjects(_));
+        if is_commit && !self.0.commit_delay.get().is_zero() {
+            tokio::time::sleep(self.0.commit_delay.get()).await;
+        }
         if term != self.0.term.get() {
             return ProposalResult::Rejected;
         }
-        let is_commit = matches!(command, Command::CommitObject(_));
         match self.0.apply_command(group, command) {
             _ if is_commit && take_fault(&mut self.0.lost_reply_count.borrow_mut()) => {
                 ProposalResult::Unknown
@@ -119,6 +135,24 @@ impl TieringHost for Host {
 
 fn get_name() -> StreamName {
     StreamName::parse("chat").unwrap()
+}
+
+pub fn build_create(data: Bytes) -> Operation {
+    let create = Create {
+        writer_timeout_seconds: None,
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        data,
+        close: None,
+    };
+    Operation::Create(create)
+}
+
+pub fn build_append(producer_id: &str, sequence: u64, data: Bytes) -> Operation {
+    let producer = Some(ProducerTuple { id: producer_id.into(), epoch: 0, sequence });
+    let media_type = Some(MediaType::PlainText);
+    let append = Append { media_type, data, producer, stream_sequence: None, close: None };
+    Operation::Append(append)
 }
 
 /// Returns the default settings with a `flush_interval` of one second.
@@ -161,18 +195,12 @@ impl TestNode {
             last_index: Cell::new(0),
             term: Cell::new(1),
             lost_reply_count: RefCell::new(0),
+            commit_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
         });
         for group in shard.list_groups() {
             shard.machines.borrow_mut().open_group(group, None);
-            let create = Create {
-                writer_timeout_seconds: None,
-                content_type: "text/plain".into(),
-                expiry: Expiry::Retention,
-                data: Bytes::new(),
-                close: None,
-            };
-            shard.apply_operation(group, Operation::Create(create));
+            shard.apply_operation(group, build_create(Bytes::new()));
         }
         Self {
             tiering: Box::pin(run_tiering(Host(shard.clone()), context.clone())),
@@ -186,15 +214,24 @@ impl TestNode {
         }
     }
 
+    /// Returns a context for a reader with other settings.
+    #[allow(dead_code, reason = "only the example uses it")]
+    pub fn create_context(&self, config: TieringConfig) -> Arc<TieringContext> {
+        TieringContext::new(
+            config,
+            ClusterId(1),
+            self.store.clone(),
+            self.shard.replicas.clone(),
+            Arc::new(InlineExecutor),
+        )
+    }
+
     pub fn get_metrics(&self) -> &TieringMetrics {
         self.context.get_metrics()
     }
 
     pub fn send_append(&self, group: GroupId, sequence: u64, data: Bytes) -> ApplyResult {
-        let producer = Some(ProducerTuple { id: "model".into(), epoch: 0, sequence });
-        let media_type = Some(MediaType::PlainText);
-        let append = Append { media_type, data, producer, stream_sequence: None, close: None };
-        self.shard.apply_operation(group, Operation::Append(append))
+        self.shard.apply_operation(group, build_append("model", sequence, data))
     }
 
     /// Appends `byte_count` incompressible bytes to every group's stream.
@@ -215,6 +252,14 @@ impl TestNode {
         timeout(Duration::from_millis(milliseconds), &mut self.tiering).await.unwrap_err();
     }
 
+    /// Runs the tiering loop, with two checkpoints in each simulated second.
+    pub async fn run_with_checkpoints(&mut self, seconds: u32) {
+        for _ in 0..2 * seconds {
+            self.run_for(500).await;
+            self.shard.write_checkpoint();
+        }
+    }
+
     /// Runs until every byte is in a committed object and has left the local disk.
     pub async fn drain_to_store(&mut self) {
         let is_drained = |status: TieringStatus| {
@@ -231,9 +276,19 @@ impl TestNode {
     }
 
     pub fn plan_stored_read(&self, group: GroupId, offset: StreamOffset, max_bytes: u32) -> StoredRead {
+        self.plan_named_read(group, get_name().as_str(), offset, max_bytes)
+    }
+
+    pub fn plan_named_read(
+        &self,
+        group: GroupId,
+        name: &str,
+        offset: StreamOffset,
+        max_bytes: u32,
+    ) -> StoredRead {
+        let name = StreamName::parse(name).unwrap();
         let start = ReadStart::At(OffsetToken { stream_id: StreamId(0), offset });
-        let request =
-            ReadRequest { name: get_name(), start, max_bytes, renews_ttl: false, subscribes: false };
+        let request = ReadRequest { name, start, max_bytes, renews_ttl: false, subscribes: false };
         match self.shard.run_with_rows(|machines| machines.plan_read(group, &request, self.shard.get_time()))
         {
             ReadPlan::Stored(read) => read,
