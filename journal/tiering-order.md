@@ -16,7 +16,7 @@ tested in `crates/tiering/tests`, on simulated time.
 | 3. Upload | The seal is in the leader's checkpoint; the key is new | One unreferenced object |
 | 4. Commit | At apply: the key is from the entry's term and above the fence, and the segments are exactly the next ones | Done |
 | 5. Trim | The commit is in this replica's checkpoint | Done |
-| 6. Delete (not built yet) | A committed entry has made the object unreferenceable forever | The DELETE is repeated |
+| 6. Delete | A committed entry has made the object unreferenceable forever | The DELETE is repeated |
 
 The uploader holds no state that matters. It never deletes, not even after a rejected commit: the first
 proposal may have applied with its reply lost, and then the rejection is that of the duplicate.
@@ -86,11 +86,7 @@ bytes, in 4,156 small objects, including those left by ambiguous PUTs.
 
 ## Known limits
 
-- Cold reads are not hedged, and concurrent readers do not share a fetch. A page waits for the slowest of up
-  to 32 objects, which is the likely cause of the timeout above.
-- A segment is never split. The scheduler polls every 100 ms, so a very hot group's segment can exceed the
-  seal size by what arrives until its seal commits, and its upload can exceed its reservation.
-- A leader that alone cannot reach the store, or whose local copy is damaged, keeps retrying. It does not
-  yet hand the group to another replica.
+- The single upload in flight, the unbounded segment, unhedged reads and a leader cut off from the store have since been
+  dealt with: see [compaction-policy.md](compaction-policy.md) and [cold-reads.md](cold-reads.md).
 - `LocalFileSystem` in `object_store` 0.14 does not fsync by default. It is turned on here, since replicas
   trim their copies after a PUT.

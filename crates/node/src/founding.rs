@@ -72,7 +72,11 @@ impl Node {
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
         let nodes = self.collect_empty_nodes().await?;
-        let (source, group_count) = find_restore_source(&*self.environment.object_store, source_id).await?;
+        let (mut source, group_count) =
+            find_restore_source(&*self.environment.object_store, source_id).await?;
+        let last_epoch = self.find_last_epoch(source.cluster_id).await;
+        let last_epoch = last_epoch.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+        source.last_epoch = source.last_epoch.max(last_epoch);
         self.found_cluster(nodes, group_count, replica_count, Some(source)).await
     }
 

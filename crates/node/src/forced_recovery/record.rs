@@ -9,7 +9,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use tailwater_types::GroupId;
+use tailwater_types::{ClusterId, GroupId};
 use tokio::time::{sleep, timeout};
 
 use super::RecoveryError;
@@ -30,16 +30,27 @@ pub(super) struct RecoveryRecord {
     pub group_epochs: BTreeMap<GroupId, u32>,
 }
 
+fn build_record_path(cluster_id: ClusterId) -> Path {
+    Path::from(format!("{cluster_id}/recoveries"))
+}
+
 impl Node {
-    fn get_record_path(&self) -> Path {
-        Path::from(format!(
-            "{}/recoveries",
-            self.get_descriptor().expect("the node has a cluster").cluster_id
-        ))
+    fn get_cluster_id(&self) -> ClusterId {
+        self.get_descriptor().expect("the node has a cluster").cluster_id
+    }
+
+    /// Returns the last epoch of `cluster_id`, even if nothing was uploaded in it.
+    pub(crate) async fn find_last_epoch(&self, cluster_id: ClusterId) -> Result<u32, RecoveryError> {
+        Ok(self.load_record_of(cluster_id).await?.last_epoch)
     }
 
     pub(super) async fn load_recovery_record(&self) -> Result<RecoveryRecord, RecoveryError> {
-        let fetch = async { self.environment.object_store.get(&self.get_record_path()).await?.bytes().await };
+        self.load_record_of(self.get_cluster_id()).await
+    }
+
+    async fn load_record_of(&self, cluster_id: ClusterId) -> Result<RecoveryRecord, RecoveryError> {
+        let fetch =
+            async { self.environment.object_store.get(&build_record_path(cluster_id)).await?.bytes().await };
         match timeout(REQUEST_TIMEOUT, fetch).await.map_err(RecoveryError::from_store)? {
             Err(object_store::Error::NotFound { .. }) => Ok(RecoveryRecord::default()),
             result => {
@@ -49,7 +60,7 @@ impl Node {
     }
 
     pub(super) async fn save_recovery_record(&self, record: &RecoveryRecord) -> Result<(), RecoveryError> {
-        let path = self.get_record_path();
+        let path = build_record_path(self.get_cluster_id());
         let put = self.environment.object_store.put(&path, FORMAT.encode(record).into());
         timeout(REQUEST_TIMEOUT, put)
             .await

@@ -1,0 +1,112 @@
+#!/usr/bin/env python3
+"""Turns a local cluster's data over under node kills and store faults, and prints its resource use.
+
+Fails unless the load generator verifies every byte and the bucket ends with only its catalog object.
+"""
+
+import argparse
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+SETTINGS = [
+    "tiering.flush_interval=1s",
+    "tiering.hot_retention=0s",
+    "tiering.compaction_interval=2s",
+    "tiering.gc_interval=2s",
+    "tiering.gc_grace=0s",
+    "streams.erasure_deadline=60s",
+    "node.memory_budget=256MiB",
+    "node.threads=2",
+]
+FAULTS = {"error_rate": 0.05, "ambiguous_error_rate": 0.05, "corrupt_read_rate": 0.02, "latency_p50_ms": 20, "latency_p99_ms": 300}
+SAMPLE_SECONDS = 20
+MIB = 1 << 20
+
+
+def send_request(url, body=None):
+    data = None if body is None else json.dumps(body).encode()
+    with urllib.request.urlopen(urllib.request.Request(url, data, method="PUT" if data else "GET"), timeout=30) as response:
+        return response.read()
+
+
+def measure_directory_bytes(directory):
+    total = 0
+    for path in Path(directory).rglob("*"):
+        with contextlib.suppress(FileNotFoundError):
+            total += path.stat().st_size
+    return total
+
+
+def print_sample(label, cluster):
+    """Reports the first node, which is never killed. Returns the bucket's object count."""
+    node = cluster["nodes"][0]
+    resident_bytes = int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) << 10
+    sizes = [resident_bytes] + [measure_directory_bytes(Path(node["data_dir"]) / name) for name in ["wal", "hot", "rows"]]
+    stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats"))
+    cells = [f"{size / MIB:.1f}" for size in [*sizes, stats["stored_bytes"]]]
+    print("|", " | ".join([label, *cells, str(stats["object_count"])]), "|", flush=True)
+    return stats["object_count"]
+
+
+def run_load(arguments, cluster, processes):
+    faults_url = cluster["object_store"]["url"] + "/_faults"
+    endpoints = ",".join(node["url"] for node in cluster["nodes"])
+    options = ["--endpoint", endpoints, "--rate", str(arguments.rate), "--duration", f"{arguments.duration}s"]
+    bench = subprocess.Popen([arguments.program, "bench", *options], stdout=subprocess.PIPE, text=True)
+    processes.append(bench)
+    start_time = time.monotonic()
+    for index in range(arguments.duration // SAMPLE_SECONDS):
+        send_request(faults_url, {"stall": True} if index % 3 == 1 else FAULTS)
+        node = cluster["nodes"][1 + index % 2]
+        os.kill(node["pid"], signal.SIGKILL)
+        time.sleep(4)
+        processes.append(subprocess.Popen(node["command"], stderr=subprocess.DEVNULL))
+        node["pid"] = processes[-1].pid
+        send_request(faults_url, FAULTS)
+        time.sleep(max(0, start_time + (index + 1) * SAMPLE_SECONDS - time.monotonic()))
+        print_sample(f"{(index + 1) * SAMPLE_SECONDS} s", cluster)
+    report, _ = bench.communicate()
+    end_time = time.monotonic()
+    object_count = None
+    while object_count != 1 and time.monotonic() < end_time + 180:
+        time.sleep(SAMPLE_SECONDS)
+        object_count = print_sample(f"{time.monotonic() - end_time:.0f} s after the load", cluster)
+    print(report, send_request(cluster["object_store"]["url"] + "/_stats").decode())
+    if bench.returncode != 0 or object_count != 1:
+        raise SystemExit(f"bench exited with {bench.returncode}, and object_count is {object_count}; expected 0 and 1")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", help="path of the tailwater binary")
+    for name, default in [("duration", 240), ("retention", 20), ("rate", 3000), ("groups", 48), ("port", 4437)]:
+        parser.add_argument(f"--{name}", type=int, default=default)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        settings = [f"--set={setting}" for setting in [*SETTINGS, f"streams.retention={arguments.retention}s"]]
+        options = ["--data-dir", directory, "--groups", str(arguments.groups), "--port", str(arguments.port)]
+        processes = [subprocess.Popen([arguments.program, "dev", *options, *settings], stdout=subprocess.DEVNULL)]
+        try:
+            cluster_path = Path(directory) / "cluster.json"
+            while not cluster_path.exists():
+                if processes[0].poll() is not None:
+                    raise SystemExit("tailwater dev exited before the cluster was ready")
+                time.sleep(0.2)
+            print("| Time | Resident MiB | WAL MiB | Hot MiB | Rows MiB | Bucket MiB | Objects |")
+            run_load(arguments, json.loads(cluster_path.read_text()), processes)
+        finally:
+            for process in reversed(processes):
+                process.terminate()
+                process.wait()
+
+
+if __name__ == "__main__":
+    main()
