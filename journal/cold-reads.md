@@ -1,0 +1,38 @@
+# Cold reads
+
+## Problem
+
+A page waits for the slowest of its GETs, twice: footers, then blocks. Under a slow tail, one read in an early run exceeded
+the load generator's timeout. Readers of one stream also each fetched the same blocks, and decoding shared its threads with
+the row loads that appends wait for.
+
+## Hedging
+
+`crates/tiering/examples/compare_policies.rs`, on simulated time: 1,000 reads of a conversation's first MiB with empty
+caches. GET latency is log-normal with p50 50 ms and p99 500 ms, and independent between requests, which favors hedging.
+
+| Objects | Hedging | GETs a read | p50 | p99 |
+|---|---|---|---|---|
+| Unmerged | Off | 7.0 | 236 ms | 1,105 ms |
+| Unmerged | On | 7.7 | 225 ms | 533 ms |
+| Merged | Off | 2.4 | 137 ms | 771 ms |
+| **Merged** | **On** | **2.7** | **133 ms** | **474 ms** |
+
+Merging gains the median, and hedging the tail, for a tenth more GETs. The delay is not a setting. It grows after a slow
+fetch and shrinks nine times less after a fast one, so it settles at the 90th percentile, and a store that becomes slower
+for everyone stops being hedged. A hedge is skipped if no request slot is free.
+
+## Options that were reasoned about, not measured
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What to cache | Compressed blocks, after verification | Decoded blocks hold a third as much; decoding one takes about 0.1 ms. |
+| What to share | One hedged GET of an exact range, unverified | Sharing whole reads fails for readers at different offsets of the same blocks. A unit test shows 100 readers using 2 GETs. |
+| Where to decode | Own low-priority threads | The foreground pool delays row loads. The background pool makes a reader wait for the encoding of an 8 MiB segment. |
+| Limit on scans | Pace large pages, and give them their own memory | With one budget, paced scans would occupy it and small reads would be refused. |
+
+## A leader that cannot reach the store
+
+Transferring leadership after failed uploads alone would rotate every group during a real outage. A node therefore asks
+two peers to write and read the catalog object, and declines leadership only after three rounds in which a peer succeeds
+and it fails. A LIST would be a cheaper probe, but passes with read-only credentials.
