@@ -1,0 +1,28 @@
+"""Clients for Tailwater: `Client` blocks, and `AsyncClient` is for asyncio."""
+
+from ._client import AsyncClient, AsyncStream
+from ._connection import RetryPolicy
+from ._errors import FencedError, ResponseError, RetryTimeoutError, StreamClosedError, TailwaterError
+from ._producer import AsyncProducer, ProducerIdentity
+from ._protocol import CloseReason, Closure
+from ._reader import Chunk
+from ._sync import Client, Producer, Stream
+
+__all__ = [
+    "AsyncClient",
+    "AsyncProducer",
+    "AsyncStream",
+    "Chunk",
+    "Client",
+    "CloseReason",
+    "Closure",
+    "FencedError",
+    "Producer",
+    "ProducerIdentity",
+    "ResponseError",
+    "RetryPolicy",
+    "RetryTimeoutError",
+    "Stream",
+    "StreamClosedError",
+    "TailwaterError",
+]

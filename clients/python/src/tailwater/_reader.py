@@ -1,0 +1,119 @@
+"""Reads over SSE.
+
+A data event is delivered only with its control event, which gives the offset after it, so a connection can
+end at any byte without a loss or a repetition.
+"""
+
+import base64
+import codecs
+import json
+import math
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing, suppress
+from dataclasses import dataclass
+from typing import Any, Generic, TypeVar
+
+import httpx
+
+from ._connection import ATTEMPT_ERRORS, Connection, RetryState
+from ._errors import TailwaterError
+from ._protocol import CloseReason, InvalidResponseError, rewind_offset
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class Chunk(Generic[T]):
+    data: T
+    """May be empty, in a chunk that only reports an offset or the closure."""
+    offset: str
+    """The position after `data`. Save both together, and pass it as `offset` to continue."""
+    close_reason: CloseReason | None
+    """Set in the last chunk of a closed stream."""
+
+
+Decoder = Callable[[Chunk[list[bytes]]], Chunk[T]]
+
+
+async def parse_events(response: httpx.Response) -> AsyncGenerator[tuple[list[bytes], Any], None]:
+    """Yields the payloads of the data events before each control event, with that event."""
+    if not response.headers.get("Content-Type", "").startswith("text/event-stream"):
+        raise InvalidResponseError("the response is not an event stream")
+    partial_line = event_type = b""
+    data_lines: list[bytes] = []
+    payloads: list[bytes] = []
+    # `aiter_lines` would also split at U+2028, which JSON strings may contain.
+    async for received_bytes in response.aiter_bytes():
+        *lines, partial_line = (partial_line + received_bytes).split(b"\n")
+        for line in lines:
+            field_name, _, value = line.partition(b":")
+            if field_name == b"event":
+                event_type = value.strip()
+            elif field_name == b"data":
+                data_lines.append(value)
+            elif not line:
+                if event_type == b"data":
+                    payloads.append(b"\n".join(data_lines))
+                elif event_type == b"control":
+                    yield payloads, json.loads(b"\n".join(data_lines))
+                    payloads = []
+                event_type, data_lines = b"", []
+
+
+async def read_chunks(
+    connection: Connection, offset: str | int, live: bool, decode_chunk: Decoder[T], *, uses_base64: bool
+) -> AsyncGenerator[Chunk[T], None]:
+    """Reconnects until the read is complete."""
+    query = {"live": "sse", "offset": str(offset)} | ({"encoding": "base64"} if uses_base64 else {})
+    state = RetryState(connection.policy.retry_timeout)
+    while True:
+        has_progress = False
+        failure: Exception | None = None
+        try:
+            async with (
+                connection.open_response(state, "GET", {}, query=query) as response,
+                aclosing(parse_events(response)) as events,
+            ):
+                async for payloads, control in events:
+                    has_progress = True
+                    query["offset"] = control["streamNextOffset"]
+                    reason = control.get("closeReason", "completed") if control.get("streamClosed") else None
+                    yield decode_chunk(Chunk(payloads, query["offset"], reason))
+                    if reason or (not live and control.get("upToDate")):
+                        return
+            if not has_progress:
+                raise InvalidResponseError("the event stream ended before its first control event")
+        except ATTEMPT_ERRORS as error:
+            failure = error
+        if has_progress:
+            # A tail that has connected once outlasts any outage.
+            state = RetryState(math.inf if live else state.timeout, state.endpoint_index)
+        if failure:
+            await connection.prepare_retry(failure, state)
+
+
+def decode_bytes(chunk: Chunk[list[bytes]]) -> Chunk[bytes]:
+    return Chunk(b"".join(map(base64.b64decode, chunk.data)), chunk.offset, chunk.close_reason)
+
+
+def create_text_decoder() -> Decoder[str]:
+    decoder = codecs.getincrementaldecoder("utf-8")("replace")
+
+    def decode_text(chunk: Chunk[list[bytes]]) -> Chunk[str]:
+        text = decoder.decode(decode_bytes(chunk).data, final=chunk.close_reason is not None)
+        incomplete_bytes, _ = decoder.getstate()
+        return Chunk(text, rewind_offset(chunk.offset, len(incomplete_bytes)), chunk.close_reason)
+
+    return decode_text
+
+
+def parse_messages(payload: bytes) -> list[Any]:
+    with suppress(ValueError):
+        if isinstance(messages := json.loads(payload), list):
+            return messages
+    raise TailwaterError("not_json_stream", "read_messages requires an application/json stream")
+
+
+def decode_messages(chunk: Chunk[list[bytes]]) -> Chunk[list[Any]]:
+    messages = [message for payload in chunk.data for message in parse_messages(payload)]
+    return Chunk(messages, chunk.offset, chunk.close_reason)

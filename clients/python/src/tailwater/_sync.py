@@ -1,0 +1,180 @@
+"""The blocking API. It runs the asyncio API in a background thread, so appends proceed between calls."""
+
+import asyncio
+import threading
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
+from types import TracebackType
+from typing import Any, Generic, Self, TypeVar
+
+import httpx
+
+from ._client import AsyncClient, AsyncStream
+from ._connection import RetryPolicy
+from ._errors import TailwaterError
+from ._producer import AsyncProducer, ProducerIdentity
+from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure
+from ._reader import Chunk
+
+T = TypeVar("T")
+
+
+class LoopThread:
+    """An event loop in a daemon thread."""
+
+    def __init__(self) -> None:
+        self._loop = asyncio.new_event_loop()
+        self._stop_event = asyncio.Event()
+        self._lock = threading.Lock()
+        self._is_stopped = False
+        self._thread = threading.Thread(target=self._run_loop, name="tailwater", daemon=True)
+        self._thread.start()
+
+    def _run_loop(self) -> None:
+        # On exit, the runner cancels the remaining tasks and closes the remaining readers.
+        with asyncio.Runner(loop_factory=lambda: self._loop) as runner:
+            runner.run(self._stop_event.wait())
+
+    @property
+    def is_running(self) -> bool:
+        """Also false in a forked process, which does not inherit the thread."""
+        return not self._is_stopped and self._thread.is_alive()
+
+    def run_operation(self, start_operation: Callable[[], Awaitable[T]]) -> T:
+        async def await_operation() -> T:
+            return await start_operation()
+
+        with self._lock:
+            if not self.is_running:
+                raise TailwaterError("client_closed", "the client is closed, or was created before a fork")
+            future = asyncio.run_coroutine_threadsafe(await_operation(), self._loop)
+        try:
+            return future.result()
+        finally:
+            # Stops the operation after a `KeyboardInterrupt`.
+            future.cancel()
+
+    def iterate_chunks(self, reader: AsyncGenerator[Chunk[T], None]) -> Generator[Chunk[T], None, None]:
+        # The event loop closes `reader` when this generator releases it.
+        while chunk := self.run_operation(lambda: anext(reader, None)):
+            yield chunk
+
+    def stop_loop(self) -> None:
+        with self._lock:
+            self._is_stopped = True
+        self._loop.call_soon_threadsafe(self._stop_event.set)
+        self._thread.join()
+
+
+class Producer(Generic[T]):
+    """The blocking form of `AsyncProducer`."""
+
+    def __init__(self, producer: AsyncProducer[T], thread: LoopThread) -> None:
+        self._producer = producer
+        self._run_operation = thread.run_operation
+
+    @property
+    def acknowledged_offset(self) -> str | None:
+        return self._producer.acknowledged_offset
+
+    def append(self, value: T) -> str | None:
+        """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
+        return self._run_operation(lambda: self._producer.append(value))
+
+    def submit(self, value: T) -> None:
+        """Queues `value`. This is no acknowledgement: call `flush` or `close` for that."""
+        self._run_operation(lambda: self._producer.submit(value))
+
+    def flush(self) -> str | None:
+        return self._run_operation(self._producer.flush)
+
+    def close(self, reason: CloseReason = "completed") -> Closure:
+        return self._run_operation(lambda: self._producer.close(reason))
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
+    ) -> None:
+        self._run_operation(lambda: self._producer.__aexit__(error_type, error, None))
+
+
+class Stream:
+    """The blocking form of `AsyncStream`."""
+
+    def __init__(self, stream: AsyncStream, thread: LoopThread) -> None:
+        self.name = stream.name
+        self._stream = stream
+        self._thread = thread
+
+    def create(
+        self,
+        content_type: str = DEFAULT_CONTENT_TYPE,
+        *,
+        ttl_seconds: int | None = None,
+        writer_timeout_seconds: int | None = None,
+    ) -> str:
+        return self._thread.run_operation(
+            lambda: self._stream.create(
+                content_type, ttl_seconds=ttl_seconds, writer_timeout_seconds=writer_timeout_seconds
+            )
+        )
+
+    def close(self, reason: CloseReason = "completed") -> Closure:
+        return self._thread.run_operation(lambda: self._stream.close(reason))
+
+    def delete(self) -> None:
+        self._thread.run_operation(self._stream.delete)
+
+    def create_producer(
+        self, content_type: str = DEFAULT_CONTENT_TYPE, *, identity: ProducerIdentity | None = None
+    ) -> Producer[str | bytes]:
+        return Producer(self._stream.create_producer(content_type, identity=identity), self._thread)
+
+    def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> Producer[object]:
+        return Producer(self._stream.create_message_producer(identity=identity), self._thread)
+
+    def read_bytes(
+        self, offset: str | int = "-1", *, live: bool = True
+    ) -> Generator[Chunk[bytes], None, None]:
+        return self._thread.iterate_chunks(self._stream.read_bytes(offset, live=live))
+
+    def read_text(self, offset: str | int = "-1", *, live: bool = True) -> Generator[Chunk[str], None, None]:
+        return self._thread.iterate_chunks(self._stream.read_text(offset, live=live))
+
+    def read_messages(
+        self, offset: str | int = "-1", *, live: bool = True
+    ) -> Generator[Chunk[list[Any]], None, None]:
+        return self._thread.iterate_chunks(self._stream.read_messages(offset, live=live))
+
+
+class Client:
+    """The blocking form of `AsyncClient`. Threads may share it; create it after any `fork`."""
+
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        *,
+        token: str | Callable[[str], str] | None = None,
+        policy: RetryPolicy | None = None,
+        http_client: httpx.AsyncClient | None = None,
+    ) -> None:
+        async_token = (lambda name: asyncio.to_thread(token, name)) if callable(token) else token
+        self._client = AsyncClient(endpoints, token=async_token, policy=policy, http_client=http_client)
+        self._thread = LoopThread()
+
+    def get_stream(self, name: str) -> Stream:
+        """Returns a handle, without sending a request."""
+        return Stream(self._client.get_stream(name), self._thread)
+
+    def close(self) -> None:
+        """Closes the connections, and cancels the calls of other threads. Flush the producers first."""
+        if self._thread.is_running:
+            self._thread.run_operation(self._client.close)
+            self._thread.stop_loop()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()

@@ -1,0 +1,239 @@
+import asyncio
+import random
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+from support import FaultProxy, collect_text, get_urls, run_cluster
+
+from tailwater import (
+    AsyncClient,
+    Client,
+    Closure,
+    FencedError,
+    ProducerIdentity,
+    RetryPolicy,
+    RetryTimeoutError,
+    StreamClosedError,
+    TailwaterError,
+)
+
+
+@pytest.fixture(scope="module")
+def endpoints(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster")) as nodes:
+        yield get_urls(nodes)
+
+
+@pytest.fixture
+def stream(endpoints, request):
+    with Client([f"{url}/" for url in endpoints]) as client:
+        yield client.get_stream(f"{request.node.name}/ü ?#%")
+
+
+def read_text(stream, offset="-1"):
+    return "".join(chunk.data for chunk in stream.read_text(offset, live=False))
+
+
+def create_intercepted_client(endpoints, handle_request):
+    """`handle_request` receives each request, and a function that forwards it to the cluster."""
+
+    class InterceptingTransport(httpx.AsyncHTTPTransport):
+        async def handle_async_request(self, request):
+            return await handle_request(request, super().handle_async_request)
+
+    return Client(endpoints, http_client=httpx.AsyncClient(transport=InterceptingTransport()))
+
+
+def test_read_bytes_from_any_position(stream):
+    expected = random.Random(1).randbytes(7_000_000)
+    stream.create("application/octet-stream")
+    with stream.create_producer("application/octet-stream") as producer:
+        for start in range(0, len(expected), 100_000):
+            producer.submit(expected[start : start + 100_000])
+    assert producer.acknowledged_offset.endswith("_0000000007000000")
+    for offset in (0, 1234, len(expected)):
+        assert b"".join(chunk.data for chunk in stream.read_bytes(offset)) == expected[offset:]
+
+
+def test_save_text_offsets_between_characters(stream):
+    stream.create()
+    producer = stream.create_producer()
+    expected = "\ufeff a\r\né€😀\n\ndata: x"
+    text, offset = "", "-1"
+    for byte in expected.encode():
+        producer.append(bytes([byte]))
+        for chunk in stream.read_text(offset, live=False):
+            text, offset = text + chunk.data, chunk.offset
+    assert text == expected
+    producer.append(b"\xe2")
+    producer.close()
+    assert read_text(stream, offset) == "\ufffd"
+
+
+def test_deliver_submitted_values_without_flush(stream):
+    stream.create()
+    producer = stream.create_producer()
+    offset = producer.append("old")
+    reader = stream.read_text("now")
+    assert next(reader).offset == offset
+    with ThreadPoolExecutor() as executor:
+        text = executor.submit(lambda: next(chunk.data for chunk in reader if chunk.data))
+        producer.submit("new")
+        assert text.result() == "new"
+
+
+def test_keep_messages_whole_and_close_as_failed(stream):
+    stream.create("application/json")
+    expected = [{"text": "a\r\n\u2028😀"}, [1, [2]], [], None, "", 12345678901234567890]
+    with pytest.raises(KeyError), stream.create_message_producer() as producer:
+        for message in expected:
+            producer.submit(message)
+        raise KeyError
+    chunks = list(stream.read_messages())
+    assert [message for chunk in chunks for message in chunk.data] == expected
+    assert chunks[-1].close_reason == "failed"
+
+
+def test_report_closure_by_reader(stream):
+    stream.create()
+    producer = stream.create_producer()
+    closure = Closure(producer.append("a"), "cancelled")
+    assert stream.close("cancelled") == closure
+    producer.submit("b")
+    for operation in (producer.flush, producer.close):
+        with pytest.raises(StreamClosedError) as raised:
+            operation()
+        assert raised.value.closure == closure
+    assert producer.acknowledged_offset == closure.offset
+
+
+def test_report_fencing_and_reused_epoch(stream):
+    stream.create()
+    producers = [stream.create_producer(identity=ProducerIdentity("writer", epoch)) for epoch in (1, 1, 1, 2)]
+    producers[0].append("a")
+    with pytest.raises(TailwaterError, match="epoch_in_use"):
+        producers[1].append("x")
+    with pytest.raises(TailwaterError, match="epoch_in_use"):
+        producers[2].close()
+    producers[3].append("b")
+    with pytest.raises(FencedError) as raised:
+        producers[0].append("y")
+    assert (raised.value.current_epoch, read_text(stream)) == (2, "ab")
+
+
+def test_stop_at_recreated_stream(stream):
+    stream.create()
+    producer = stream.create_producer()
+    offset = producer.append("a")
+    stream.delete()
+    stream.delete()
+    stream.create()
+    with pytest.raises(TailwaterError, match="producer_seq_gap"):
+        producer.append("b")
+    with pytest.raises(TailwaterError, match="stream_recreated"):
+        read_text(stream, offset)
+
+
+def test_resend_appends_that_overtook_delayed_one(endpoints, stream):
+    gap_event = asyncio.Event()
+
+    async def delay_append(request, forward_request):
+        if request.headers["Producer-Seq"] == "1":
+            await gap_event.wait()
+        response = await forward_request(request)
+        if response.status_code == 409:
+            gap_event.set()
+        return response
+
+    stream.create()
+    with (
+        create_intercepted_client(endpoints, delay_append) as client,
+        client.get_stream(stream.name).create_producer() as producer,
+    ):
+        producer.append("0")
+        for digit in "123456789":
+            producer.submit(digit)
+    assert read_text(stream) == "0123456789"
+
+
+def test_retry_with_same_tuple(endpoints, stream):
+    statuses, tuples = [503, 504, 200, None], []
+
+    async def replace_response(request, forward_request):
+        tuples.append([request.headers[f"Producer-{name}"] for name in ("Id", "Epoch", "Seq")])
+        status = statuses.pop(0)
+        response = None if status == 503 else await forward_request(request)
+        return httpx.Response(status) if status else response
+
+    stream.create()
+    with create_intercepted_client(endpoints, replace_response) as client:
+        client.get_stream(stream.name).create_producer().append("once")
+    assert (tuples, read_text(stream)) == ([tuples[0]] * 4, "once")
+
+
+def test_send_no_retry_before_retry_after(endpoints):
+    ports = []
+
+    async def refuse_request(request, _):
+        ports.append(request.url.port)
+        return httpx.Response(503, headers={"Retry-After": "3600"})
+
+    with create_intercepted_client(endpoints, refuse_request) as client, pytest.raises(RetryTimeoutError):
+        client.get_stream("refused").create_producer().append("a")
+    assert len(ports) == len(set(ports)) == len(endpoints)
+
+
+def test_refuse_invalid_arguments(endpoints, stream):
+    with pytest.raises(ValueError, match="list of HTTP URLs"):
+        Client(endpoints[0])
+    with Client(endpoints) as client, pytest.raises(ValueError, match="dot segment"):
+        client.get_stream("a/../b")
+    with pytest.raises(TailwaterError, match="client_closed"):
+        client.get_stream("a").create()
+    stream.create()
+    with stream.create_producer() as producer:
+        with pytest.raises(ValueError, match="fewer than"):
+            producer.append(bytes(9 << 20))
+        with pytest.raises(TypeError):
+            producer.append(5)
+        producer.submit("")
+        producer.submit("valid")
+    with pytest.raises(TailwaterError, match="producer_closed"):
+        producer.append("late")
+    with pytest.raises(TailwaterError, match="not_json_stream"):
+        list(stream.read_messages())
+    assert read_text(stream) == "valid"
+
+
+def test_close_as_cancelled_after_task_cancellation(endpoints, stream):
+    async def cancel_append():
+        async with (
+            AsyncClient(endpoints) as client,
+            client.get_stream(stream.name).create_producer() as producer,
+        ):
+            asyncio.current_task().cancel()
+            await producer.append("queued")
+
+    stream.create()
+    with pytest.raises(asyncio.CancelledError):
+        asyncio.run(cancel_append())
+    assert (read_text(stream), list(stream.read_text())[-1].close_reason) == ("queued", "cancelled")
+
+
+def test_replace_silent_connections(endpoints):
+    async def copy_text():
+        policy = RetryPolicy(idle_timeout=1)
+        async with FaultProxy(endpoints[0]) as proxy, AsyncClient([proxy.url], policy=policy) as client:
+            stream = client.get_stream("silent")
+            await stream.create()
+            async with stream.create_producer() as producer:
+                await producer.append("before")
+                reader = stream.read_text()
+                assert (await anext(reader)).data == "before"
+                await stream.create()
+                proxy.silence_connections()
+                await producer.submit(" after")
+            return await collect_text(reader)
+
+    assert asyncio.run(copy_text()) == " after"
