@@ -1,0 +1,12 @@
+import { createServer } from "node:http";
+import { generateResponse } from "./scripted-model.js";
+import { createRequestHandler } from "./server.js";
+
+const DEV_ENDPOINTS = "http://127.0.0.1:4437,http://127.0.0.1:4438,http://127.0.0.1:4439";
+const endpoints = (process.env.TAILWATER_ENDPOINT ?? DEV_ENDPOINTS).split(",");
+const port = Number(process.env.PORT ?? 3000);
+
+createServer(createRequestHandler({ endpoints, generateResponse })).listen(port, "127.0.0.1", () => {
+  console.log(`Open http://127.0.0.1:${port}`);
+  console.log(`The nodes need the setting http.cors_origins=http://127.0.0.1:${port}`);
+});
