@@ -93,3 +93,5 @@ be simpler, but writes three times the uncompressed size; only run summaries go 
   node while the first was still starting. Streams that get no append for 20 s expire, which would explain it, but the deadline
   of each was not checked. In that run, the resident memory of a 256 MiB node stepped from 154 to 194 MiB during the outage and
   reached 206 MiB, where it stayed for the last 100 s. Disk use and the object count were level, and the bucket emptied in 40 s.
+- The restore scenario failed in 3 of 600 seeds. In each, it had killed the source cluster within 200 ms of an acknowledged
+  write that was never uploaded, because its check for a drained cluster used older samples. It now waits for fresh ones.

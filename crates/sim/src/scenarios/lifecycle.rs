@@ -56,6 +56,9 @@ pub(super) async fn run_restore() {
     source.spawn_fault(inject_random_faults(source.clone()));
     sleep(source.settings.fault_duration).await;
     source.verify_recovery().await;
+    // Only uploaded changes can be restored, and the samples of that check may predate its last appends.
+    sleep(source.settings.node.flush_interval + 3 * source.settings.sample_interval).await;
+    wait_until("recovery", RECOVERY_TIMEOUT, || source.invariants.check_settled(&source)).await;
     let mut streams = source.streams.borrow().clone();
     streams.retain(|stream| stream.expiry == Expiry::Retention && !source.settings.has_short_retention());
     let mut expected_contents = Vec::new();
