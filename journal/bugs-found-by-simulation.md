@@ -25,7 +25,7 @@ a TTL could start early by the length of the pause. The upper time bound now gro
 - **Bug 3 has a limit.** If one group's own appends during a snapshot transfer exceed about three quarters of the shard's log
   memory, its follower is overtaken again and again until the load drops. Only refusing appends, or keeping the log on
   disk, would prevent that, and a slow follower must not stop a leader. The swarm therefore pauses its clients while it
-  waits for a rejoin in seeds with a tiny log budget. That is a change to the test, and the only one that made it weaker.
+  waits for a rejoin in seeds with a tiny log budget. That made the test weaker.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
 

@@ -1,0 +1,67 @@
+# The simulator's design, and what it catches
+
+## Problem
+
+Fault tests with real processes reach a few interleavings a minute and cannot repeat one. The promises need many thousands
+of runs, each replayable, of the code that ships. [docs/simulator.md](../docs/simulator.md) describes the result.
+
+## Choices
+
+The alternatives were reasoned about, not built.
+
+| Choice | Alternative | Why |
+|---|---|---|
+| The whole `node` crate on one tokio runtime with paused time | Drive only the sans-I/O shard | Several bugs were in the wiring between shard, router, snapshots and checkpoints. |
+| The node's own `Environment` traits | madsim or turmoil | No patched dependencies and no second build of the product. The disk model had to be ours anyway. |
+| A crash point is "the Nth disk operation fails, then the process dies" | Crash only between tasks | Blocking tasks are atomic here, so no write would ever be torn. |
+| Self-naming records and a floor for each name | A general linearizability search | It is linear in the history, and it tolerates any number of unknown outcomes. |
+| Tiny random limits (`Tuning`) | Production limits and much data | Snapshots, overload and eviction happen within kilobytes. |
+| A final phase with one lasting minority fault | Only random faults, then healing | It found bugs 1, 2, 4, 6 and 10 of [the list](bugs-found-by-simulation.md). Healing hides a stall. |
+
+The first version needed 0.05 CPU-seconds for a swarm seed (300 seeds, 16 simulated seconds each). With the metadata group,
+merging, erasure and forks it needs 0.14 (200 seeds, 19 simulated seconds each), measured on a heavily oversubscribed
+machine. That misses the aim of 0.1. The profile is flat: `memmove` has 7%, and no other function has over 3%.
+
+## Planted bugs
+
+Each bug was switched on alone, and swarm seeds ran from 0 until one failed. "Seed" is the first that failed.
+
+| Planted bug | Caught by | Seed |
+|---|---|---|
+| A follower acknowledges before its fsync | Promise 2; now also sync before acknowledgement | 397; now 0 |
+| The leader counts itself before its fsync | Promises 1 and 2; now also sync before acknowledgement | 26; now 0 |
+| A vote is sent before its fsync | Not caught at first; now sync before vote | 0 |
+| A voter votes twice in a term | One vote per term | 10 |
+| An unverified replica votes as verified | Promise 6 | 0 |
+| The freshness marker is not compared with the WAL | Promise 6 | 4 |
+| The leader commits an earlier term's entry by counting | **Not caught** in 400 seeds, even with a direct check | |
+| A read skips the quorum round | Promise 4 | 30 |
+| A read does not wait for its index to be applied | Busy loop | 0 |
+| Sealed segments are trimmed before their commit | Recovery: bytes never drain | 0 |
+| A hot file is not synced before the row commit | Promise 1: corruption without a fault | 3 |
+| The WAL is released before its checkpoint commits | Not caught at first; now crash consistency | 150 |
+| A retried PUT reuses its key | Object key reuse | 20 |
+| The sweep deletes without raising the fence | Recovery: a referenced object was deleted | 0 |
+| Block checksums are not verified | Promise 1 | 38 |
+| Router sessions do not deduplicate | Promise 3 | 0 |
+| A duplicate returns the tail instead of its original offset | Promise 3 | 1 |
+| An ambiguous write is reported as refused | Promise 5 | 136 |
+| A deposed leader does not tell its subscribers | Promise 4: a tail is stuck | 14 |
+| Expiry trusts the local clock | Promise 1 | 6 |
+| Log memory is not limited | Memory budget | 43 |
+| The hot budget is ignored | Promise 5, in `short-store-stall` | 0 |
+
+Three escaped the first version within a limit of 100 s each, a few hundred seeds at most. Replication hides such bugs from
+clients unless a second fault hits the same milliseconds, so each got a direct check of the rule that it breaks.
+
+One still escapes. The likely reason is that a new leader's first entry travels in the same message as the older ones, so an
+acknowledgement rarely covers only those. A smaller message size, drawn by the swarm, should expose it; it is a constant today.
+
+Undoing the fix of bug 3 does not fail the `catch-up` scenario. It only takes longer: 99 simulated seconds in one seed,
+against a mean of 58 in four. That scenario is therefore no regression test for the fix.
+
+## Seeds that have passed
+
+Swarm seeds 0 to 3,399 passed on commit 6717768 plus the last three checks above. So did 100 `membership` seeds and one
+seed each of `leader-change`, `store-stall` (ten minutes), `fan-out`, `catch-up` and `100-nodes`. The aim of 100,000 swarm
+seeds has not been run: it needs about four CPU-hours.
