@@ -57,8 +57,8 @@ clients unless a second fault hits the same milliseconds, so each got a direct c
 One still escapes. The likely reason is that a new leader's first entry travels in the same message as the older ones, so an
 acknowledgement rarely covers only those. A smaller message size, drawn by the swarm, should expose it; it is a constant today.
 
-Undoing the fix of bug 3 does not fail the `catch-up` scenario. It only takes longer: 99 simulated seconds in one seed,
-against a mean of 58 in four. That scenario is therefore no regression test for the fix.
+Undoing the fix of bug 3 does not fail the `catch-up` scenario (one seed), so that scenario is no regression test for the
+fix, and the fix's effect has not been measured by itself.
 
 ## Seeds that have passed
 
