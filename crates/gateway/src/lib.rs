@@ -20,3 +20,10 @@ pub use config::GatewayConfig;
 pub use guard::{AccessConfig, AccessGuard, Credentials};
 pub use metrics::{GatewayMetrics, Metric};
 pub use transport::Gateway;
+
+/// Returns the valid appends in the body of a `POST /v1/batch`. The entry point of a fuzz target.
+#[doc(hidden)]
+pub fn decode_batch(body: &[u8]) -> Vec<tailwater_types::Append> {
+    let items = protocol::batch::parse_batch(body).into_iter().flatten().flatten();
+    items.filter_map(|(head, body)| Some(head.attach_body(body).ok()?.1)).collect()
+}

@@ -17,6 +17,7 @@ mod query;
 mod read;
 mod segment;
 mod stream;
+mod validation;
 
 pub use blocking::*;
 pub use bytes::Bytes;

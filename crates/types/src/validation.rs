@@ -1,0 +1,93 @@
+//! The ranges that every correct node keeps to in its messages.
+//!
+//! Decoding accepts any number and any text. Receivers add to numbers and build row keys from text, so
+//! the transport drops a connection whose messages are out of range. This does not detect a message that
+//! is in range and false: nodes are trusted not to lie.
+
+use crate::limits::*;
+use crate::*;
+
+impl Message {
+    /// Returns whether every field is in the range that a correct node sends.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Raft { message, .. } => is_raft_message_valid(message),
+            Self::Request { worker, request, .. } => is_worker(*worker) && is_request_valid(request),
+            Self::Reply { worker, reply, .. } => is_worker(*worker) && is_reply_valid(reply),
+            Self::Push { event: TailEvent::Appended { offset, .. }, .. } => *offset <= MAX_TOKEN_NUMBER,
+            Self::Unsubscribe { worker, .. } | Self::Ping { worker } | Self::Pong { worker, .. } => is_worker(*worker),
+            Self::Heartbeat(heartbeat) => {
+                heartbeat.worker < heartbeat.worker_count
+                    && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT
+                    && is_counter(heartbeat.wall_time)
+            }
+            _ => true,
+        }
+    }
+}
+
+/// Terms, indexes, sequence numbers and times stay far from overflow.
+fn is_counter(number: u64) -> bool {
+    number < 1 << 62
+}
+
+fn is_worker(worker: WorkerIndex) -> bool {
+    usize::from(worker) < MAX_WORKER_COUNT
+}
+
+fn is_name_valid(name: &StreamName) -> bool {
+    (1..=MAX_NAME_BYTES).contains(&name.as_str().len())
+}
+
+fn is_raft_message_valid(message: &RaftMessage) -> bool {
+    is_counter(message.term)
+        && match &message.body {
+            RaftBody::Append { previous, entries, .. } => {
+                let terms = entries.iter().map(|entry| entry.term);
+                let has_voter = |entry: &Entry| match &entry.payload {
+                    Payload::Membership(membership) => !membership.voters.is_empty(),
+                    Payload::Command(_) | Payload::Empty => true,
+                };
+                is_counter(previous.index)
+                    && [previous.term].into_iter().chain(terms).chain([message.term]).is_sorted()
+                    && entries.iter().all(has_voter)
+            }
+            RaftBody::AppendResponse { index, rejected_index, .. } => {
+                is_counter(*index) && rejected_index.is_none_or(is_counter)
+            }
+            RaftBody::Verify { index, .. }
+            | RaftBody::SnapshotRequired { index }
+            | RaftBody::Removed { index }
+            | RaftBody::Damaged { index } => is_counter(*index),
+            _ => true,
+        }
+}
+
+fn is_request_valid(request: &Request) -> bool {
+    match request {
+        Request::Write(command) => {
+            is_name_valid(&command.name)
+                && command.session.is_none_or(|session| is_counter(session.sequence))
+                && is_operation_valid(&command.operation)
+        }
+        Request::Read(read) => is_name_valid(&read.name),
+        Request::Query(_) => true,
+    }
+}
+
+fn is_operation_valid(operation: &Operation) -> bool {
+    let is_producer_valid = |producer: &ProducerTuple| {
+        producer.id.len() <= MAX_HEADER_VALUE_BYTES && producer.epoch.max(producer.sequence) <= MAX_PRODUCER_NUMBER
+    };
+    operation.get_byte_count() <= MAX_APPEND_BYTES && operation.get_producer().is_none_or(is_producer_valid)
+}
+
+fn is_reply_valid(reply: &Reply) -> bool {
+    match reply {
+        Reply::Read(Ok(page)) => {
+            page.info.tail_offset <= MAX_TOKEN_NUMBER
+                && page.offset.saturating_add(page.data.len() as u64) <= page.info.tail_offset
+        }
+        _ => true,
+    }
+}
