@@ -42,7 +42,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             if step % 16 == 0 {
                 let request: Bytes = input.take_value().unwrap_or_default();
                 timeout(Duration::from_millis(1), node.handle_control_request(&request)).await.ok();
-            } else if let Some(message) = input.take_value::<Message>().filter(Message::is_well_formed) {
+            } else if let Some(message) = input.take_value::<Message>() {
                 let mut dispatcher = Dispatcher::new(node.get_mailboxes().clone(), 0);
                 dispatcher.dispatch(NodeId(2 + u32::from(step % 2)), message, 0);
                 dispatcher.flush();

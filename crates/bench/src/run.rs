@@ -1,5 +1,6 @@
 //! Starts the workers of one process and combines their results.
 
+use std::io::IsTerminal;
 use std::num::NonZeroUsize;
 use std::path::Path;
 use std::sync::OnceLock;
@@ -85,6 +86,16 @@ impl Run {
         Ok(())
     }
 
+    fn describe_progress(&self) -> String {
+        let total_seconds = (self.workload.warmup + self.workload.duration).as_secs();
+        match self.start_time.get().map(|&start_time| self.get_time().saturating_sub(start_time) / 1_000_000)
+        {
+            None => format!("preparing or verifying: {} s", self.origin.elapsed().as_secs()),
+            Some(seconds) if seconds < total_seconds => format!("running: {seconds} of {total_seconds} s"),
+            Some(seconds) => format!("finishing: {} s", seconds - total_seconds),
+        }
+    }
+
     /// Runs `execute` on each thread, and merges the reports and the record entries.
     fn run_workers(
         &self,
@@ -99,6 +110,11 @@ impl Run {
         let results: Vec<_> = std::thread::scope(|scope| {
             let threads: Vec<_> =
                 (0..self.thread_count).map(|index| scope.spawn(move || run_worker(index))).collect();
+            while std::io::stderr().is_terminal() && !threads.iter().all(|thread| thread.is_finished()) {
+                // The cursor returns to the start of the line, so that the report overwrites it.
+                eprint!("{:<40}\r", self.describe_progress());
+                std::thread::sleep(Duration::from_millis(200));
+            }
             threads.into_iter().map(|thread| thread.join().expect("worker thread panicked")).collect()
         });
         let (mut report, mut entries) = (Report::new(self.run_id), Vec::new());

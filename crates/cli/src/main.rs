@@ -3,6 +3,7 @@
 mod allocator;
 mod commands;
 mod credentials;
+mod progress;
 
 use std::io::Write;
 use std::process::ExitCode;

@@ -34,8 +34,13 @@ impl Dispatcher {
         Self { mailboxes, own_worker, batches, pending_workers: WorkerSet::default() }
     }
 
-    /// Adds `message`, of encoded size `byte_count`, to the batch of each addressed worker.
+    /// Adds `message`, of encoded size `byte_count`, to the batch of each addressed worker. A malformed
+    /// message counts as lost.
     pub fn dispatch(&mut self, source: NodeId, message: Message, byte_count: usize) {
+        if !message.is_well_formed() {
+            tracing::warn!(node = %source, "dropped a malformed message");
+            return self.report_link_reset(source);
+        }
         let mut workers = self.select_workers(&message).iter();
         let Some(first_worker) = workers.next() else { return };
         for worker in workers {

@@ -47,7 +47,7 @@ pub use node::Node;
 pub use recovery::NodeParts;
 pub use relay::decode_relayed_message;
 pub use service::Service;
-pub use status::NodeStats;
+pub use status::{NodeStats, StorageUsage};
 pub use tailwater_placement::{MemberChange, MemberChangeError, PlannerConfig};
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;

@@ -6,9 +6,11 @@ use std::time::Duration;
 use tailwater_replica_store::StoreStats;
 use tailwater_replication::ShardStats;
 use tailwater_router::RouterStats;
+use tailwater_types::Priority;
 use tokio::time::{Instant, sleep};
 
 use crate::Node;
+use crate::worker::ShardContext;
 
 const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A handover ends when no leadership has moved for this long, as when all nodes stop together.
@@ -25,6 +27,8 @@ pub struct NodeStats {
     pub store: StoreStats,
     /// Groups placed on this node in which it is not a verified voter.
     pub missing_voter_count: usize,
+    /// Sealed segments of led groups that are in no object.
+    pub upload_backlog_segments: u64,
     /// Size of the WAL files that cannot be recycled yet.
     pub wal_bytes: u64,
     /// WAL group commits since the start.
@@ -35,7 +39,30 @@ pub struct NodeStats {
     pub damaged_replica_count: usize,
 }
 
+/// How close a node is to refusing appends.
+#[derive(Debug, Clone, Copy)]
+pub struct StorageUsage {
+    /// Checkpointed bytes that are in no object.
+    pub untiered_bytes: u64,
+    /// How much they can grow before the hot budget or the disk is full.
+    pub headroom_bytes: u64,
+}
+
 impl Node {
+    /// Returns `None` before recovery, or if the disk does not report its free space.
+    pub async fn measure_storage_usage(&self) -> Option<StorageUsage> {
+        let stats = self.shared.get()?.store.get_stats();
+        let disk = self.environment.disk.clone();
+        let available_bytes =
+            self.environment.executor.run(Priority::Foreground, move || disk.get_available_bytes());
+        // Uploaded bytes are trimmed before the disk is full.
+        let usable_bytes = available_bytes.await.ok()?.saturating_add(stats.live_bytes);
+        let disk_limit_bytes = usable_bytes.saturating_sub(self.config.get_budgets().reserved_disk_bytes);
+        let headroom_bytes =
+            disk_limit_bytes.min(self.config.hot_budget_bytes).saturating_sub(stats.untiered_bytes);
+        Some(StorageUsage { untiered_bytes: stats.untiered_bytes, headroom_bytes })
+    }
+
     /// Collects the counters of all workers.
     pub async fn get_stats(&self) -> NodeStats {
         let Some(shared) = self.shared.get() else { return NodeStats::default() };
@@ -44,6 +71,7 @@ impl Node {
         let (shards, routers): (Vec<_>, _) = worker_stats.into_iter().unzip();
         NodeStats {
             missing_voter_count: self.get_missing_voter_count().await,
+            upload_backlog_segments: self.call_workers(count_backlog_segments).await.into_iter().sum(),
             shards,
             routers,
             store: shared.store.get_stats(),
@@ -75,4 +103,9 @@ impl Node {
             }
         }
     }
+}
+
+pub(crate) fn count_backlog_segments(context: &mut ShardContext) -> u64 {
+    let statuses = context.shard.iter_led_groups().map(|led| led.status);
+    statuses.map(|status| status.open_segment.0 - status.first_uncommitted_segment.0).sum()
 }

@@ -59,7 +59,16 @@ impl ObjectServer {
 
     async fn serve_connection(self, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        let service = service_fn(|request| self.handle_request(request));
+        let server = &self;
+        let is_loopback = socket.local_addr()?.ip().to_canonical().is_loopback();
+        let service = service_fn(|request| async move {
+            match is_from_web_page(&request, is_loopback) {
+                true => {
+                    Ok(build_error_response(StatusCode::FORBIDDEN, "Origin is set, or Host is not local"))
+                }
+                false => server.handle_request(request).await,
+            }
+        });
         http1::Builder::new().serve_connection(TokioIo::new(socket), service).await.map_err(io::Error::other)
     }
 
@@ -104,6 +113,13 @@ impl ObjectServer {
             "delete_count": counts.delete.load(Ordering::Relaxed),
         })
     }
+}
+
+/// The server has no authentication, so it must refuse cross-origin requests and DNS rebinding.
+fn is_from_web_page(request: &Request<Incoming>, is_loopback: bool) -> bool {
+    let has_foreign_host =
+        request.headers().get("host").is_some_and(|host| !tailwater_access::is_local_host(host.as_bytes()));
+    request.headers().contains_key("origin") || (is_loopback && has_foreign_host)
 }
 
 /// `s3s` decodes such bodies only while verifying a signature, so they would be stored undecoded.

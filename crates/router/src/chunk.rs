@@ -18,6 +18,8 @@ pub struct Chunk {
     pub is_up_to_date: bool,
     /// Present if the stream is closed and `data` ends at its tail.
     pub close_reason: Option<CloseReason>,
+    /// When the first byte of `data` was pushed to this router; absent for fetched bytes. Only for metrics.
+    pub arrival_time: Option<std::time::Instant>,
     /// The gateway's cached encodings of this chunk, such as text and base64 events.
     pub encodings: [OnceCell<Bytes>; 2],
 }

@@ -81,7 +81,7 @@ pub(crate) fn describe_startup(server: &Server) -> &'static str {
     }
 }
 
-async fn check_readiness(server: &Server) -> AdminResponse {
+pub(crate) async fn check_readiness(server: &Server) -> AdminResponse {
     let phase = *server.phase.borrow();
     let cause = match phase {
         Phase::Starting => describe_startup(server).into(),

@@ -13,6 +13,7 @@ mod admin;
 mod blocking;
 mod client_tls;
 mod credentials;
+mod forecast;
 mod listeners;
 mod metrics;
 mod pacing;

@@ -1,11 +1,12 @@
 //! Renders `/metrics` in the Prometheus text format.
 
-use std::fmt::Write;
+use std::fmt::Display;
 use std::sync::atomic::Ordering;
 
-use tailwater_gateway::{GatewayMetrics, Metric};
+use tailwater_gateway::{GatewayMetrics, LatencyHistogram, Metric};
 use tailwater_node::{NodeStats, RouterStats, ShardStats};
 
+use crate::admin::check_readiness;
 use crate::process::Server;
 use crate::transport::TransportMetrics;
 
@@ -15,17 +16,47 @@ struct Exposition(String);
 impl Exposition {
     /// A name that ends in `_total` is a counter; any other is a gauge.
     fn add(&mut self, name: &str, help: &str, value: u64) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        let name = format!("tailwater_{name}");
-        writeln!(self.0, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}")
-            .expect("a string accepts any text");
+        self.add_header(name, help, if name.ends_with("_total") { "counter" } else { "gauge" });
+        self.add_sample(name, value);
     }
+
+    fn add_header(&mut self, name: &str, help: &str, kind: &str) {
+        self.0 += &format!("# HELP tailwater_{name} {help}\n# TYPE tailwater_{name} {kind}\n");
+    }
+
+    fn add_sample(&mut self, series: &str, value: impl Display) {
+        self.0 += &format!("tailwater_{series} {value}\n");
+    }
+
+    /// Adds the sum of `histograms`.
+    fn add_histogram(&mut self, name: &str, help: &str, histograms: &[&LatencyHistogram]) {
+        self.add_header(name, help, "histogram");
+        let mut count = 0;
+        for index in 0..LatencyHistogram::BUCKET_COUNT {
+            count += histograms.iter().map(|histogram| histogram.buckets[index].get_value()).sum::<u64>();
+            let bound = format_float(LatencyHistogram::get_bound_seconds(index));
+            self.add_sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), count);
+        }
+        let microseconds: u64 =
+            histograms.iter().map(|histogram| histogram.total_microseconds.get_value()).sum();
+        self.add_sample(&format!("{name}_sum"), microseconds as f64 / 1e6);
+        self.add_sample(&format!("{name}_count"), count);
+    }
+}
+
+fn format_float(value: f64) -> String {
+    if value.is_infinite() { "+Inf".into() } else { value.to_string() }
 }
 
 pub(crate) async fn render_metrics(server: &Server) -> String {
     let mut output = Exposition::default();
     add_node_metrics(&mut output, &server.node.get_stats().await);
     add_gateway_metrics(&mut output, server);
+    add_latency_metrics(&mut output, server);
+    add_forecast_metrics(&mut output, server);
+    output.add("ready", "Whether /readyz answers 200.", (check_readiness(server).await.status == 200).into());
+    let group_count = server.node.get_descriptor().map_or(0, |descriptor| descriptor.group_count);
+    output.add("groups", "Groups in the cluster.", group_count.into());
     add_transport_metrics(&mut output, &server.transport_metrics);
     for (name, help, value) in server.node.list_tiering_counters() {
         output.add(&format!("tiering_{name}_total"), help, value);
@@ -78,6 +109,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
             "Checkpointed bytes that are in no object, compressed.",
             stats.store.untiered_bytes,
         ),
+        (
+            "upload_backlog_segments",
+            "Sealed segments that this node has to upload.",
+            stats.upload_backlog_segments,
+        ),
         ("hot_bytes", "Stream bytes on local disk, compressed.", stats.store.live_bytes),
         ("hot_file_bytes", "Size of the files that hold those bytes.", stats.store.hot_file_bytes),
         ("wal_bytes", "Size of the WAL files that cannot be recycled yet.", stats.wal_bytes),
@@ -115,6 +151,7 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     });
     add_sum("http_requests_total", "Requests received.", |m| &m.requests);
     add_sum("http_client_errors_total", "Responses with a 4xx status.", |m| &m.client_errors);
+    add_sum("http_denied_requests_total", "Responses with the status 401.", |m| &m.denied_requests);
     add_sum("http_server_errors_total", "Responses with a 5xx status.", |m| &m.server_errors);
     add_sum("appends_total", "Appends acknowledged, without duplicates.", |m| &m.appends);
     add_sum("appended_bytes_total", "Bytes in those appends.", |m| &m.appended_bytes);
@@ -122,6 +159,33 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     add_sum("reads_total", "Catch-up and long-poll responses.", |m| &m.reads);
     add_sum("sse_events_total", "SSE data events.", |m| &m.sse_events);
     add_sum("delivered_bytes_total", "Stream bytes sent to readers.", |m| &m.delivered_bytes);
+}
+
+fn add_latency_metrics(output: &mut Exposition, server: &Server) {
+    let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
+    let (appends, deliveries): (Vec<_>, Vec<_>) =
+        workers.map(|m| (&m.append_duration, &m.delivery_delay)).unzip();
+    output.add_histogram(
+        "append_duration_seconds",
+        "From an append's complete body to its result.",
+        &appends,
+    );
+    let help = "From the arrival of committed bytes at this node to their SSE event.";
+    output.add_histogram("delivery_delay_seconds", help, &deliveries);
+}
+
+fn add_forecast_metrics(output: &mut Exposition, server: &Server) {
+    let forecast = server.forecast.lock();
+    let name = "minutes_until_appends_refused";
+    output.add_header(name, "At the last five minutes' growth of untiered bytes.", "gauge");
+    output.add_sample(name, format_float(forecast.estimate_minutes()));
+    if let Some(byte_count) = forecast.get_headroom_bytes() {
+        output.add(
+            "storage_headroom_bytes",
+            "Untiered bytes that fit before appends are refused.",
+            byte_count,
+        );
+    }
 }
 
 fn add_transport_metrics(output: &mut Exposition, metrics: &TransportMetrics) {

@@ -17,6 +17,7 @@ use tracing_subscriber::EnvFilter;
 
 use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::credentials::Credentials;
+use crate::forecast::{Forecast, sample_storage_usage};
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
 use crate::settings::LogFormat;
 use crate::transport::{PeerSecurity, TransportMetrics};
@@ -46,6 +47,7 @@ pub(crate) struct Server {
     pub node: Arc<Node>,
     pub settings: Settings,
     pub credentials: Credentials,
+    pub forecast: parking_lot::Mutex<Forecast>,
     pub transport_metrics: Arc<TransportMetrics>,
     pub phase: watch::Sender<Phase>,
     /// Set before `phase` leaves [`Phase::Starting`].
@@ -142,6 +144,7 @@ async fn serve_until_stopped(settings: Settings, disk: Arc<LocalDisk>) -> anyhow
         .with_context(|| format!("cannot start {describe_node}"))?,
         settings,
         credentials,
+        forecast: Default::default(),
         transport_metrics: Arc::default(),
         phase: watch::Sender::new(Phase::Starting),
         workers: OnceLock::new(),
@@ -149,6 +152,7 @@ async fn serve_until_stopped(settings: Settings, disk: Arc<LocalDisk>) -> anyhow
     });
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
+    tokio::spawn(sample_storage_usage(server.clone()));
     tokio::spawn(accept_peers(peer_listener, server.clone()));
 
     tokio::spawn(quarantine::release_quarantine(server.clone(), disk));

@@ -152,6 +152,11 @@ impl TestCluster {
         &self.nodes[index].url
     }
 
+    /// Returns the object store's base URL.
+    pub fn get_store_url(&self) -> &str {
+        &self.object_store.url
+    }
+
     /// Returns the URL of stream `name` on a node.
     pub fn get_stream_url(&self, index: usize, name: &str) -> String {
         format!("{}/v1/stream/{name}", self.get_node_url(index))

@@ -1,7 +1,7 @@
 //! The ranges that every correct node keeps to in its messages.
 //!
 //! Decoding accepts any number and any text. Receivers add to numbers and build row keys from text, so
-//! the transport drops a connection whose messages are out of range. This does not detect a message that
+//! a message that is out of range is dropped. This does not detect a message that
 //! is in range and false: nodes are trusted not to lie.
 
 use crate::limits::*;
@@ -15,7 +15,9 @@ impl Message {
             Self::Request { worker, request, .. } => is_worker(*worker) && is_request_valid(request),
             Self::Reply { worker, reply, .. } => is_worker(*worker) && is_reply_valid(reply),
             Self::Push { event: TailEvent::Appended { offset, .. }, .. } => *offset <= MAX_TOKEN_NUMBER,
-            Self::Unsubscribe { worker, .. } | Self::Ping { worker } | Self::Pong { worker, .. } => is_worker(*worker),
+            Self::Unsubscribe { worker, .. } | Self::Ping { worker } | Self::Pong { worker, .. } => {
+                is_worker(*worker)
+            }
             Self::Heartbeat(heartbeat) => {
                 heartbeat.worker < heartbeat.worker_count
                     && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT
@@ -77,7 +79,8 @@ fn is_request_valid(request: &Request) -> bool {
 
 fn is_operation_valid(operation: &Operation) -> bool {
     let is_producer_valid = |producer: &ProducerTuple| {
-        producer.id.len() <= MAX_HEADER_VALUE_BYTES && producer.epoch.max(producer.sequence) <= MAX_PRODUCER_NUMBER
+        producer.id.len() <= MAX_HEADER_VALUE_BYTES
+            && producer.epoch.max(producer.sequence) <= MAX_PRODUCER_NUMBER
     };
     operation.get_byte_count() <= MAX_APPEND_BYTES && operation.get_producer().is_none_or(is_producer_valid)
 }

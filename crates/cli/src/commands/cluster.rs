@@ -16,6 +16,7 @@ use ureq::{Agent, Body};
 use self::members::EvacuationArgs;
 use self::table::format_status;
 use crate::credentials::{CredentialArgs, build_agent};
+use crate::progress::Progress;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -129,6 +130,7 @@ impl ClusterClient {
     ) -> anyhow::Result<()> {
         let url = format!("{}/{operation}", self.base_url);
         let body = request.to_string();
+        let mut progress = Progress::start();
         loop {
             let result = self.agent.post(&url).content_type("application/json").send(&body);
             let is_retryable = match &result {
@@ -139,11 +141,13 @@ impl ClusterClient {
             if !is_retryable || is_expired() {
                 return read_body(result).map(drop).with_context(|| format!("POST {url} failed"));
             }
+            progress.report_state("waiting for the node and its seeds".into());
             std::thread::sleep(POLL_INTERVAL);
         }
     }
 
     fn wait_for_leaders(&self, is_expired: impl Fn() -> bool) -> anyhow::Result<ClusterStatus> {
+        let mut progress = Progress::start();
         loop {
             let status = self.get_status()?;
             if status.initialized && status.groups_available == status.groups_total {
@@ -155,6 +159,10 @@ impl ClusterClient {
                     format_status(&status)
                 );
             }
+            progress.report_state(format!(
+                "{} of {} groups are available",
+                status.groups_available, status.groups_total
+            ));
             std::thread::sleep(POLL_INTERVAL);
         }
     }

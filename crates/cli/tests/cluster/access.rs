@@ -251,6 +251,12 @@ fn keep_foreign_pages_from_a_cluster_without_tokens() {
         }
         assert_problem(&send_once("GET", &url, headers, b""), 403, expected_code);
     }
+    for header in [OTHER_ORIGIN, ("host", "other.example")] {
+        assert_eq!(
+            send_once("GET", &format!("{}/tailwater", cluster.get_store_url()), &[header], b"").status,
+            403
+        );
+    }
     let response = send_with_retries("GET", &url, &[("origin", node_url)], b"");
     assert_eq!(response.get_text(), "<script>");
     assert_eq!(response.get_header("content-security-policy"), Some("default-src 'none'; sandbox"));

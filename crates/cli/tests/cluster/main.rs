@@ -15,6 +15,7 @@ mod forks;
 mod http2;
 mod lifecycle;
 mod main_job;
+mod monitoring;
 mod recovery;
 mod stream_commands;
 mod streams;

@@ -122,7 +122,10 @@ impl Dispatcher {
 
     pub(super) fn count_errors(&self, status: u16) {
         match status {
-            400..500 => self.service.metrics.client_errors.add(1),
+            400..500 => {
+                self.service.metrics.client_errors.add(1);
+                self.service.metrics.denied_requests.add(usize::from(status == 401));
+            }
             500.. => self.service.metrics.server_errors.add(1),
             _ => {}
         }

@@ -107,7 +107,12 @@ impl EventStream {
 
     fn handle_item(&mut self, item: TailItem) -> Option<Bytes> {
         match item {
-            TailItem::Chunk(chunk) => return self.encode_chunk(&chunk),
+            TailItem::Chunk(chunk) => {
+                if let Some(arrival_time) = chunk.arrival_time {
+                    self.permit.get_metrics().delivery_delay.record_duration(arrival_time.elapsed());
+                }
+                return self.encode_chunk(&chunk);
+            }
             TailItem::Deleted | TailItem::Trimmed => self.phase = Phase::Ended,
             TailItem::Draining | TailItem::Failed(_) => self.begin_ending(),
         }

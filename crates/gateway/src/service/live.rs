@@ -126,6 +126,7 @@ async fn read_first_chunk(tail: &mut Tail) -> Result<Rc<Chunk>, Problem> {
             data: [&chunk.data[..], &next.data].concat().into(),
             is_up_to_date: next.is_up_to_date,
             close_reason: next.close_reason,
+            arrival_time: None,
             encodings: Default::default(),
         });
     }

@@ -22,8 +22,12 @@ impl StreamService {
         let (name, append) = head.attach_body(body)?;
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);
+        let start_time = std::time::Instant::now();
         let outcome = self.router.write(name, Operation::Append(append));
-        Ok(outcome.map(move |outcome| self.describe_append(outcome?, byte_count, sequence)))
+        Ok(outcome.map(move |outcome| {
+            self.metrics.append_duration.record_duration(start_time.elapsed());
+            self.describe_append(outcome?, byte_count, sequence)
+        }))
     }
 
     fn describe_append(

@@ -68,9 +68,7 @@ fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
         summary.led_groups.extend(status.is_available.then_some(status));
     }
-    let statuses = context.shard.iter_led_groups().map(|led| led.status);
-    summary.upload_backlog_segments =
-        statuses.map(|status| status.open_segment.0 - status.first_uncommitted_segment.0).sum();
+    summary.upload_backlog_segments = crate::status::count_backlog_segments(context);
     summary
 }
 

@@ -117,12 +117,12 @@ impl Tails {
     }
 
     fn read_window(&mut self, subscription_slot: usize, offset: StreamOffset) -> Option<Rc<Chunk>> {
-        let subscription = &self.subscriptions[subscription_slot];
-        let window = subscription.window.as_ref()?;
+        let subscription = &mut self.subscriptions[subscription_slot];
+        let window = subscription.window.as_mut()?;
         if let Some(chunk) = window.find_chunk(&subscription.info, offset) {
             return Some(chunk);
         }
-        let chunk = build_chunk(&subscription.info, offset, window.read_bytes(offset)?);
+        let chunk = window.read_chunk(&subscription.info, offset)?;
         if subscription.reader_slots.len() == 1 {
             self.update_window(subscription_slot, |window| window.evict_before(chunk.get_end_offset()));
         } else {

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
+use std::time::Instant;
 
 use tailwater_types::{Bytes, StreamInfo, StreamOffset};
 
@@ -20,6 +21,15 @@ const MAX_CACHED_BYTES: usize = 2 * MAX_CHUNK_BYTES;
 
 /// Builds the chunk for `data` at `offset`, with the flags that `info` implies.
 pub(super) fn build_chunk(info: &StreamInfo, offset: StreamOffset, data: Bytes) -> Rc<Chunk> {
+    build_pushed_chunk(info, offset, data, None)
+}
+
+fn build_pushed_chunk(
+    info: &StreamInfo,
+    offset: StreamOffset,
+    data: Bytes,
+    arrival_time: Option<Instant>,
+) -> Rc<Chunk> {
     let is_up_to_date = offset + data.len() as u64 == info.tail_offset;
     let close_reason = info.close_reason.filter(|_| is_up_to_date);
     Rc::new(Chunk {
@@ -27,6 +37,7 @@ pub(super) fn build_chunk(info: &StreamInfo, offset: StreamOffset, data: Bytes) 
         data,
         is_up_to_date,
         close_reason,
+        arrival_time,
         encodings: [OnceCell::new(), OnceCell::new()],
     })
 }
@@ -45,6 +56,8 @@ pub(super) struct Window {
     appends: VecDeque<(StreamOffset, Bytes)>,
     end_offset: StreamOffset,
     append_bytes: usize,
+    /// The offset and arrival time of the first append since a chunk was built. No decision reads it.
+    first_unread_append: Option<(StreamOffset, Instant)>,
     /// Chunks that other readers may need, oldest first.
     cached_chunks: VecDeque<Rc<Chunk>>,
     cached_bytes: usize,
@@ -71,6 +84,7 @@ impl Window {
         let byte_count = ENTRY_OVERHEAD_BYTES + data.len();
         while self.append_bytes + byte_count > MAX_WINDOW_BYTES && self.evict_oldest() {}
         self.append_bytes += byte_count;
+        self.first_unread_append.get_or_insert_with(|| (end_offset - data.len() as u64, Instant::now()));
         self.appends.push_back((end_offset - data.len() as u64, data));
         self.end_offset = end_offset;
     }
@@ -106,8 +120,15 @@ impl Window {
         std::mem::replace(&mut self.swept_offset, self.end_offset) != self.end_offset
     }
 
+    /// Builds the chunk of the bytes from `offset` on.
+    pub fn read_chunk(&mut self, info: &StreamInfo, offset: StreamOffset) -> Option<Rc<Chunk>> {
+        let data = self.read_bytes(offset)?;
+        let arrival = self.first_unread_append.take().filter(|&(start, _)| start == offset);
+        Some(build_pushed_chunk(info, offset, data, arrival.map(|(_, time)| time)))
+    }
+
     /// Returns the bytes from `offset` on. They are copied only if they span several appends.
-    pub fn read_bytes(&self, offset: StreamOffset) -> Option<Bytes> {
+    fn read_bytes(&self, offset: StreamOffset) -> Option<Bytes> {
         let index = self.appends.partition_point(|(start, _)| *start <= offset).checked_sub(1)?;
         let available_bytes = self.end_offset.checked_sub(offset).filter(|count| *count > 0)?;
         let byte_count = available_bytes.min(MAX_CHUNK_BYTES as u64) as usize;

@@ -67,6 +67,7 @@ impl Outbox for SimulatedSender {
         if !matches!(message, Message::Heartbeat(_)) {
             tracing::trace!(%destination, ?message);
         }
+        assert!(message.is_well_formed(), "the receiver would drop {message:?}");
         self.cluster.invariants.check_message(&self.cluster, &self.process, destination, &message);
         let (_, messages) = self.links.entry(destination).or_insert_with(|| {
             let link = Rc::new(Link {

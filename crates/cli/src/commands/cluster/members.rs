@@ -7,6 +7,7 @@ use serde_json::json;
 use tailwater_server::{ClusterStatus, NodeState};
 
 use super::{ClusterClient, read_body};
+use crate::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -44,7 +45,7 @@ impl ClusterClient {
         final_state: Option<NodeState>,
     ) -> anyhow::Result<ClusterStatus> {
         self.change_members(operation, &args.nodes)?;
-        let start_time = Instant::now();
+        let (start_time, mut progress) = (Instant::now(), Progress::start());
         loop {
             let status = self.get_status()?;
             let nodes = status.nodes.iter().filter(|node| args.nodes.contains(&node.id));
@@ -59,6 +60,13 @@ impl ClusterClient {
                 args.timeout,
                 status.groups_unavailable
             );
+            let nodes = status.nodes.iter().filter(|node| pending_nodes.contains(&node.id));
+            progress.report_state(format!(
+                "nodes {pending_nodes:?} report {} replicas; {} groups are moving and {} are under-replicated",
+                nodes.map(|node| node.replica_count).sum::<usize>(),
+                status.groups_moving,
+                status.groups_under_replicated,
+            ));
             std::thread::sleep(POLL_INTERVAL);
         }
     }

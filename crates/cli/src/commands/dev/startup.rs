@@ -13,6 +13,7 @@ use super::layout::{Layout, Member};
 use super::process::ChildProcess;
 use super::{POLL_INTERVAL, Processes};
 use crate::credentials::build_agent;
+use crate::progress::Progress;
 
 const STEP_TIMEOUT: Duration = Duration::from_secs(300);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,11 +23,12 @@ pub(super) struct Startup<'a> {
     layout: &'a Layout,
     processes: &'a mut Processes,
     is_stopping: &'a AtomicBool,
+    progress: Progress,
 }
 
 impl<'a> Startup<'a> {
     pub fn new(layout: &'a Layout, processes: &'a mut Processes, is_stopping: &'a AtomicBool) -> Self {
-        Self { layout, processes, is_stopping }
+        Self { layout, processes, is_stopping, progress: Progress::start() }
     }
 
     /// Returns once every node is ready and sees a leader for every group.
@@ -70,6 +72,9 @@ impl<'a> Startup<'a> {
                 let directory = &self.layout.directory;
                 return result
                     .with_context(|| format!("not ready after {STEP_TIMEOUT:?}; logs are in {directory:?}"));
+            }
+            if let Err(error) = result {
+                self.progress.report_state(format!("waiting: {}", error.to_string().trim_end()));
             }
             std::thread::sleep(POLL_INTERVAL);
         }

@@ -11,6 +11,7 @@ fn build_chunk(offset: usize, data: &[u8], is_up_to_date: bool) -> Chunk {
         data: Bytes::copy_from_slice(data),
         is_up_to_date,
         close_reason: None,
+        arrival_time: None,
         encodings: Default::default(),
     }
 }

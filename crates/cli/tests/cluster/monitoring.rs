@@ -1,0 +1,84 @@
+//! Metrics, the files that refer to them, and structured logs.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+
+use crate::support::*;
+
+fn list_series(cluster: &TestCluster) -> BTreeSet<String> {
+    let text = send_once("GET", &format!("{}/metrics", cluster.get_node_url(0)), &[], b"").get_text();
+    let samples = text.lines().filter(|line| !line.starts_with('#'));
+    samples.map(|line| line.split_once(' ').unwrap().0.to_owned()).collect()
+}
+
+#[test]
+fn export_every_metric_that_alerts_dashboard_and_manual_name() {
+    let cluster = start_cluster(ClusterOptions::default().with_setting("log.format", "json"));
+    wait_until("the storage usage is sampled", || {
+        list_series(&cluster).contains("tailwater_storage_headroom_bytes")
+    });
+    let series = list_series(&cluster);
+    for path in ["deploy/monitoring/alerts.yaml", "deploy/monitoring/dashboard.json", "docs/monitoring.md"] {
+        let text = std::fs::read_to_string(format!("{}/../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
+        let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+        let names: Vec<_> = words.filter(|word| word.starts_with("tailwater_")).collect();
+        assert!(names.len() > 10, "{path}");
+        for name in names {
+            let is_named =
+                |series: &String| series.split('{').next() == Some(name) || *series == format!("{name}_sum");
+            assert!(series.iter().any(is_named), "{path} names {name}, which a node does not export");
+        }
+    }
+    let sum_metric = |name| (0..3).map(|index| cluster.get_metric(index, name)).sum::<f64>();
+    wait_until("each group has one leader", || {
+        sum_metric("tailwater_leaders") == cluster.get_metric(0, "tailwater_groups")
+    });
+
+    let url = cluster.get_stream_url(0, "chat/1");
+    assert_eq!(send_with_retries("PUT", &url, &[], b"").status, 201);
+    let mut reader = EventReader::open(&url, 0);
+    for content in ["a", "aa", "aaa"] {
+        assert_eq!(send_once("POST", &url, &[BINARY_TYPE], b"a").status, 204);
+        reader.assert_receives(content.as_bytes());
+    }
+    assert_eq!(cluster.get_metric(0, "tailwater_append_duration_seconds_count"), 3.0);
+    // After a change of leader, bytes are fetched instead of pushed.
+    assert!((1.0..=3.0).contains(&cluster.get_metric(0, "tailwater_delivery_delay_seconds_count")));
+    assert_eq!(list_series(&cluster), series, "traffic must not add series");
+
+    let log = cluster.read_node_log(0);
+    let records: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).expect(line)).collect();
+    assert!(records.iter().any(|record| record["message"] == "serving" && record["level"] == "INFO"));
+}
+
+#[test]
+fn count_down_to_refusal_during_object_store_outage() {
+    let cluster = start_cluster(build_tiering_options().with_setting("storage.hot_budget", "4MiB"));
+    let get_minutes = || cluster.get_metric(0, "tailwater_minutes_until_appends_refused");
+    wait_until("the storage usage is sampled", || {
+        list_series(&cluster).contains("tailwater_storage_headroom_bytes")
+    });
+    assert_eq!(get_minutes(), f64::INFINITY);
+    cluster.set_store_faults(r#"{"outage": true}"#);
+    let mut stream = RecordedStream::create(&cluster, 0, "chat/1");
+    stream.append_generated_bytes(0, MIB);
+    wait_until("the forecast is finite", || get_minutes().is_finite());
+    assert!(get_minutes() > 0.0);
+    wait_until("a segment waits for its upload", || {
+        (0..3).any(|index| cluster.get_metric(index, "tailwater_upload_backlog_segments") > 0.0)
+    });
+    stream.append_generated_bytes(0, 4 * MIB);
+    wait_until("the forecast is zero", || get_minutes() == 0.0);
+    cluster.set_store_faults("{}");
+    wait_until("the forecast is infinite", || get_minutes().is_infinite());
+}
+
+#[test]
+fn print_completions_for_nested_commands() {
+    for shell in ["bash", "zsh", "fish"] {
+        let script = String::from_utf8(run_tailwater(&["completions", shell], b"").expect_success()).unwrap();
+        assert!(script.contains("undrain") && script.contains("ca-file"), "{shell}");
+    }
+}

@@ -1,0 +1,86 @@
+# Prometheus alert rules. They expect one job for each cluster, named tailwater.
+groups:
+  - name: tailwater
+    rules:
+      - alert: TailwaterNodeDown
+        expr: up{job="tailwater"} == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+      - alert: TailwaterNodeNotReady
+        expr: tailwater_ready == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not ready; /readyz names the cause."
+      - alert: TailwaterGroupsWithoutLeader
+        expr: max by (job) (tailwater_groups) - sum by (job) (tailwater_leaders) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} groups have no leader among the scraped nodes."
+      - alert: TailwaterAppendsRefusedSoon
+        expr: tailwater_minutes_until_appends_refused < 60
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} will refuse appends in {{ $value | humanize }} minutes; check the object store."
+      - alert: TailwaterAppendsRefused
+        expr: rate(tailwater_refused_writes_total[2m]) > 0
+        for: 3m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} refuses writes for lack of storage or memory."
+      - alert: TailwaterUploadsStalled
+        expr: tailwater_upload_backlog_segments > 0 and rate(tailwater_tiering_commits_total[5m]) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has sealed segments and uploads none."
+      - alert: TailwaterServerErrors
+        expr: rate(tailwater_http_server_errors_total[5m]) > 0.01 * rate(tailwater_http_requests_total[5m])
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} answers over 1% of requests with 5xx."
+      - alert: TailwaterAppendsSlow
+        expr: histogram_quantile(0.99, rate(tailwater_append_duration_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 append duration on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: TailwaterDeliverySlow
+        expr: histogram_quantile(0.99, rate(tailwater_delivery_delay_seconds_bucket[5m])) > 0.25
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 delivery delay on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: TailwaterReplicasDamaged
+        expr: tailwater_damaged_replicas > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged replicas that no peer has repaired."
+      - alert: TailwaterObjectsCorrupt
+        expr: increase(tailwater_tiering_corrupt_responses_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} received object bytes that failed verification."
+      - alert: TailwaterErasureOverdue
+        expr: increase(tailwater_tiering_overdue_erasures_total[2h]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} holds removed bytes past streams.erasure_deadline."
+      - alert: TailwaterMemoryOverBudget
+        expr: tailwater_resident_memory_bytes > tailwater_memory_budget_bytes
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} uses more than node.memory_budget."
+      - alert: TailwaterCredentialsInvalid
+        expr: tailwater_invalid_credential_files > 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reload a key or certificate, and would not restart."
