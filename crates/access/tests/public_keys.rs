@@ -1,0 +1,20 @@
+//! Tokens that PyJWT signed with RS256, ES256 and EdDSA. Their private keys were discarded.
+
+use tailwater_access::{Action, KeyError, KeySet, SharedKeys, TokenVerifier};
+
+const FIXTURE: &[u8] = include_bytes!("public_keys.json");
+
+#[test]
+fn verify_tokens_of_another_library_with_public_keys() {
+    let keys = KeySet::parse(FIXTURE).unwrap();
+    assert!(matches!(keys.sign_token(Vec::new(), 10), Err(KeyError::NoSecret)));
+    let mut verifier = TokenVerifier::new(SharedKeys::new(keys), 0);
+    let fixture: serde_json::Value = serde_json::from_slice(FIXTURE).unwrap();
+    for index in 0..3 {
+        let mut token = fixture["tokens"][index].as_str().unwrap().as_bytes().to_vec();
+        verifier.verify_token(&token, 0).unwrap().authorize("a", Action::Read).unwrap();
+        let signature_index = token.len() - 10;
+        token[signature_index] = if token[signature_index] == b'A' { b'B' } else { b'A' };
+        assert!(verifier.verify_token(&token, 0).is_err(), "token {index}");
+    }
+}
