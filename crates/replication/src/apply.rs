@@ -21,6 +21,7 @@ impl Group {
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
         for _ in 0..max_entry_count {
             if self.applied_index == self.replica.get_commit_index()
+                || self.has_undecodable_entry
                 || self.apply_next_entry(context).is_err()
             {
                 return false;
@@ -38,12 +39,14 @@ impl Group {
             let is_proposed = proposal.is_some();
             let applied = match proposal {
                 Some(proposal) => context.machines.apply(self.id, position, &proposal.record)?,
-                None => {
-                    let record: LogRecord = codec::decode(encoded_record).unwrap_or_else(|error| {
-                        panic!("group {}: committed entry {index}: {error}", self.id)
-                    });
-                    context.machines.apply(self.id, position, &record)?
-                }
+                None => match codec::decode::<LogRecord>(encoded_record) {
+                    Ok(record) => context.machines.apply(self.id, position, &record)?,
+                    Err(error) => {
+                        tracing::error!(group = %self.id, index, %error, "the replica stops at a committed entry");
+                        self.has_undecodable_entry = true;
+                        return Ok(());
+                    }
+                },
             };
             if let Some((stream_id, event)) = applied.event {
                 self.subscriptions.push_event(self.id, stream_id, event, context);

@@ -140,6 +140,8 @@ pub(crate) struct Group {
     pub(crate) is_receiving_entries: bool,
     /// Whether the next checkpoint must include the group.
     pub(crate) is_changed: bool,
+    /// Stops this replica until a restart. Skipping the entry could diverge, and a panic would stop all groups.
+    pub(crate) has_undecodable_entry: bool,
 }
 
 impl Group {
@@ -170,6 +172,7 @@ impl Group {
             is_ready: false,
             is_receiving_entries: false,
             is_changed: false,
+            has_undecodable_entry: false,
         }
     }
 

@@ -87,10 +87,7 @@ fn is_operation_valid(operation: &Operation) -> bool {
 
 fn is_reply_valid(reply: &Reply) -> bool {
     match reply {
-        Reply::Read(Ok(page)) => {
-            page.info.tail_offset <= MAX_TOKEN_NUMBER
-                && page.offset.saturating_add(page.data.len() as u64) <= page.info.tail_offset
-        }
+        Reply::Read(Ok(page)) => page.offset.max(page.info.tail_offset) <= MAX_TOKEN_NUMBER,
         _ => true,
     }
 }

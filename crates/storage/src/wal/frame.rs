@@ -127,6 +127,15 @@ pub fn decode_header(bytes: &[u8]) -> io::Result<Option<FrameHeader>> {
     if version != FORMAT_VERSION {
         return Err(crate::error::build_version_error("WAL frame", version, FORMAT_VERSION));
     }
+    // Otherwise a scan might not advance, and a chain of frames might have a cycle.
+    let is_ordered =
+        previous_sequence < id.first_sequence && (id.first_sequence..1 << 62).contains(&last_sequence);
+    if !is_ordered || body_bytes < FRAME_HEADER_BYTES as u64 {
+        return Err(crate::CorruptionError::build_io_error(format!(
+            "a WAL frame of {body_bytes} bytes has the sequence numbers {}..={last_sequence} after {previous_sequence}",
+            id.first_sequence
+        )));
+    }
     let previous = WalPosition { sequence: previous_sequence, run_id: RunId(previous_run_id) };
     Ok(Some(FrameHeader { id, last_sequence, previous, body_bytes: body_bytes as usize }))
 }
@@ -161,4 +170,23 @@ fn read_u32(bytes: &[u8], offset: usize) -> u32 {
 
 fn read_u64(bytes: &[u8], offset: usize) -> u64 {
     u64::from_le_bytes(*bytes[offset..].first_chunk().expect("offset is within the sector"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_impossible_headers_with_valid_checksums() {
+        for (previous_sequence, last_sequence, body_bytes) in
+            [(5, 5, 40), (4, 4, 40), (4, u64::MAX, 40), (4, 5, 0)]
+        {
+            let id = FrameId { first_sequence: 5, run_id: RunId(1) };
+            let previous = WalPosition { sequence: previous_sequence, run_id: id.run_id };
+            let mut sector = [0; SECTOR_BYTES];
+            FrameBody::default()
+                .encode_sectors(&FrameHeader { id, last_sequence, previous, body_bytes }, &mut sector);
+            assert!(crate::is_corruption(&decode_header(&sector).unwrap_err()));
+        }
+    }
 }
