@@ -50,7 +50,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
             }
         }
         // The last byte decides whether checkpoints and uploads follow, which take most of the time.
-        sleep(Duration::from_millis(if bytes.last().is_some_and(|byte| byte % 8 == 0) { 4000 } else { 100 })).await;
+        sleep(Duration::from_millis(if bytes.last().is_some_and(|byte| byte % 8 == 0) { 4000 } else { 100 }))
+            .await;
         assert!(processes.iter().all(|process| !process.task.is_finished()), "a node has stopped");
     });
 });

@@ -35,7 +35,8 @@ fn build_segment(input: &mut Input<'_>, segment_id: u64) -> Vec<u8> {
         records.splice(index..=index, inserted_bytes);
     }
     let block = zstd::bulk::compress(&records, 1).unwrap();
-    let (start, end) = ((input.take_number(), input.take_number()), (!input.take_number(), input.take_number()));
+    let (start, end) =
+        ((input.take_number(), input.take_number()), (!input.take_number(), input.take_number()));
     let entry = (start, end, true, block.len(), records.len(), crc_fast::crc32_iscsi(&block).to_le_bytes());
     let mut footer = codec::encode(&(identity, vec![entry]));
     input.modify_bytes(&mut footer);
@@ -47,7 +48,8 @@ fn build_segment(input: &mut Input<'_>, segment_id: u64) -> Vec<u8> {
 
 fn read_segment(input: &mut Input<'_>, bytes: Vec<u8>) -> Option<StoredSegment> {
     let footer = Footer::decode(&bytes).ok()?;
-    let get_bytes = |span: &BlockSpan| bytes.get(span.byte_range.start as usize..span.byte_range.end as usize);
+    let get_bytes =
+        |span: &BlockSpan| bytes.get(span.byte_range.start as usize..span.byte_range.end as usize);
     let (stream_id, range) = (StreamId(input.take_number()), input.take_number()..input.take_number());
     if let Some(span) = footer.find_blocks(stream_id, range.clone()) {
         let mut output = Vec::new();
@@ -79,7 +81,11 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let identity = SegmentIdentity::for_fragment(GroupId(0), SegmentId(segment_id));
         let has_identity = Footer::decode_expected(&bytes, identity).is_ok();
         let Some(segment) = read_segment(&mut input, bytes).filter(|_| has_identity) else { return };
-        let scopes = [ErasureScope::Prefix(input.take_number()), ErasureScope::AllButMarker(SegmentId(0)), ErasureScope::All];
+        let scopes = [
+            ErasureScope::Prefix(input.take_number()),
+            ErasureScope::AllButMarker(SegmentId(0)),
+            ErasureScope::All,
+        ];
         let erasure = Erasure { stream_id: StreamId(1), scope: scopes[usize::from(input.take_byte()) % 3] };
         let _ = run_rewriter(Eraser::new(segment.clone(), Arc::new(vec![erasure])));
         segments.push(segment);

@@ -2,7 +2,8 @@
 
 use serde::de::value::{Error, U32Deserializer};
 use serde::de::{
-    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, SeqAccess, VariantAccess, Visitor,
+    DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, SeqAccess, VariantAccess,
+    Visitor,
 };
 use tailwater_streams::LogRecord;
 use tailwater_types::codec;
@@ -140,7 +141,11 @@ impl<'de> VariantAccess<'de> for Variant<'_, '_> {
         visitor.visit_seq(Elements(length, self.1))
     }
 
-    fn struct_variant<V: Visitor<'de>>(self, fields: &'static [&'static str], visitor: V) -> Result<V::Value, Error> {
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         visitor.visit_seq(Elements(fields.len(), self.1))
     }
 }

@@ -1,11 +1,16 @@
-//! Prints the time to authorize one request, for several numbers of distinct tokens.
+//! Prints the CPU time to authorize one request, for several numbers of distinct tokens.
 
 use std::hint::black_box;
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use tailwater_access::{Action, KeySet, Scope, Selector, SharedKeys, TokenVerifier, rotate_keys};
 
 const REQUEST_COUNT: usize = 500_000;
+
+fn read_cpu_time() -> Duration {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    Duration::from_nanos(statistics.split(' ').next().unwrap().parse().unwrap())
+}
 
 fn main() {
     for (token_count, cache_bytes) in [(1, 32 << 20), (1000, 32 << 20), (20_000, 32 << 20), (20_000, 0)] {
@@ -23,13 +28,13 @@ fn main() {
         for (token, _) in &requests {
             verifier.verify_token(token.as_bytes(), 0).unwrap();
         }
-        let start_time = Instant::now();
+        let start_time = read_cpu_time();
         for index in 0..REQUEST_COUNT {
             let (token, name) = black_box(&requests[index * 7919 % token_count]);
             let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
             verifier.verify_token(token.as_bytes(), now_ms).unwrap().authorize(name, Action::Write).unwrap();
         }
-        let duration = start_time.elapsed() / REQUEST_COUNT as u32;
+        let duration = (read_cpu_time() - start_time) / REQUEST_COUNT as u32;
         println!("{token_count} tokens, cache of {cache_bytes} bytes: {duration:?} per request");
     }
 }

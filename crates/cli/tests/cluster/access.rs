@@ -11,6 +11,8 @@ const APP_ORIGIN: (&str, &str) = ("origin", "https://app.example");
 const OTHER_ORIGIN: (&str, &str) = ("origin", "https://other.example");
 const ACTIONS: [&str; 6] = ["read", "write", "close", "delete", "admin", "metrics"];
 
+type Headers<'a> = &'a [(&'a str, &'a str)];
+
 /// A cluster that requires tokens, with the stream `chat/1`.
 struct TokenCluster {
     cluster: TestCluster,
@@ -54,7 +56,7 @@ impl TokenCluster {
 fn require_exactly_the_documented_action_for_each_request() {
     let cluster = TokenCluster::start();
     let producer = [("producer-id", "p"), ("producer-epoch", "0"), ("producer-seq", "0")];
-    let requests: &[(&str, &[(&str, &str)], &str, &[&str])] = &[
+    let requests: &[(&str, Headers<'_>, &str, &[&str])] = &[
         ("PUT /v1/stream/chat/1", &[], "", &["write"]),
         ("POST /v1/stream/chat/1", &producer, "a", &["write"]),
         ("HEAD /v1/stream/chat/1", &[], "", &["read", "write"]),
