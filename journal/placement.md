@@ -69,5 +69,5 @@ because those groups share three nodes. Moving replicas by load would lower it; 
 | Simulator, 8 of 200 seeds | A replica removed during its node's absence stayed forever. Nobody sent that node heartbeats, so it knew no time and never campaigned, and only a campaign reveals a removal. | It asks the target voters without needing a time. |
 | Simulator | A sole voter that restarted in a move waited for a clock from its learner, which did not know it yet. | Only voting peers are waited for. |
 | Simulator | A wiped node took an old map from its seed, found no replica missing, and reported ready. The next wipe then destroyed a majority. | After an untrusted start, readiness waits for the coordinator's map. |
-| `dev --nodes 100` on an overloaded machine | Each idle node had 204 to 212 sockets. Slow paths search for a relay among all nodes, which is the likely cause. | Relays come from eight fixed nodes, and idle connections close. |
+| `dev --nodes 100` on an overloaded machine | Each idle node had 204 to 212 sockets. Slow paths search for a relay among all nodes, which is the likely cause. | Relays come from eight fixed nodes, and idle connections close. The median fell to 51. |
 | Reading the router | Idle tails on 1,000 nodes would cost each router about 5,000 pings a second. | 100 a second in all. A paused leader of idle tails is then noticed in up to 10 s instead of 0.7 s. |
