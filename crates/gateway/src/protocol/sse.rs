@@ -70,6 +70,10 @@ struct Prefix {
 
 fn scan_text(data: &[u8], is_closed: bool) -> Prefix {
     match str::from_utf8(data) {
+        // A final CR may be the first half of a CRLF, which is one line break.
+        Ok(text) if text.ends_with('\r') && !is_closed => {
+            Prefix { length: data.len() - 1, is_blocked: false }
+        }
         Ok(_) => Prefix { length: data.len(), is_blocked: false },
         Err(error) => {
             Prefix { length: error.valid_up_to(), is_blocked: is_closed || error.error_len().is_some() }
@@ -100,7 +104,7 @@ pub struct EventEncoder {
     stream_id: StreamId,
     lineage: Lineage,
     framing: Framing,
-    /// The incomplete character or JSON message that ended the previous chunk.
+    /// The incomplete character, line break or JSON message that ended the previous chunk.
     held_bytes: Vec<u8>,
 }
 

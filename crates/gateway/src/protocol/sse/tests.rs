@@ -86,8 +86,22 @@ proptest! {
 
 #[test]
 fn convert_carriage_returns_to_line_breaks() {
-    let events = encode_in_chunks(Framing::Text, b"a\r\nb\r\revent: control\r", 100);
-    assert_eq!(events, [("a\nb\n\nevent: control\n".to_owned(), 21)]);
+    let stored = b"a\r\nb\r\revent: control\r\n";
+    for chunk_size in 1..=stored.len() {
+        let events = encode_in_chunks(Framing::Text, stored, chunk_size);
+        assert!(events.iter().all(|(_, next_offset)| ![2, 21].contains(next_offset)), "{events:?}");
+        assert_eq!(events.into_iter().map(|(data, _)| data).collect::<String>(), "a\nb\n\nevent: control\n");
+    }
+}
+
+#[test]
+fn send_final_carriage_return_with_closure() {
+    let mut encoder = EventEncoder::new(STREAM_ID, Framing::Text);
+    let closure = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(2, b"", true) };
+    for (chunk, expected) in [(build_chunk(0, b"a\r", true), (Some("a"), 1)), (closure, (Some("\n"), 2))] {
+        let (data, control) = decode_frame(&encoder.encode_chunk(&chunk, 1).frame.unwrap());
+        assert_eq!((data.as_deref(), get_next_offset(&control)), expected);
+    }
 }
 
 #[test]
