@@ -35,7 +35,8 @@ name. Each group now takes IDs from its own residue class. That leaves 3 billion
 
 **Soft deletion kept bytes at first**, until the last fork was gone, which broke the erasure deadline. Only a copy in
 progress needs them, and the source does not know of copies without a further entry for each fork. The stream's timer now
-trims all its bytes after 30 s. A slower copy is refused as if the deletion had come first.
+trims all its bytes after 30 s. At first a slower copy was refused as if the deletion had come first. Now each page that a
+copy reads from a soft-deleted stream restarts that timer, at the cost of one log entry for each page (not measured).
 
 **Cost on the append path.** The stream row gains one pointer, and an append two predictable branches.
 

@@ -14,7 +14,8 @@ use crate::keys;
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
 
-/// A soft-deleted stream keeps its bytes this long, for copies in progress. Complete forks have their own.
+/// A soft-deleted stream keeps its bytes this long after the deletion or the last read of a copy in progress.
+/// Complete forks have their own bytes.
 const SOFT_DELETE_GRACE_SECONDS: u32 = 30;
 
 /// Where a fork came from.

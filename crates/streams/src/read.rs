@@ -5,7 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    QuorumTime, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamInfo, StreamName, StreamOffset,
+    QuorumTime, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamInfo, StreamName,
+    StreamOffset, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
@@ -56,7 +57,12 @@ pub(crate) fn plan_stream_read(
         Ok(offset) => offset,
         Err(rejection) => return ReadPlan::Ready(Err(rejection)),
     };
-    if request.renews_ttl && stream.needs_renewal(time) {
+    let needs_renewal = if is_pinned {
+        stream.get_visibility() == Visibility::SoftDeleted
+    } else {
+        stream.needs_renewal(time)
+    };
+    if request.renews_ttl && needs_renewal {
         return ReadPlan::Propose(Command::Renew { name: request.name.clone() });
     }
     let info = stream.get_info();

@@ -2,7 +2,7 @@
 
 use tailwater_types::{
     CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, QuorumTime, Rejection,
-    StreamId, StreamName, TailEvent,
+    StreamId, StreamName, TailEvent, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
@@ -82,6 +82,10 @@ impl Transition<'_> {
         self.remove_if_expired(row, None);
         let Some(stream) = row else { return false };
         stream.renew_deadline(self.time);
+        if stream.get_visibility() == Visibility::SoftDeleted {
+            // A fork is still copying, so the timer that discards the bytes restarts.
+            stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
+        }
         self.is_row_changed = true;
         true
     }

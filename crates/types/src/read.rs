@@ -27,7 +27,8 @@ pub struct ReadRequest {
     pub start: ReadStart,
     /// Page size limit, capped at [`crate::limits::MAX_READ_PAGE_BYTES`]. Zero reads only metadata.
     pub max_bytes: u32,
-    /// Whether the read renews `Stream-TTL`.
+    /// Whether the read renews `Stream-TTL`. A [`ReadStart::Pinned`] read instead renews the time for which a
+    /// soft-deleted stream keeps its bytes.
     pub renews_ttl: bool,
     /// Subscribes the requesting worker to every [`TailEvent`] after the returned `info`, unless
     /// the read is rejected. Events can arrive before the reply.

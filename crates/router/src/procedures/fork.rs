@@ -191,7 +191,7 @@ impl Attempt<'_> {
     async fn copy_page(&self, fork_id: StreamId, offset: StreamOffset, end: StreamOffset) -> Result<Outcome> {
         let source_id = self.source.info.stream_id;
         let data =
-            self.router.read_pinned_page(&self.request.source, source_id, offset, end - offset).await?;
+            self.router.read_pinned_page(&self.request.source, source_id, offset, end - offset, true).await?;
         self.execute_step(ForkStep::Copy { fork_id, offset, data }).await
     }
 

@@ -58,7 +58,7 @@ impl RouterHandle {
         let (mut offset, mut remaining_count) = (start, unit_count);
         while offset < info.tail_offset {
             let max_bytes = if unit_count == 0 { 1 } else { SCAN_PAGE_BYTES.min(info.tail_offset - offset) };
-            let data = self.read_pinned_page(name, info.stream_id, offset, max_bytes).await?;
+            let data = self.read_pinned_page(name, info.stream_id, offset, max_bytes, false).await?;
             if offset == start && data[0] != JSON_SEPARATOR {
                 return Err(Rejection::OffsetInsideMessage.into());
             }
@@ -71,19 +71,21 @@ impl RouterHandle {
         if remaining_count == 0 { Ok(offset) } else { Err(beyond_tail.into()) }
     }
 
-    /// Returns between one and `max_bytes` bytes from `offset`, which is before the tail.
+    /// Returns between one and `max_bytes` bytes from `offset`, which is before the tail. If `is_copying`,
+    /// the read keeps a soft-deleted stream from discarding its bytes.
     pub(super) async fn read_pinned_page(
         &self,
         name: &StreamName,
         stream_id: StreamId,
         offset: StreamOffset,
         max_bytes: u64,
+        is_copying: bool,
     ) -> Result<Bytes> {
         let request = ReadRequest {
             name: name.clone(),
             start: ReadStart::Pinned(OffsetToken { stream_id, offset }),
             max_bytes: max_bytes.min(MAX_READ_PAGE_BYTES as u64) as u32,
-            renews_ttl: false,
+            renews_ttl: is_copying,
             subscribes: false,
         };
         let page = self.read(request).await??;

@@ -247,3 +247,27 @@ fn keep_groups_separate_and_load_each_row_once() {
     assert!(machines.capture_changes(other_group).is_none());
     assert!(machines.capture_changes(GROUP).is_some());
 }
+
+#[test]
+fn keep_soft_deleted_bytes_while_fork_copies() {
+    let mut replica = create_replica_with_stream("a", Expiry::Retention);
+    append_bytes(&mut replica, "a", b"x", None);
+    let ReadPlan::Ready(Ok(page)) = replica.read_page(&build_read("a", ReadStart::Beginning, 1)) else {
+        panic!("the stream is not readable")
+    };
+    let fork = Incarnation { name: parse_name("b"), stream_id: StreamId(99) };
+    let pin = ForkStep::Pin { source_id: page.info.stream_id, fork, fence: 0 };
+    replica.execute_command(build_command("a", None, Operation::Fork(Box::new(pin))));
+    replica.execute_command(build_command("a", None, Operation::Delete));
+    let request = build_read("a", ReadStart::Pinned(page.info.build_token(0)), 1);
+    for (delay_ms, is_readable) in [(29_000, true), (29_000, true), (29_000, true), (30_000, false)] {
+        replica.time.earliest += delay_ms;
+        replica.execute_command(build_command("a", None, Operation::CheckTimer));
+        if let ReadPlan::Propose(command) =
+            replica.read_page(&ReadRequest { renews_ttl: true, ..request.clone() })
+        {
+            replica.execute_command(command);
+        }
+        assert_eq!(matches!(replica.read_page(&request), ReadPlan::Ready(Ok(_))), is_readable);
+    }
+}
