@@ -42,3 +42,16 @@ proposes such an entry.
 The plan ID first covered each survivor's last log position. The process test then failed to confirm its own plan: the
 ID changed between two requests, as it does when a leader that has just lost its quorum appends an entry. The ID now
 covers only the survivors and the missing nodes.
+
+## Restore after a recovery
+
+The survivor reuses the segment IDs of the discarded history, whose objects stay in the bucket. A restore preferred the
+newer epoch only where two objects overlapped. It then continued with the discarded objects, took the gap for a trim,
+and so dropped each stream's first bytes. A review found this, and `restore_without_objects_of_discarded_history`
+reproduces it. The options were reasoned about, not measured:
+
+| Option | Result |
+|---|---|
+| Ignore old objects after the newest epoch's last one | Wrong: that object can be a merge of early segments |
+| Mark flushed objects in their key or footer | The mark is lost when a merge spans both epochs |
+| Record each group's first uncommitted segment in `recoveries` | Chosen. If the command is interrupted before this step, it must be run again |

@@ -7,7 +7,7 @@ use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::Command;
 use tailwater_tiering::{LedGroup, ProposalResult, TieringHost};
-use tailwater_types::{GroupId, QuorumTime, Term};
+use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
 
 use crate::Node;
 use crate::service::Shared;
@@ -92,5 +92,13 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     fn request_checkpoint(&self) {
         self.shared.checkpoints.request_for_upload();
+    }
+
+    async fn load_epoch_starts(
+        &self,
+        cluster_id: ClusterId,
+        group: GroupId,
+    ) -> Result<Vec<EpochStart>, String> {
+        self.node.find_epoch_starts(cluster_id, group).await.map_err(|error| error.to_string())
     }
 }

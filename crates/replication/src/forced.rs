@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tailwater_raft::{EpochCheck, get_epoch};
 use tailwater_streams::{Command, LogRecord};
-use tailwater_types::{GroupId, LogPosition, Membership, NodeId, RaftBody, RaftMessage, Trust, codec};
+use tailwater_types::{
+    GroupId, LogPosition, Membership, NodeId, RaftBody, RaftMessage, SegmentId, Trust, codec,
+};
 
 use crate::group::{Context, Group};
 use crate::{RecoveredGroup, Shard};
@@ -25,6 +27,8 @@ pub struct ReplicaReport {
     pub is_available: bool,
     /// Whether its checkpoint has known damage.
     pub is_damaged: bool,
+    /// The first segment that is in no object. Present if the replica leads and has applied an entry of its term.
+    pub first_uncommitted_segment: Option<SegmentId>,
 }
 
 impl Group {
@@ -60,6 +64,8 @@ impl Shard {
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
             is_damaged: group.is_damaged(self.context.now),
+            first_uncommitted_segment: (group.get_applied_led_term())
+                .map(|_| self.context.machines.get_tiering_status(group.id).first_uncommitted_segment),
         };
         self.groups.iter().map(build_report).collect()
     }

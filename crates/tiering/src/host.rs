@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, TieringStatus};
-use tailwater_types::{GroupId, QuorumTime, Term};
+use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -42,6 +42,13 @@ pub trait TieringHost {
 
     /// Asks for a checkpoint soon, because sealed segments are waiting for one.
     fn request_checkpoint(&self);
+
+    /// Returns the forced recoveries of `group` in the lost cluster `cluster_id`, or why they are unavailable.
+    fn load_epoch_starts(
+        &self,
+        cluster_id: ClusterId,
+        group: GroupId,
+    ) -> impl Future<Output = Result<Vec<EpochStart>, String>>;
 }
 
 /// Proposes `command` with a deadline.

@@ -83,7 +83,7 @@ pub struct RunSummary {
 pub struct RestoreSource {
     /// The cluster.
     pub cluster_id: ClusterId,
-    /// The highest epoch in its object keys.
+    /// The highest epoch in its object keys or its record of recoveries.
     pub last_epoch: u32,
     /// The epochs of the clusters that it was itself restored from.
     pub inherited_epoch_count: u32,
@@ -94,6 +94,15 @@ impl RestoreSource {
     pub fn count_used_epochs(self) -> u32 {
         self.inherited_epoch_count.saturating_add(self.last_epoch).saturating_add(1)
     }
+}
+
+/// Where a group's log continued after a forced recovery.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochStart {
+    /// The new epoch.
+    pub epoch: u32,
+    /// Objects of earlier epochs that start at or after this segment hold only discarded changes.
+    pub first_segment: SegmentId,
 }
 
 /// The part of a segment that one replica saved in one checkpoint.

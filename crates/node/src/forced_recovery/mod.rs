@@ -14,7 +14,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
-use tailwater_types::{ClusterId, GroupId, LogPosition, NodeId};
+use tailwater_types::{ClusterId, EpochStart, GroupId, LogPosition, NodeId};
 use tokio::time::{Instant, sleep};
 
 use self::plan::Reports;
@@ -96,8 +96,16 @@ impl Node {
         // This also covers the groups that an interrupted run has forced.
         let saved_record = record.clone();
         for leader in reports.values().flat_map(BTreeMap::values).filter(|replica| replica.is_available) {
-            if leader.epoch > record.group_epochs.get(&leader.group).copied().unwrap_or(0) {
-                record.group_epochs.insert(leader.group, leader.epoch);
+            let (group, epoch) = (leader.group, leader.epoch);
+            if let Some(first_segment) = leader.first_uncommitted_segment
+                && epoch > record.group_epochs.get(&group).copied().unwrap_or(0)
+            {
+                record.group_epochs.insert(group, epoch);
+                // An empty group shares no stream with its earlier objects, so a restore may use them.
+                if !plan.groups.iter().any(|planned| planned.group == group && planned.last_entry.index == 0)
+                {
+                    record.epoch_starts.entry(group).or_default().push(EpochStart { epoch, first_segment });
+                }
             }
         }
         if record != saved_record {
@@ -177,7 +185,9 @@ impl Node {
 fn count_pending_groups(groups: &[GroupRecovery], epoch: u32, reports: &Reports) -> usize {
     let has_leader = |group: &GroupId| {
         let mut replicas = reports.values().filter_map(|replicas| replicas.get(group));
-        replicas.any(|replica| replica.is_available && replica.epoch >= epoch)
+        replicas.any(|replica| {
+            replica.is_available && replica.first_uncommitted_segment.is_some() && replica.epoch >= epoch
+        })
     };
     groups.iter().filter(|group| !has_leader(&group.group)).count()
 }

@@ -1,7 +1,7 @@
 //! The object `<cluster ID>/recoveries`, which outlives every disk.
 //!
-//! It keeps an epoch from being used twice, and lets an old voter fence itself at startup even if it
-//! cannot reach the survivor.
+//! It keeps an epoch from being used twice, lets an old voter fence itself at startup even if it cannot
+//! reach the survivor, and tells a restore which objects belong to a discarded history.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, GroupId};
+use tailwater_types::{ClusterId, EpochStart, GroupId};
 use tokio::time::{sleep, timeout};
 
 use super::RecoveryError;
@@ -28,6 +28,8 @@ pub(super) struct RecoveryRecord {
     pub last_epoch: u32,
     /// The epoch of each recovered group. Saved once the group has a leader in it.
     pub group_epochs: BTreeMap<GroupId, u32>,
+    /// Where the log of each recovered group continued. Saved with `group_epochs`.
+    pub epoch_starts: BTreeMap<GroupId, Vec<EpochStart>>,
 }
 
 fn build_record_path(cluster_id: ClusterId) -> Path {
@@ -42,6 +44,14 @@ impl Node {
     /// Returns the last epoch of `cluster_id`, even if nothing was uploaded in it.
     pub(crate) async fn find_last_epoch(&self, cluster_id: ClusterId) -> Result<u32, RecoveryError> {
         Ok(self.load_record_of(cluster_id).await?.last_epoch)
+    }
+
+    pub(crate) async fn find_epoch_starts(
+        &self,
+        cluster_id: ClusterId,
+        group: GroupId,
+    ) -> Result<Vec<EpochStart>, RecoveryError> {
+        Ok(self.load_record_of(cluster_id).await?.epoch_starts.remove(&group).unwrap_or_default())
     }
 
     pub(super) async fn load_recovery_record(&self) -> Result<RecoveryRecord, RecoveryError> {

@@ -17,13 +17,26 @@ const STREAM_COUNT: usize = 24;
 
 /// Only the nodes 1 and 2 hold an append to each stream, and as many more streams. Only node 3 runs.
 async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
+    lose_majority_after_uploads(launcher, 0).await
+}
+
+/// Like [`lose_majority`], with `upload_count` more lost appends to each stream, each in its own object.
+async fn lose_majority_after_uploads(
+    launcher: &mut Launcher,
+    upload_count: usize,
+) -> ([Machine; 3], Process) {
     let (machines, mut processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
     sleep(Duration::from_secs(1)).await;
     processes.pop();
     let router = processes[0].wait_for_router().await;
-    for name in (0..STREAM_COUNT).map(build_name) {
-        assert!(matches!(router.write(name, build_append("lost")).await, Ok(Outcome::Appended(_))));
+    for index in 0..=upload_count {
+        if index > 0 {
+            sleep(Duration::from_secs(6)).await;
+        }
+        for name in (0..STREAM_COUNT).map(build_name) {
+            assert!(matches!(router.write(name, build_append("lost")).await, Ok(Outcome::Appended(_))));
+        }
     }
     create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
     sleep(Duration::from_secs(6)).await;
@@ -180,5 +193,45 @@ fn plan_nothing_while_quorum_can_form() {
         processes.pop();
         let plan = processes[0].node.plan_recovery().await.unwrap();
         assert_eq!((plan.unreachable_nodes, plan.groups), (vec![NodeId(3)], vec![]));
+    });
+}
+
+async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
+    launcher.address_prefix = "b";
+    let processes = launcher.start_nodes(&Default::default());
+    processes[0].node.restore_cluster(None, None).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    processes
+}
+
+#[test]
+fn restore_without_objects_of_discarded_history() {
+    run_test(async |mut launcher| {
+        let (_machines, survivor) = lose_majority_after_uploads(&mut launcher, 5).await;
+        recover_groups(&survivor).await;
+        create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(Duration::from_secs(6)).await;
+        drop(survivor);
+        let processes = restore_cluster(&mut launcher).await;
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn restore_above_recovered_epoch_without_objects() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        drop(survivor);
+        launcher.flush_interval = Duration::from_secs(1_000_000);
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        survivor.wait_for_router().await;
+        recover_groups(&survivor).await;
+        let index = 2 * STREAM_COUNT;
+        create_streams(&survivor, index..index + 1).await;
+        let lost_stream_id = get_stream_info(&survivor, index).await.stream_id;
+        drop(survivor);
+        let processes = restore_cluster(&mut launcher).await;
+        create_streams(&processes[0], index..index + 1).await;
+        assert!(get_stream_info(&processes[0], index).await.stream_id > lost_stream_id);
     });
 }

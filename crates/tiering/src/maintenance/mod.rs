@@ -55,6 +55,8 @@ enum MaintenanceError {
     Rows(#[from] io::Error),
     #[error("object {key:?} is corrupt: {cause}")]
     Corrupt { key: ObjectKey, cause: SegmentError },
+    #[error("{0}")]
+    RecoveryRecord(String),
 }
 
 type Result<T, E = MaintenanceError> = std::result::Result<T, E>;

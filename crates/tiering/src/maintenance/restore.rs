@@ -12,7 +12,7 @@ use tailwater_streams::{Command, RestoreProgress, RestoredRun};
 use tailwater_types::{ObjectDescriptor, ObjectKey, Priority, RestoreSource};
 use tokio::time::sleep;
 
-use super::restore_plan::choose_objects;
+use super::restore_plan::{choose_objects, remove_discarded_objects};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::bucket::{Bucket, get_transfer_timeout};
@@ -69,7 +69,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let reads = stream::iter(entries).map(|(key, byte_count)| {
             self.retry_request(async move || self.read_descriptor(bucket, key, byte_count).await)
         });
-        Ok(choose_objects(reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await?))
+        let mut objects = reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await?;
+        if source.last_epoch > 0 {
+            let starts = self.host.load_epoch_starts(source.cluster_id, self.led_group.group).await;
+            remove_discarded_objects(&mut objects, &starts.map_err(MaintenanceError::RecoveryRecord)?);
+        }
+        Ok(choose_objects(objects))
     }
 
     /// Builds an object's manifest entry from its footer.

@@ -7,7 +7,21 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tailwater_types::ObjectDescriptor;
+use tailwater_types::{EpochStart, ObjectDescriptor};
+
+/// Removes the objects of the histories that forced recoveries have discarded.
+///
+/// The recovered log reuses their segment IDs, so a mix of both has gaps, which a restore takes for trims.
+/// A discarded history is kept if nothing was uploaded after it: it is then whole, and has more bytes.
+pub(super) fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, starts: &[EpochStart]) {
+    for start in starts {
+        if objects.iter().any(|object| object.key.epoch >= start.epoch) {
+            objects.retain(|object| {
+                object.key.epoch >= start.epoch || object.first_segment < start.first_segment
+            });
+        }
+    }
+}
 
 /// Returns objects with disjoint segment ranges, in ascending order.
 pub(super) fn choose_objects(mut objects: Vec<ObjectDescriptor>) -> Vec<ObjectDescriptor> {

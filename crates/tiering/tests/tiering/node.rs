@@ -100,6 +100,10 @@ impl Shard {
 struct Host(Rc<Shard>);
 
 impl TieringHost for Host {
+    async fn load_epoch_starts(&self, _: ClusterId, _: GroupId) -> Result<Vec<EpochStart>, String> {
+        Ok(Vec::new())
+    }
+
     async fn list_led_groups(&self) -> Vec<LedGroup> {
         let term = self.0.term.get();
         self.0.list_groups().map(|group| LedGroup { group, term, status: self.0.get_status(group) }).collect()
