@@ -125,13 +125,17 @@ fn reject_oversized_requests() {
             (413, format!("Transfer-Encoding: chunked\r\n\r\n{byte_count:x}\r\n{body}\r\n0\r\n\r\n")),
             (431, format!("X-Padding: {}\r\nContent-Length: 1\r\n\r\nx", &body[..70_000])),
         ] {
-            // The connection stays open in both directions: a node abandons a request after a half-close.
-            let mut socket = TcpStream::connect(&address).unwrap();
-            socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-            socket.write_all(format!("{APPEND_HEAD}{request_rest}").as_bytes()).unwrap();
-            let mut status_line = [0; 12];
-            socket.read_exact(&mut status_line).unwrap();
-            assert_eq!(String::from_utf8_lossy(&status_line), format!("HTTP/1.1 {expected_status}"));
+            for is_half_closed in [false, true] {
+                let mut socket = TcpStream::connect(&address).unwrap();
+                socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+                socket.write_all(format!("{APPEND_HEAD}{request_rest}").as_bytes()).unwrap();
+                if is_half_closed {
+                    socket.shutdown(Shutdown::Write).unwrap();
+                }
+                let mut status_line = [0; 12];
+                socket.read_exact(&mut status_line).unwrap();
+                assert_eq!(String::from_utf8_lossy(&status_line), format!("HTTP/1.1 {expected_status}"));
+            }
         }
         let url = cluster.get_stream_url(0, "chat");
         assert_problem(&send_once("POST", &url, &[BINARY_TYPE], body.as_bytes()), 413, "body_too_large");

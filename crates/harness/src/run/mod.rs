@@ -130,6 +130,10 @@ fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
 
 /// Checks what no history shows: recovery without an operator, and memory.
 fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
+    // Only an undrained node shows through `/readyz` that it has recovered.
+    if let Some(node) = cluster.drained_node.take() {
+        cluster.change_membership(&["undrain", &cluster.node_ids[node].to_string()])?;
+    }
     cluster.wait_until_replicated()?;
     cluster.check_processes()?;
     let budget_bytes = cluster.get_metric(0, "memory_budget_bytes").context("no memory budget metric")?;
