@@ -145,5 +145,10 @@ fn encode_capture((capture, snapshot): Capture) -> GroupCheckpoint {
         CheckpointAction::Install => GroupAction::Install(snapshot.expect("an accepted snapshot is staged")),
         CheckpointAction::Remove => GroupAction::Remove,
     };
-    GroupCheckpoint { group: capture.group, raft_state: capture.raft_state, action }
+    GroupCheckpoint {
+        group: capture.group,
+        raft_state: capture.raft_state,
+        applied_index: capture.applied_index,
+        action,
+    }
 }

@@ -95,6 +95,8 @@ pub struct Budgets {
     pub footer_cache_bytes: usize,
     /// Per node: cached blocks of objects.
     pub object_cache_bytes: usize,
+    /// Per node: rows of delta snapshots that are received but not installed.
+    pub delta_bytes: usize,
     /// Per worker: pages of stored reads in progress.
     pub stored_read_bytes: usize,
     /// Per worker: decoded rows.
@@ -128,6 +130,7 @@ impl NodeConfig {
             compaction_bytes: get_node_share(4),
             footer_cache_bytes: get_node_share(1),
             object_cache_bytes: get_node_share(2),
+            delta_bytes: get_node_share(3),
             stored_read_bytes: get_message_share(4),
             row_cache_bytes: get_worker_share(14),
             log_bytes: get_message_share(12),

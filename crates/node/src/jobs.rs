@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tailwater_replication::{Job, ReadTicket, ReceiptTicket, StoredReadFailure};
+use tailwater_replication::{FetchedSnapshot, Job, ReadTicket, ReceiptTicket, StoredReadFailure};
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
 use tailwater_tiering::{StoredReadError, StoredReader};
 use tailwater_types::{GroupId, NodeId, Priority};
@@ -27,6 +27,7 @@ pub(crate) enum MaintenanceJob {
     FetchSnapshot {
         group: GroupId,
         source: NodeId,
+        accepts_delta: bool,
     },
     /// Stops the node.
     Fail(NodeError),
@@ -58,8 +59,12 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
                 };
                 node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
             }
-            Job::FetchSnapshot { group, source, .. } => {
-                drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot { group, source }));
+            Job::FetchSnapshot { group, source, accepts_delta } => {
+                drop(shared.maintenance_jobs.send(MaintenanceJob::FetchSnapshot {
+                    group,
+                    source,
+                    accepts_delta,
+                }));
             }
             Job::CancelSnapshotFetches { source } => shared.snapshots.cancel_fetches(source),
             Job::RequestCheckpoint => shared.checkpoints.request_now(),
@@ -135,19 +140,32 @@ fn convert_read_error(error: StoredReadError) -> StoredReadFailure {
 impl MaintenanceJob {
     pub async fn run(self, node: &Node, shared: &Shared) -> Result<(), NodeError> {
         match self {
-            Self::FetchSnapshot { group, source } => fetch_snapshot(node, shared, group, source).await,
+            Self::FetchSnapshot { group, source, accepts_delta } => {
+                fetch_snapshot(node, shared, group, source, accepts_delta).await
+            }
             Self::Fail(error) => return Err(error),
         }
         Ok(())
     }
 }
 
-async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: NodeId) {
-    let result = shared.snapshots.fetch(source, group).await;
+async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: NodeId, accepts_delta: bool) {
+    let result = if accepts_delta {
+        shared.snapshots.fetch_changes(source, group).await
+    } else {
+        shared.snapshots.fetch(source, group).await
+    };
+    let store = shared.store.clone();
     let staged =
         result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok();
     node.notify_worker(node.get_worker(group), move |context| {
-        let state = staged.as_ref().map(|staged| (&staged.raft_state[..], staged.header.clone()));
+        // The base cannot change after this check: the shard refuses a snapshot during a replacement.
+        let staged = staged.filter(|staged| store.can_install(staged));
+        let state = staged.as_ref().map(|staged| FetchedSnapshot {
+            raft_state: &staged.raft_state,
+            header: staged.header.clone(),
+            is_delta: staged.is_delta(),
+        });
         if context.shard.complete_snapshot_fetch(group, state) {
             context.staged_snapshots.extend(staged.map(|staged| (group, staged)));
         }

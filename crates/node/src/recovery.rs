@@ -37,6 +37,7 @@ impl Node {
         let store_config = StoreConfig {
             hot_retention: self.config.lifecycle.limit_wait(self.config.hot_retention),
             max_trimmed_age: self.config.lifecycle.limit_wait(self.config.tuning.store.max_trimmed_age),
+            change_retention: self.config.lifecycle.limit_wait(self.config.tuning.store.change_retention),
             hot_budget_bytes: self.config.hot_budget_bytes,
             // Uploaded bytes are trimmed well before appends are refused for lack of space.
             min_available_bytes: 2 * self.config.get_budgets().reserved_disk_bytes,
@@ -85,6 +86,7 @@ impl Node {
         let groups = saved_groups.iter().map(|saved| GroupCheckpoint {
             group: saved.group,
             raft_state: saved.raft_state.clone(),
+            applied_index: 0,
             action: GroupAction::Update(None),
         });
         store

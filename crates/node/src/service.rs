@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use tailwater_replica_store::{ReplicaStore, SnapshotServer, SnapshotService};
+use tailwater_replica_store::{ReplicaStore, SnapshotConfig, SnapshotServer, SnapshotService};
 use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering};
 use tailwater_types::{Bytes, NodeId};
 use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
@@ -63,7 +63,10 @@ impl Shared {
         let (snapshots, snapshot_server) = SnapshotService::new(
             store.clone(),
             environment.executor.clone(),
-            node.config.tuning.snapshots.clone(),
+            SnapshotConfig {
+                delta_budget_bytes: node.config.get_budgets().delta_bytes,
+                ..node.config.tuning.snapshots.clone()
+            },
             environment.run_id,
             Arc::new(move |destination, message| {
                 mailboxes.push(SERVICE_WORKER.into(), Event::Send(destination, message))

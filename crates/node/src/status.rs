@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_replica_store::StoreStats;
+use tailwater_replica_store::{SnapshotStats, StoreStats};
 use tailwater_replication::ShardStats;
 use tailwater_router::RouterStats;
 use tailwater_types::Priority;
@@ -25,6 +25,8 @@ pub struct NodeStats {
     pub routers: Vec<RouterStats>,
     /// The checkpointed state.
     pub store: StoreStats,
+    /// The received snapshots.
+    pub snapshots: SnapshotStats,
     /// Groups placed on this node in which it is not a verified voter.
     pub missing_voter_count: usize,
     /// Sealed segments of led groups that are in no object.
@@ -75,6 +77,7 @@ impl Node {
             shards,
             routers,
             store: shared.store.get_stats(),
+            snapshots: shared.snapshots.get_stats(),
             damaged_replica_count: shared.disk_health.damaged_replica_count.load(Ordering::Relaxed),
             wal_bytes: shared.wal.queue.get_live_bytes(),
             wal_sync_count: shared.wal.sync_count.load(Ordering::Relaxed),

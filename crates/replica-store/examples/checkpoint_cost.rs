@@ -89,7 +89,12 @@ impl Workload {
         };
         let changes = GroupChanges { header, rows, fragments: vec![Fragment { segment_id, runs }] };
         let (group, raft_state) = (GroupId(group as u32), changes.fragments[0].runs[0].data.slice(..48));
-        Ok(GroupCheckpoint { group, raft_state, action: GroupAction::Update(Some(changes)) })
+        Ok(GroupCheckpoint {
+            group,
+            raft_state,
+            applied_index: 0,
+            action: GroupAction::Update(Some(changes)),
+        })
     }
 }
 

@@ -41,7 +41,12 @@ fn fill_store(store: &ReplicaStore, group_count: u32, row_count: u32) -> Result<
                 |index| (build_key(index), Some(random.random::<[u8; VALUE_BYTES]>().to_vec().into()));
             let rows = (start..row_count.min(start + ROWS_PER_CHECKPOINT)).map(build_row).collect();
             let action = GroupAction::Update(Some(GroupChanges { rows, ..GroupChanges::default() }));
-            GroupCheckpoint { group: GroupId(group), raft_state: Bytes::new(), action }
+            GroupCheckpoint {
+                group: GroupId(group),
+                raft_state: Bytes::new(),
+                applied_index: u64::from(start) + 1,
+                action,
+            }
         });
         store.write_checkpoint(Checkpoint { groups: groups.collect(), ..Checkpoint::default() }, 0)?;
     }
@@ -79,6 +84,7 @@ async fn copy_groups(
     let groups = snapshots.into_iter().map(|snapshot| GroupCheckpoint {
         group: snapshot.group,
         raft_state: snapshot.raft_state.clone(),
+        applied_index: 0,
         action: GroupAction::Install(snapshot),
     });
     Ok(receiver.write_checkpoint(Checkpoint { groups: groups.collect(), ..Checkpoint::default() }, 0)?)

@@ -1,7 +1,7 @@
 //! The input of a checkpoint and the output of recovery.
 
 use tailwater_streams::{GroupChanges, GroupHeader};
-use tailwater_types::{Bytes, GroupId};
+use tailwater_types::{Bytes, GroupId, LogIndex};
 
 use crate::StagedSnapshot;
 
@@ -23,6 +23,8 @@ pub struct GroupCheckpoint {
     pub group: GroupId,
     /// The replica's Raft state, which the store does not interpret.
     pub raft_state: Bytes,
+    /// The log index that the state machine reflects after `action`.
+    pub applied_index: LogIndex,
     /// What happens to the state machine.
     pub action: GroupAction,
 }

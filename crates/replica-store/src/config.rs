@@ -25,6 +25,10 @@ pub struct StoreConfig {
     pub staging_buffer_bytes: usize,
     /// How many rows one checkpoint visits to trim, purge and copy, before it defers the rest.
     pub maintenance_row_count: usize,
+    /// How long the keys of changed rows are kept for delta snapshots. Zero records none.
+    pub change_retention: Duration,
+    /// The oldest of those keys are dropped early while all together exceed this size.
+    pub change_budget_bytes: u64,
 }
 
 impl Default for StoreConfig {
@@ -39,6 +43,8 @@ impl Default for StoreConfig {
             max_trimmed_age: Duration::from_secs(3600),
             staging_buffer_bytes: 16 << 20,
             maintenance_row_count: 50_000,
+            change_retention: Duration::from_secs(1800),
+            change_budget_bytes: 512 << 20,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tailwater_streams::GroupHeader;
-use tailwater_types::{Bytes, GroupId, SegmentId, UnixMillis, codec};
+use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId, UnixMillis, codec};
 
 use crate::StoreError;
 use crate::fragment::FragmentSummary;
@@ -12,7 +12,7 @@ use crate::fragment::FragmentSummary;
 /// The version of everything in this module, and of the hot files.
 pub(crate) const FORMAT_VERSION: u32 = 1;
 
-/// One copy of a group's state machine on this node. Unique across groups; never reused.
+/// One copy of a group's rows or of its fragments on this node. Unique across groups; never reused.
 pub(crate) type Generation = u32;
 /// A hot file. Never reused once a commit has referred to it.
 pub(crate) type FileId = u64;
@@ -21,6 +21,8 @@ pub(crate) type FileId = u64;
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    /// Position in the queue -> the keys that one checkpoint changed in one group.
+    ChangeLog = b'c',
     /// Generation -> nothing: the generation belongs to no group, and is purged unless being staged.
     Detached = b'd',
     /// File ID -> [`FileRecord`].
@@ -117,6 +119,10 @@ pub(crate) struct Metadata {
     pub next_fragment_sequence: u64,
     /// The occupied positions of [`Table::TrimQueue`].
     pub trim_queue: Range<u64>,
+    /// The occupied positions of [`Table::ChangeLog`].
+    pub change_log: Range<u64>,
+    /// Size of the values at those positions.
+    pub change_log_bytes: u64,
 }
 
 impl Metadata {
@@ -143,13 +149,27 @@ pub(crate) struct GroupRecord {
 /// A group's state machine.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct MachineRecord {
+    /// The generation of the fragments.
     pub generation: Generation,
+    pub row_generation: Generation,
+    /// The log index that the rows reflect.
+    pub applied_index: LogIndex,
+    pub last_change: ChangeLink,
     pub header: GroupHeader,
     /// This segment and all later ones are completely local; earlier ones are trimmed.
     /// Invariant: at most `header.first_uncommitted_segment`.
     pub first_local_segment: SegmentId,
     /// Stored size of the fragments from `header.first_uncommitted_segment` on.
     pub untiered_bytes: u64,
+}
+
+/// Refers to a checkpoint that changed a group's rows.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct ChangeLink {
+    /// The log index that the checkpoint saved.
+    pub applied_index: LogIndex,
+    /// Its record in [`Table::ChangeLog`]. Absent if none was written, as for a full snapshot.
+    pub position: Option<u64>,
 }
 
 /// A hot file's space accounting. Invariant: `live_bytes <= fragment_bytes <= byte_count`.

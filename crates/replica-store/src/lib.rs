@@ -5,9 +5,11 @@
 //! including the location of each fragment, is in the row store. A checkpoint syncs its fragments
 //! and then commits one row batch; that commit is the only point at which the saved state changes.
 //!
-//! A group's rows and fragments are keyed by a node-local *generation*. A snapshot is staged in a
-//! new generation and installed by pointing the group's record at it.
+//! A group's rows are keyed by one node-local *generation*, and its fragments by another. A full
+//! snapshot is staged in two new generations and installed by pointing the group's record at them.
+//! A *delta* snapshot replaces only the fragments, and changes the existing rows.
 
+mod change_log;
 mod checkpoint;
 mod config;
 mod damage;
@@ -28,7 +30,9 @@ pub use checkpoint::{Checkpoint, GroupAction, GroupCheckpoint, Recovered, SavedG
 pub use config::StoreConfig;
 pub use damage::ScrubCursor;
 pub use error::StoreError;
-pub use snapshot::{FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotService};
+pub use snapshot::{
+    FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotService, SnapshotStats,
+};
 pub use staging::StagedSnapshot;
 pub use store::{ReplicaStore, StoreStats};
 pub use view::{GroupView, HotReceipt};

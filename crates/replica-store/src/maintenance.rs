@@ -21,15 +21,15 @@ const COPIED_BYTES_PER_ROW: usize = 512;
 
 /// A timer on the wall clock. It also expires when the clock is set back by more than its duration.
 #[derive(Debug, Clone, Copy)]
-struct Timer {
-    start: UnixMillis,
-    duration: Duration,
+pub(crate) struct Timer {
+    pub start: UnixMillis,
+    pub duration: Duration,
 }
 
 impl Timer {
-    const EXPIRED: Self = Self { start: 0, duration: Duration::ZERO };
+    pub(crate) const EXPIRED: Self = Self { start: 0, duration: Duration::ZERO };
 
-    fn is_expired(self, now: UnixMillis) -> bool {
+    pub(crate) fn is_expired(self, now: UnixMillis) -> bool {
         Duration::from_millis(now.abs_diff(self.start)) >= self.duration
     }
 
@@ -58,6 +58,7 @@ impl Writer {
         let is_disk_low = self.is_disk_low()?;
         self.trim_segments(now, is_disk_low)?;
         self.purge_garbage(now)?;
+        self.expire_changes(now)?;
         self.copy_stragglers(now, is_disk_low)
     }
 
@@ -74,7 +75,7 @@ impl Writer {
         let is_disk_low = self.is_disk_low()?;
         let trim_timer = self.get_first_trim_entry()?.map(|entry| self.get_trim_timer(&entry, is_disk_low));
         let copy_timers = self.files.values().flat_map(|file| self.get_copy_timer(&file.record, is_disk_low));
-        Ok(copy_timers.chain(trim_timer).min_by_key(Timer::get_deadline))
+        Ok(copy_timers.chain(trim_timer).chain(self.get_change_log_timer()?).min_by_key(Timer::get_deadline))
     }
 
     fn is_disk_low(&self) -> Result<bool, StoreError> {

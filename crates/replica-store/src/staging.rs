@@ -2,13 +2,16 @@
 //!
 //! Staged rows and fragments join the writer's open transaction, so that the next checkpoint's sync
 //! covers them. The generation's [`Table::Detached`](crate::layout::Table) row is committed no later
-//! than any of its data, and is deleted by the checkpoint that installs it.
+//! than any of its data, and is deleted by the checkpoint that installs it. The rows of a delta
+//! instead stay in memory until that checkpoint, which applies them atomically.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tailwater_storage::RowChange;
 use tailwater_streams::GroupHeader;
-use tailwater_types::{Bytes, GroupId};
+use tailwater_types::{Bytes, GroupId, LogIndex};
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::layout::{Generation, MachineRecord, build_detached_key};
 use crate::snapshot::Page;
@@ -17,7 +20,33 @@ use crate::{ReplicaStore, StoreError};
 /// The generations of dropped snapshots, which the next checkpoint schedules for purging.
 pub(crate) type AbandonedGenerations = Arc<Mutex<Vec<Generation>>>;
 
-/// A complete copy of another replica's checkpoint, to be passed to [`crate::GroupAction::Install`].
+/// The rows in which a snapshot differs from the local checkpoint.
+#[derive(Debug)]
+pub(crate) struct StagedDelta {
+    row_generation: Generation,
+    /// The delta has every row that changed after this index.
+    pub base_index: LogIndex,
+    pub rows: Vec<RowChange>,
+    /// The share of [`crate::SnapshotConfig::delta_budget_bytes`] that `rows` occupy.
+    pub reservation: OwnedSemaphorePermit,
+}
+
+impl StagedDelta {
+    pub(crate) fn new(base: &MachineRecord, reservation: OwnedSemaphorePermit) -> Self {
+        Self {
+            row_generation: base.row_generation,
+            base_index: base.applied_index,
+            rows: Vec::new(),
+            reservation,
+        }
+    }
+
+    pub(crate) fn applies_to(&self, machine: &MachineRecord) -> bool {
+        machine.row_generation == self.row_generation && machine.applied_index >= self.base_index
+    }
+}
+
+/// A copy of another replica's checkpoint, to be passed to [`crate::GroupAction::Install`].
 ///
 /// Its data is purged if it is dropped, or if the node restarts before that checkpoint is saved.
 #[derive(Debug)]
@@ -28,20 +57,23 @@ pub struct StagedSnapshot {
     pub raft_state: Bytes,
     /// Absent if the source's state machine is empty.
     pub header: Option<GroupHeader>,
-    machine: Option<MachineRecord>,
+    pub(crate) machine: Option<MachineRecord>,
+    pub(crate) delta: Option<StagedDelta>,
     abandoned_generations: AbandonedGenerations,
 }
 
 impl StagedSnapshot {
-    pub(crate) fn into_machine(mut self) -> Option<MachineRecord> {
-        self.machine.take()
+    /// Returns whether it holds only the changed rows. A delta must not be behind the local replica.
+    pub fn is_delta(&self) -> bool {
+        self.delta.is_some()
     }
 }
 
 impl Drop for StagedSnapshot {
     fn drop(&mut self) {
         if let Some(machine) = &self.machine {
-            self.abandoned_generations.lock().push(machine.generation);
+            let row_generation = self.delta.is_none().then_some(machine.row_generation);
+            self.abandoned_generations.lock().extend([machine.generation].into_iter().chain(row_generation));
         }
     }
 }
@@ -53,9 +85,17 @@ impl ReplicaStore {
         group: GroupId,
         raft_state: Bytes,
         header: Option<GroupHeader>,
+        delta: Option<StagedDelta>,
     ) -> StagedSnapshot {
         let abandoned_generations = self.abandoned_generations.clone();
-        StagedSnapshot { group, raft_state, header, machine: None, abandoned_generations }
+        StagedSnapshot { group, raft_state, header, machine: None, delta, abandoned_generations }
+    }
+
+    /// Returns false for a delta whose base was removed or replaced during the fetch. Does not block.
+    pub fn can_install(&self, snapshot: &StagedSnapshot) -> bool {
+        let view = self.open_view(snapshot.group);
+        let has_base = |delta: &StagedDelta| view.get_machine().is_some_and(|base| delta.applies_to(base));
+        snapshot.delta.as_ref().is_none_or(has_base)
     }
 
     /// Adds the next verified `page` to `snapshot`.
@@ -72,6 +112,9 @@ impl ReplicaStore {
             let machine = snapshot.machine.get_or_insert_with(|| {
                 let machine = writer.create_machine(header.clone());
                 writer.transaction.put(build_detached_key(machine.generation), &());
+                if snapshot.delta.is_none() {
+                    writer.transaction.put(build_detached_key(machine.row_generation), &());
+                }
                 machine
             });
             for (segment_id, fragment) in &page.fragments {
@@ -83,8 +126,10 @@ impl ReplicaStore {
                 )?;
                 machine.untiered_bytes += fragment.data.len() as u64;
             }
-            let rows = page.rows.into_iter().map(|(key, value)| (key, Some(value)));
-            writer.transaction.change_replicated_rows(machine.generation, rows.collect());
+            match &mut snapshot.delta {
+                Some(delta) => delta.rows.extend(page.rows),
+                None => writer.transaction.change_replicated_rows(machine.row_generation, page.rows),
+            }
             if writer.transaction.byte_count >= self.config.staging_buffer_bytes {
                 self.commit_and_publish(writer)?;
             }

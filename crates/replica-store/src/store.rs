@@ -26,6 +26,8 @@ pub struct StoreStats {
     pub hot_file_bytes: u64,
     /// Number of those files.
     pub hot_file_count: usize,
+    /// Size of the row keys that are kept for delta snapshots, before compression.
+    pub change_log_bytes: u64,
 }
 
 /// The result of one commit. Immutable.
@@ -45,7 +47,7 @@ impl CommittedState {
 
     pub(crate) fn get_row(&self, group: GroupId, key: &[u8]) -> std::io::Result<Option<Bytes>> {
         match self.get_group(group).and_then(|record| record.machine.as_ref()) {
-            Some(machine) => self.rows.get(&build_replicated_key(machine.generation, key)),
+            Some(machine) => self.rows.get(&build_replicated_key(machine.row_generation, key)),
             None => Ok(None),
         }
     }

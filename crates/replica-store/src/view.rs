@@ -176,8 +176,8 @@ impl RowSource for GroupView {
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         let Some(machine) = self.get_machine() else { return Ok(Vec::new()) };
-        let start = build_replicated_key(machine.generation, range.start);
-        let end = build_replicated_key(machine.generation, range.end);
+        let start = build_replicated_key(machine.row_generation, range.start);
+        let end = build_replicated_key(machine.row_generation, range.end);
         let rows = self.state.rows.scan(&start[..]..&end[..], limit)?;
         Ok(rows.into_iter().map(|(key, value)| (key.slice(GENERATION_PREFIX_BYTES..), value)).collect())
     }

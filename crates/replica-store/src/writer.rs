@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use tailwater_storage::RowStore;
 use tailwater_streams::{GroupChanges, GroupHeader};
-use tailwater_types::{Bytes, GroupId, SegmentId, UnixMillis, codec};
+use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId, UnixMillis, codec};
 
 use crate::fragment::{FragmentSummary, encode_fragment};
 use crate::hot_files::{ActiveFile, HotFiles};
 use crate::layout::{
-    FileId, FileRecord, FragmentId, FragmentRecord, Generation, GroupRecord, MachineRecord, Metadata, Table,
-    TrimEntry, TrimTarget, build_detached_key, build_file_contents_key, build_file_key, build_group_key,
-    build_trim_key, get_file_contents_range, get_fragment_range,
+    ChangeLink, FileId, FileRecord, FragmentId, FragmentRecord, Generation, GroupRecord, MachineRecord,
+    Metadata, Table, TrimEntry, TrimTarget, build_detached_key, build_file_contents_key, build_file_key,
+    build_group_key, build_trim_key, get_file_contents_range, get_fragment_range,
 };
 use crate::store::CommittedState;
 use crate::transaction::Transaction;
-use crate::{Checkpoint, GroupAction, GroupCheckpoint, StoreConfig, StoreError, StoreStats};
+use crate::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot, StoreConfig, StoreError, StoreStats};
 
 /// Keeps a hot file on disk. Every [`CommittedState`] that refers to the file holds a clone.
 pub(crate) type FilePin = Arc<FileId>;
@@ -61,18 +61,20 @@ impl Writer {
         self.metadata.wal_replay_from = checkpoint.wal_replay_from;
         self.metadata.minimum_next_sequence = checkpoint.minimum_next_sequence;
         let mut targets = Vec::new();
-        for GroupCheckpoint { group, raft_state, action } in checkpoint.groups {
+        for GroupCheckpoint { group, raft_state, applied_index, action } in checkpoint.groups {
             let previous = self.groups.get(&group).and_then(|record| record.machine.clone());
             let machine = match action {
-                GroupAction::Update(None) => previous,
+                GroupAction::Update(None) => {
+                    previous.map(|machine| MachineRecord { applied_index, ..machine })
+                }
                 GroupAction::Update(Some(changes)) => {
-                    Some(self.apply_changes(group, previous, changes, &mut targets)?)
+                    let machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
+                    let machine = MachineRecord { applied_index, ..machine };
+                    Some(self.apply_changes(group, machine, changes, now, &mut targets)?)
                 }
                 GroupAction::Install(snapshot) => {
                     assert_eq!(snapshot.group, group, "a snapshot must be installed in its own group");
-                    self.detach_machine(previous);
-                    let machine = snapshot.into_machine();
-                    machine.inspect(|machine| self.transaction.delete(build_detached_key(machine.generation)))
+                    self.install_snapshot(previous, snapshot, applied_index, now)
                 }
                 GroupAction::Remove => {
                     self.detach_machine(previous);
@@ -92,11 +94,11 @@ impl Writer {
     fn apply_changes(
         &mut self,
         group: GroupId,
-        previous: Option<MachineRecord>,
+        mut machine: MachineRecord,
         changes: GroupChanges,
+        now: UnixMillis,
         targets: &mut Vec<TrimTarget>,
     ) -> Result<MachineRecord, StoreError> {
-        let mut machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
         let generation = machine.generation;
         for fragment in changes.fragments {
             let segment_id = fragment.segment_id;
@@ -118,24 +120,64 @@ impl Writer {
                 machine.untiered_bytes = subtract_bytes(machine.untiered_bytes, byte_count)?;
             }
         }
-        self.transaction.change_replicated_rows(generation, changes.rows);
+        self.change_machine_rows(&mut machine, changes.rows, now);
         machine.header = changes.header;
         Ok(machine)
     }
 
-    /// Returns a machine in a new generation that has no uploaded segment locally.
+    fn install_snapshot(
+        &mut self,
+        previous: Option<MachineRecord>,
+        mut snapshot: StagedSnapshot,
+        applied_index: LogIndex,
+        now: UnixMillis,
+    ) -> Option<MachineRecord> {
+        let Some(mut machine) = snapshot.machine.take() else {
+            self.detach_machine(previous);
+            return None;
+        };
+        machine.applied_index = applied_index;
+        self.transaction.delete(build_detached_key(machine.generation));
+        let Some(delta) = &mut snapshot.delta else {
+            self.detach_machine(previous);
+            self.transaction.delete(build_detached_key(machine.row_generation));
+            machine.last_change = ChangeLink { applied_index, position: None };
+            return Some(machine);
+        };
+        let base = previous.filter(|base| delta.applies_to(base) && base.applied_index <= applied_index);
+        let base =
+            base.unwrap_or_else(|| panic!("group {}: the base of a delta has changed", snapshot.group));
+        self.detach_generation(base.generation);
+        (machine.row_generation, machine.last_change) = (base.row_generation, base.last_change);
+        self.change_machine_rows(&mut machine, std::mem::take(&mut delta.rows), now);
+        Some(machine)
+    }
+
+    /// Returns a machine in new generations that has no uploaded segment locally.
     pub(crate) fn create_machine(&mut self, header: GroupHeader) -> MachineRecord {
         let generation = self.metadata.next_generation;
-        self.metadata.next_generation = generation.checked_add(1).expect("generations are exhausted");
-        let first_local_segment = header.first_uncommitted_segment;
-        MachineRecord { generation, header, first_local_segment, untiered_bytes: 0 }
+        self.metadata.next_generation = generation.checked_add(2).expect("generations are exhausted");
+        MachineRecord {
+            generation,
+            row_generation: generation + 1,
+            applied_index: 0,
+            last_change: ChangeLink { applied_index: 0, position: None },
+            first_local_segment: header.first_uncommitted_segment,
+            header,
+            untiered_bytes: 0,
+        }
     }
 
     fn detach_machine(&mut self, machine: Option<MachineRecord>) {
         if let Some(machine) = machine {
-            self.transaction.put(build_detached_key(machine.generation), &());
-            self.detached_generations.push(machine.generation);
+            self.detach_generation(machine.generation);
+            self.detach_generation(machine.row_generation);
         }
+    }
+
+    fn detach_generation(&mut self, generation: Generation) {
+        self.transaction.put(build_detached_key(generation), &());
+        self.detached_generations.push(generation);
     }
 
     pub(crate) fn put_group(&mut self, group: GroupId, record: GroupRecord) {
@@ -261,6 +303,7 @@ impl Writer {
                 live_bytes: self.get_live_bytes(),
                 hot_file_bytes: self.files.values().map(|file| file.record.byte_count).sum(),
                 hot_file_count: self.files.len(),
+                change_log_bytes: self.metadata.change_log_bytes,
             },
         }
     }

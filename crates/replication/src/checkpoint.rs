@@ -27,10 +27,23 @@ pub struct GroupCapture {
     pub group: GroupId,
     /// The replica's Raft state, to be saved atomically with `action`.
     pub raft_state: Bytes,
+    /// The log index that the state machine reflects after `action`.
+    pub applied_index: LogIndex,
     /// The WAL must be synced through this sequence number before the checkpoint commits.
     pub wal_sequence: u64,
     /// What happens to the rows and fragments.
     pub action: CheckpointAction,
+}
+
+/// What a shard needs to know about a staged snapshot.
+#[derive(Debug)]
+pub struct FetchedSnapshot<'a> {
+    /// The source's Raft state.
+    pub raft_state: &'a [u8],
+    /// Absent if the source's state machine is empty.
+    pub header: Option<GroupHeader>,
+    /// Whether it holds only changed rows, and so cannot move a replica back.
+    pub is_delta: bool,
 }
 
 /// The state that replaces a frozen replica's state machine.
@@ -113,7 +126,7 @@ impl Shard {
         let wal_sequence = self.wal.get_last_sequence();
         let raft_state =
             RaftState { wal_sequence, replica: group.replica.save(group.applied_index) }.encode();
-        GroupCapture { group: id, raft_state, wal_sequence, action }
+        GroupCapture { group: id, raft_state, applied_index: group.applied_index, wal_sequence, action }
     }
 
     /// Reports that everything captured is durable and visible to row loads and stored reads.
@@ -141,17 +154,15 @@ impl Shard {
         }
     }
 
-    /// Completes a [`crate::Job::FetchSnapshot`] with the source's Raft state and header, or `None`
+    /// Completes a [`crate::Job::FetchSnapshot`] with the snapshot, or `None`
     /// after a failure. If it returns true, the owner keeps the staged snapshot for the group's
     /// [`CheckpointAction::Install`]; otherwise it discards it.
-    pub fn complete_snapshot_fetch(
-        &mut self,
-        group: GroupId,
-        snapshot: Option<(&[u8], Option<GroupHeader>)>,
-    ) -> bool {
+    pub fn complete_snapshot_fetch(&mut self, group: GroupId, snapshot: Option<FetchedSnapshot>) -> bool {
         let Some(group) = self.groups.get_ready(group) else { return false };
         group.snapshot_source = None;
-        let Some((raft_state, header)) = snapshot.filter(|_| group.replacement.is_none()) else {
+        let Some(FetchedSnapshot { raft_state, header, is_delta }) =
+            snapshot.filter(|_| group.replacement.is_none())
+        else {
             return false;
         };
         let source = match RaftState::decode(raft_state) {
@@ -166,8 +177,8 @@ impl Shard {
             return false;
         }
         let applied_index = source.applied.index;
-        let is_accepted =
-            group.is_repaired_by(&source, self.context.now) || group.replica.restore_snapshot(source);
+        let is_accepted = (!is_delta && group.is_repaired_by(&source, self.context.now))
+            || group.replica.restore_snapshot(source);
         if is_accepted {
             self.context.stats.installed_snapshot_count += 1;
             group.begin_replacement(Replacement::Snapshot(header), &mut self.context);

@@ -44,8 +44,8 @@ pub enum Job {
         group: GroupId,
         /// The group's leader.
         source: NodeId,
-        /// The index that the local replica has applied. Zero if its state is damaged.
-        applied_index: LogIndex,
+        /// Whether the local checkpoint may serve as the base of a delta.
+        accepts_delta: bool,
     },
     /// Fail all snapshot fetches from `source`, which is down or has a stalled disk.
     CancelSnapshotFetches {

@@ -162,8 +162,8 @@ impl Group {
 
     pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
         self.snapshot_source = Some(source);
-        let applied_index = if self.is_damaged(context.now) { 0 } else { self.applied_index };
-        context.jobs.push(Job::FetchSnapshot { group: self.id, source, applied_index });
+        let accepts_delta = !self.is_damaged(context.now);
+        context.jobs.push(Job::FetchSnapshot { group: self.id, source, accepts_delta });
     }
 
     /// Runs when the replica has gained or lost leadership.

@@ -33,7 +33,7 @@ mod target;
 mod wal;
 mod writes;
 
-pub use checkpoint::{CheckpointAction, GroupCapture};
+pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use forced::ReplicaReport;
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};

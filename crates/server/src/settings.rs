@@ -102,6 +102,7 @@ pub struct Settings {
     pub(crate) seeds: Vec<String>,
     pub(crate) planner: PlannerConfig,
     pub(crate) hot_budget_bytes: u64,
+    pub(crate) catch_up_window: Duration,
     pub(crate) flush_interval: Duration,
     pub(crate) hot_retention: Duration,
     pub(crate) lifecycle: LifecycleConfig,
@@ -165,6 +166,7 @@ impl Settings {
                 ..planner
             },
             hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
+            catch_up_window: values.take_duration("storage.catch_up_window", 1800)?,
             flush_interval: values.take_duration("tiering.flush_interval", 60)?,
             hot_retention: values.take_duration("tiering.hot_retention", 600)?,
             lifecycle: parse_lifecycle(values)?,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow};
-use tailwater_node::{Environment, Node, NodeConfig, Tuning};
+use tailwater_node::{Environment, Node, NodeConfig, StoreConfig, Tuning};
 use tailwater_storage::{
     FreshnessMarker, LocalDisk, LsmConfig, LsmRowStore, MappedMarker, MemoryMarker, WalOptions,
 };
@@ -41,7 +41,11 @@ pub(crate) fn open_node(
         flush_interval: settings.flush_interval,
         hot_retention: settings.hot_retention,
         wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,
-        tuning: Tuning { planner: settings.planner, ..Tuning::default() },
+        tuning: Tuning {
+            planner: settings.planner,
+            store: StoreConfig { change_retention: settings.catch_up_window, ..StoreConfig::default() },
+            ..Tuning::default()
+        },
     };
     let root = disk.get_root();
     let row_config = LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64 };

@@ -258,6 +258,8 @@ pub(crate) fn count_product_paths(process: &Process) {
         add_path_count("snapshot installed", shard.installed_snapshot_count);
         add_path_count("read planned again", shard.replanned_read_count);
     }
+    add_path_count("delta snapshot fetched", sample.stats.snapshots.delta_count);
+    add_path_count("full snapshot fetched", sample.stats.snapshots.full_count);
     add_path_count("checkpoint", sample.stats.checkpoint_count);
     for (name, _, value) in process.get_node().list_tiering_counters() {
         add_path_count(name, value);

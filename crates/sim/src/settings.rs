@@ -139,6 +139,8 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     let budgets = node.get_budgets();
     let Tuning { store, tiering, snapshots, .. } = &mut node.tuning;
     store.hot_file_bytes = draw_limit(store.hot_file_bytes as usize, 1, 64 << 10) as u64;
+    store.change_retention = draw_duration(1, 120_000);
+    store.change_budget_bytes = draw_limit(store.change_budget_bytes as usize, 1, 64 << 10) as u64;
     store.straggler_delay = draw_duration(1, 10_000);
     store.staging_buffer_bytes = draw_limit(store.staging_buffer_bytes, 1, 4096);
     store.maintenance_row_count = draw_limit(store.maintenance_row_count, 8, 100);
@@ -150,6 +152,7 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     snapshots.max_fetch_count = draw_limit(snapshots.max_fetch_count, 1, 3);
     snapshots.max_session_count = draw_limit(snapshots.max_session_count, 2, 4);
     node.tuning.budgets = Some(Budgets {
+        delta_bytes: draw_limit(budgets.delta_bytes, 1, 16 << 10),
         upload_bytes: draw_limit(budgets.upload_bytes, 8 * record_bytes, 200 * record_bytes),
         compaction_bytes: draw_limit(budgets.compaction_bytes, 100, 1 << 20),
         object_cache_bytes: draw_limit(budgets.object_cache_bytes, 1, 4096),

@@ -40,6 +40,8 @@ const REQUIRED_PATHS: &[&str] = &[
     "replica rejoins",
     "replica states compared",
     "snapshot installed",
+    "delta snapshot fetched",
+    "full snapshot fetched",
     "store: ambiguous request",
     "store: late request",
     "stream deleted",

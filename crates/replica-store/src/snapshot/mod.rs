@@ -3,6 +3,9 @@
 //! The receiver pulls pages, one at a time. The first request makes the source open a view, which
 //! it keeps until the last page, a cancellation or an idle timeout. Each later request carries the
 //! cursor of the previous page, so that it can be repeated when a message is lost.
+//!
+//! A receiver that has a checkpoint states its log index. If the source still has the keys that
+//! changed since then, it sends only those rows: a *delta*.
 
 mod page;
 mod protocol;
@@ -38,6 +41,20 @@ pub struct SnapshotConfig {
     pub request_timeout: Duration,
     /// How long a source keeps the view of a transfer that requests nothing.
     pub session_timeout: Duration,
+    /// Memory for the rows of all deltas that are received but not installed. A group whose delta
+    /// alone exceeds it gets a full snapshot.
+    pub delta_budget_bytes: usize,
+}
+
+/// Counts what a [`SnapshotService`] has received since the start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct SnapshotStats {
+    /// Completed fetches of full snapshots.
+    pub full_count: u64,
+    /// Completed fetches of deltas.
+    pub delta_count: u64,
+    /// Size of all responses, including those of failed fetches.
+    pub received_bytes: u64,
 }
 
 impl Default for SnapshotConfig {
@@ -49,6 +66,7 @@ impl Default for SnapshotConfig {
             max_bytes_per_second: 100 << 20,
             request_timeout: Duration::from_secs(5),
             session_timeout: Duration::from_secs(30),
+            delta_budget_bytes: 32 << 20,
         }
     }
 }
@@ -59,9 +77,12 @@ pub enum FetchError {
     /// The source did not answer, or the link to it was reset.
     #[error("the snapshot source did not answer")]
     Unreachable,
-    /// The source is sending its maximum number of snapshots.
-    #[error("the snapshot source is busy")]
+    /// The source is sending its maximum number of snapshots, or other deltas fill the local budget.
+    #[error("too many snapshots are in transit")]
     Busy,
+    /// The delta exceeds [`SnapshotConfig::delta_budget_bytes`].
+    #[error("the changed rows exceed delta_budget_bytes")]
+    DeltaTooLarge,
     /// The source has never checkpointed the group.
     #[error("the snapshot source has no checkpoint of the group")]
     NoCheckpoint,

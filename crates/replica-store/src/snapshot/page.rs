@@ -1,22 +1,59 @@
-//! Cuts a view into pages: first the fragments that are in no object, then the rows.
+//! Cuts a view into pages: first the fragments that are in no object, then all rows or the changed ones.
 
 use serde::{Deserialize, Serialize};
-use tailwater_streams::GroupHeader;
-use tailwater_types::{Bytes, SegmentId, codec};
+use tailwater_storage::RowChange;
+use tailwater_streams::{GroupHeader, RowSource};
+use tailwater_types::{Bytes, LogIndex, SegmentId, codec};
 
 use super::FetchError;
+use crate::change_log::ChangeQuery;
 use crate::fragment::{EncodedFragment, compute_checksum};
 use crate::layout::{
-    FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, Table, get_fragment_range, get_successor,
+    FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, MachineRecord, Table, build_replicated_key,
+    get_fragment_range, get_successor,
 };
 use crate::transaction::visit_rows_until;
 use crate::{GroupView, StoreError};
 
-/// Where a page starts. Only the source interprets it.
+/// Most rows in a page of a delta, which bounds the memory for merging the change records.
+const MAX_CHANGED_ROW_COUNT: usize = 4096;
+/// Memory of a received row besides its key and value: the list entry and two allocations.
+const ROW_OVERHEAD_BYTES: usize = size_of::<RowChange>() + 32;
+
+/// What a receiver states to get a delta.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct DeltaBase {
+    /// The log index of the receiver's checkpoint.
+    pub applied_index: LogIndex,
+    /// The source sends all rows if its change records since `applied_index` exceed this size.
+    pub max_record_bytes: usize,
+}
+
+/// Where a page starts.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Cursor {
     /// The lowest key in the source's row store that is not yet sent.
     start_key: Bytes,
+    /// Absent in a full snapshot.
+    pub base: Option<DeltaBase>,
+}
+
+impl Cursor {
+    /// Returns the cursor of the first page: of a delta if `view` has all changes since `base`.
+    pub(super) fn create_first(view: &GroupView, base: Option<DeltaBase>) -> Result<Self, StoreError> {
+        let mut cursor = Self::default();
+        if let Some((machine, base)) = view.get_machine().zip(base)
+            && build_query(base, &[], 1).find_keys(&*view.state.rows, machine)?.is_some()
+        {
+            cursor.base = Some(base);
+        }
+        Ok(cursor)
+    }
+}
+
+fn build_query(base: DeltaBase, start_key: &[u8], max_key_count: usize) -> ChangeQuery<'_> {
+    let DeltaBase { applied_index: base_index, max_record_bytes } = base;
+    ChangeQuery { base_index, start_key, max_key_count, max_record_bytes }
 }
 
 /// A part of a snapshot.
@@ -24,8 +61,8 @@ pub(super) struct Cursor {
 pub(crate) struct Page {
     /// In the order of the source's fragment rows.
     pub fragments: Vec<(SegmentId, EncodedFragment)>,
-    /// In ascending order of key.
-    pub rows: Vec<(Bytes, Bytes)>,
+    /// In ascending order of key. Only a delta has deletions.
+    pub rows: Vec<RowChange>,
     /// Absent on the last page.
     pub(super) next_cursor: Option<Cursor>,
     /// Size of the keys, values and fragments.
@@ -51,22 +88,59 @@ impl Page {
             Ok(page.finish_item(&key, byte_count, page_bytes))
         })?;
         if page.next_cursor.is_none() {
-            let mut range = Table::Replicated.get_generation_range(machine.generation);
+            let mut range = Table::Replicated.get_generation_range(machine.row_generation);
             range.start = range.start.max(cursor.start_key.clone());
-            visit_rows_until(&*view.state.rows, range, |key, value| {
-                let byte_count = key.len() + value.len();
-                page.rows.push((key.slice(GENERATION_PREFIX_BYTES..), value));
-                Ok(page.finish_item(&key, byte_count, page_bytes))
-            })?;
+            match cursor.base {
+                Some(base) => page.add_changed_rows(view, machine, base, &range.start, page_bytes)?,
+                None => visit_rows_until(&*view.state.rows, range, |key, value| {
+                    Ok(page.add_row(key, Some(value), page_bytes))
+                })?,
+            }
         }
+        page.next_cursor.iter_mut().for_each(|next_cursor| next_cursor.base = cursor.base);
         Ok(page)
+    }
+
+    fn add_changed_rows(
+        &mut self,
+        view: &GroupView,
+        machine: &MachineRecord,
+        base: DeltaBase,
+        start_key: &[u8],
+        page_bytes: usize,
+    ) -> Result<(), StoreError> {
+        let start_key = start_key.get(GENERATION_PREFIX_BYTES..).unwrap_or_default();
+        let keys =
+            build_query(base, start_key, MAX_CHANGED_ROW_COUNT).find_keys(&*view.state.rows, machine)?;
+        let keys = keys.ok_or_else(|| StoreError::Corrupt("a view has lost a change record".into()))?;
+        for (index, key) in keys.iter().enumerate() {
+            let page_bytes = if index + 1 == MAX_CHANGED_ROW_COUNT { 0 } else { page_bytes };
+            if self.add_row(build_replicated_key(machine.row_generation, key), view.get(key)?, page_bytes) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the row with the row store's `key`, and returns whether the page is full.
+    fn add_row(&mut self, key: Bytes, value: Option<Bytes>, page_bytes: usize) -> bool {
+        let byte_count = key.len() + value.as_ref().map_or(0, Bytes::len);
+        self.rows.push((key.slice(GENERATION_PREFIX_BYTES..), value));
+        self.finish_item(&key, byte_count, page_bytes)
     }
 
     /// Counts the item that was added for `key`, and returns whether the page is full.
     fn finish_item(&mut self, key: &[u8], byte_count: usize, page_bytes: usize) -> bool {
         self.byte_count += byte_count;
-        self.next_cursor = (self.byte_count >= page_bytes).then(|| Cursor { start_key: get_successor(key) });
+        let build_cursor = || Cursor { start_key: get_successor(key), base: None };
+        self.next_cursor = (self.byte_count >= page_bytes).then(build_cursor);
         self.next_cursor.is_some()
+    }
+
+    /// Returns the memory of the rows.
+    pub(super) fn get_row_bytes(&self) -> usize {
+        let sizes = self.rows.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        sizes.sum::<usize>() + self.rows.len() * ROW_OVERHEAD_BYTES
     }
 
     /// Checks what the writer assumes. `last_key` is the last row key of the earlier pages, and is advanced.

@@ -5,7 +5,7 @@ use tailwater_streams::GroupHeader;
 use tailwater_types::codec::{self, DecodeError};
 use tailwater_types::{Bytes, GroupId, Message, RunId};
 
-use super::page::{Cursor, Page};
+use super::page::{Cursor, DeltaBase, Page};
 use crate::fragment::compute_checksum;
 
 const PROTOCOL_VERSION: u8 = 1;
@@ -26,8 +26,8 @@ pub(super) enum SnapshotMessage {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) enum Request {
-    /// Starts a transfer of the whole checkpoint. Sent once for each transfer ID.
-    OpenFull { group: GroupId },
+    /// Starts a transfer, of a delta if the source has the changes since `base`. Sent once for each transfer ID.
+    Open { group: GroupId, base: Option<DeltaBase> },
     /// Asks for the page at `cursor`. May be repeated.
     Continue { cursor: Cursor },
     /// Ends the transfer. It has no response.
@@ -36,7 +36,7 @@ pub(super) enum Request {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Response {
-    Opened { raft_state: Bytes, header: Option<GroupHeader>, page: Page },
+    Opened { raft_state: Bytes, header: Option<GroupHeader>, is_delta: bool, page: Page },
     Continued { page: Page },
     Busy,
     NoCheckpoint,

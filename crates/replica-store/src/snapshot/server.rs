@@ -10,10 +10,10 @@ use tailwater_types::{GroupId, Message, NodeId, Priority};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use super::page::{Cursor, Page};
+use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::service::Context;
-use crate::GroupView;
+use crate::{GroupView, StoreError};
 
 type SessionKey = (NodeId, TransferId);
 
@@ -27,6 +27,12 @@ pub(super) struct IncomingRequest {
 struct Session {
     view: GroupView,
     deadline: Instant,
+}
+
+/// The page that a request asks for.
+enum PageStart {
+    First(Option<DeltaBase>),
+    Next(Cursor),
 }
 
 /// An encoded response.
@@ -75,19 +81,26 @@ impl SnapshotServer {
 
     fn handle_request(&mut self, IncomingRequest { key, page_index, request }: IncomingRequest) {
         let result = match request {
-            Request::OpenFull { group } => self.open_session(key, group).map(|view| (view, None)),
-            Request::Continue { cursor } => self.renew_session(key).map(|view| (view, Some(cursor))),
+            Request::Open { group, base } => {
+                self.open_session(key, group).map(|view| (view, PageStart::First(base)))
+            }
+            Request::Continue { cursor } => {
+                self.renew_session(key).map(|view| (view, PageStart::Next(cursor)))
+            }
             Request::Close => return drop(self.sessions.remove(&key)),
         };
         let encode =
             move |response| SnapshotMessage::Response { transfer_id: key.1, page_index, response }.encode();
-        let (view, cursor) = match result {
+        let (view, start) = match result {
             Ok(start) => start,
             Err(refusal) => return (self.context.send)(key.0, encode(refusal.into())),
         };
         let (executor, page_bytes) = (self.context.executor.clone(), self.context.config.page_bytes);
         let read = move || {
-            let response = read_response(&view, cursor, page_bytes);
+            let response = read_response(&view, start, page_bytes).unwrap_or_else(|error| {
+                tracing::error!(%error, "cannot read a snapshot page");
+                Response::Failed { message: error.to_string() }
+            });
             // A longer transfer stays open until `Close`, because its last page may be requested again.
             let ends_session = match &response {
                 Response::Opened { page, .. } => page.next_cursor.is_none(),
@@ -130,19 +143,18 @@ impl From<Refusal> for Response {
     }
 }
 
-/// Reads the page at `cursor`, or the first page.
-fn read_response(view: &GroupView, cursor: Option<Cursor>, page_bytes: usize) -> Response {
-    let Some(record) = view.get_record() else { return Response::NoCheckpoint };
-    match Page::read(view, &cursor.clone().unwrap_or_default(), page_bytes) {
-        Ok(page) if cursor.is_some() => Response::Continued { page },
-        Ok(page) => Response::Opened {
-            raft_state: record.raft_state.clone(),
-            header: view.get_header().cloned(),
-            page,
-        },
-        Err(error) => {
-            tracing::error!(%error, "cannot read a snapshot page");
-            Response::Failed { message: error.to_string() }
+fn read_response(view: &GroupView, start: PageStart, page_bytes: usize) -> Result<Response, StoreError> {
+    let Some(record) = view.get_record() else { return Ok(Response::NoCheckpoint) };
+    Ok(match start {
+        PageStart::Next(cursor) => Response::Continued { page: Page::read(view, &cursor, page_bytes)? },
+        PageStart::First(base) => {
+            let cursor = Cursor::create_first(view, base)?;
+            Response::Opened {
+                raft_state: record.raft_state.clone(),
+                header: view.get_header().cloned(),
+                is_delta: cursor.base.is_some(),
+                page: Page::read(view, &cursor, page_bytes)?,
+            }
         }
-    }
+    })
 }

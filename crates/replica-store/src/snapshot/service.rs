@@ -12,10 +12,11 @@ use tailwater_types::{BlockingExecutor, Bytes, GroupId, NodeId, Priority, RunId}
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::page::{Cursor, Page};
+use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::server::IncomingRequest;
-use super::{FetchError, MessageSender, SnapshotConfig, SnapshotServer};
+use super::{FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotStats};
+use crate::staging::StagedDelta;
 use crate::{ReplicaStore, StagedSnapshot};
 
 /// Requests have a few dozen bytes and a row key. Those beyond this count are dropped.
@@ -35,6 +36,9 @@ pub(super) struct Context {
     run_id: RunId,
     next_sequence: AtomicU64,
     fetch_permits: Semaphore,
+    /// One permit for each free byte of `delta_budget_bytes`.
+    delta_permits: Arc<Semaphore>,
+    stats: Mutex<SnapshotStats>,
     /// The page index that each transfer waits for.
     waiters: Mutex<BTreeMap<(NodeId, TransferId), Waiter>>,
     /// How often the fetches from each source were cancelled.
@@ -46,6 +50,31 @@ pub(super) struct Context {
 impl Context {
     fn get_cancellation_count(&self, source: NodeId) -> u64 {
         self.cancellation_counts.lock().get(&source).copied().unwrap_or(0)
+    }
+
+    /// Returns an empty delta on the local checkpoint of `group`, if there is one.
+    fn start_delta(&self, group: GroupId) -> Option<StagedDelta> {
+        let reservation = self.delta_permits.clone().try_acquire_many_owned(0).ok()?;
+        Some(StagedDelta::new(self.store.open_view(group).get_machine()?, reservation))
+    }
+
+    /// Never waits: deltas that each hold a part of the budget would wait for each other.
+    fn reserve_rows(&self, delta: &mut StagedDelta, page: &Page) -> Result<(), FetchError> {
+        let byte_count = page.get_row_bytes();
+        let permit_count = u32::try_from(byte_count)
+            .ok()
+            .filter(|_| delta.reservation.num_permits() + byte_count <= self.config.delta_budget_bytes);
+        let permits =
+            self.delta_permits.clone().try_acquire_many_owned(permit_count.ok_or(FetchError::DeltaTooLarge)?);
+        delta.reservation.merge(permits.map_err(|_| FetchError::Busy)?);
+        Ok(())
+    }
+
+    /// Waits until installations have freed half of `delta_budget_bytes`, so that a new delta is likely to fit.
+    async fn wait_for_delta_budget(&self) {
+        while self.delta_permits.available_permits() < self.config.delta_budget_bytes / 2 {
+            sleep(BUSY_RETRY_DELAY).await;
+        }
     }
 }
 
@@ -78,6 +107,8 @@ impl SnapshotService {
             store,
             executor,
             fetch_permits: Semaphore::new(config.max_fetch_count),
+            delta_permits: Arc::new(Semaphore::new(config.delta_budget_bytes)),
+            stats: Mutex::default(),
             config,
             send,
             run_id,
@@ -100,6 +131,7 @@ impl SnapshotService {
                 }
             }
             Ok(SnapshotMessage::Response { transfer_id, page_index, response }) => {
+                self.context.stats.lock().received_bytes += payload.len() as u64;
                 let key = (from, transfer_id);
                 let mut waiters = self.context.waiters.lock();
                 if let Some((_, waiter)) =
@@ -124,18 +156,51 @@ impl SnapshotService {
         self.handle_link_reset(source);
     }
 
+    /// Returns the counters.
+    pub fn get_stats(&self) -> SnapshotStats {
+        *self.context.stats.lock()
+    }
+
     /// Copies the checkpoint of `group` that is the last one on `source` when the transfer starts.
     ///
     /// Dropping the future cancels the transfer and discards what it staged.
     pub async fn fetch(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
+        self.retry_transfer(source, group, false).await
+    }
+
+    /// Like [`Self::fetch`], but omits the rows that the local checkpoint has, if the source can.
+    ///
+    /// The local checkpoint must be of the same log as the source's, and its rows must be intact.
+    pub async fn fetch_changes(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
+        self.retry_transfer(source, group, true).await
+    }
+
+    async fn retry_transfer(
+        &self,
+        source: NodeId,
+        group: GroupId,
+        mut accepts_delta: bool,
+    ) -> Result<StagedSnapshot, FetchError> {
         let context = &*self.context;
         let cancellation_count = context.get_cancellation_count(source);
         let _permit = context.fetch_permits.acquire().await.expect("fetch_permits is never closed");
         let deadline = Instant::now() + context.config.request_timeout;
         loop {
-            match Transfer::new(context, source, cancellation_count).run(group).await {
+            let mut delta = None;
+            if accepts_delta {
+                context.wait_for_delta_budget().await;
+                delta = context.start_delta(group);
+            }
+            match Transfer::new(context, source, cancellation_count).run(group, delta).await {
                 Err(FetchError::Busy) if Instant::now() < deadline => sleep(BUSY_RETRY_DELAY).await,
-                result => return result,
+                Err(FetchError::DeltaTooLarge) => accepts_delta = false,
+                Err(error) => return Err(error),
+                Ok(snapshot) => {
+                    let mut stats = context.stats.lock();
+                    stats.delta_count += u64::from(snapshot.is_delta());
+                    stats.full_count += u64::from(!snapshot.is_delta());
+                    return Ok(snapshot);
+                }
             }
         }
     }
@@ -160,10 +225,17 @@ impl<'a> Transfer<'a> {
         Self { context, source, transfer_id, page_index: 0, cancellation_count, is_open: true }
     }
 
-    async fn run(mut self, group: GroupId) -> Result<StagedSnapshot, FetchError> {
-        let (mut snapshot, mut page) = match self.request(Request::OpenFull { group }).await? {
-            Response::Opened { raft_state, header, page } => {
-                (self.context.store.start_snapshot(group, raft_state, header), page)
+    async fn run(mut self, group: GroupId, delta: Option<StagedDelta>) -> Result<StagedSnapshot, FetchError> {
+        let max_record_bytes = self.context.config.delta_budget_bytes;
+        let base =
+            delta.as_ref().map(|delta| DeltaBase { applied_index: delta.base_index, max_record_bytes });
+        let (mut snapshot, mut page) = match self.request(Request::Open { group, base }).await? {
+            Response::Opened { is_delta: true, header, .. } if delta.is_none() || header.is_none() => {
+                return Err(FetchError::InvalidPage("a delta has no base or no header"));
+            }
+            Response::Opened { raft_state, header, is_delta, page } => {
+                let delta = delta.filter(|_| is_delta);
+                (self.context.store.start_snapshot(group, raft_state, header, delta), page)
             }
             response => return Err(convert_refusal(response)),
         };
@@ -171,6 +243,9 @@ impl<'a> Transfer<'a> {
         let mut last_key = None;
         loop {
             let next_cursor = page.next_cursor.take();
+            if let Some(delta) = &mut snapshot.delta {
+                self.context.reserve_rows(delta, &page)?;
+            }
             self.limit_rate(page.byte_count).await;
             let store = self.context.store.clone();
             let stage_page = move || {

@@ -21,8 +21,12 @@ fn keep_rows_of_groups_separate() {
         model.take_checkpoint(GroupId(index))
     });
     write_groups(&store, groups.collect(), 0);
-    let raft_only =
-        GroupCheckpoint { group: GROUP, raft_state: "vote".into(), action: GroupAction::Update(None) };
+    let raft_only = GroupCheckpoint {
+        group: GROUP,
+        raft_state: "vote".into(),
+        applied_index: 0,
+        action: GroupAction::Update(None),
+    };
     write_groups(&store, vec![raft_only], 0);
     let loads = [0, 1, 2].map(|index| RowLoad { group: GroupId(index), key: "key".into(), ticket: 0 });
     assert_eq!(store.load_rows(&loads).unwrap(), [Some(Bytes::from("0")), Some(Bytes::from("1")), None]);

@@ -26,6 +26,7 @@ pub fn build_config() -> StoreConfig {
         max_trimmed_age: Duration::from_secs(5),
         staging_buffer_bytes: 512,
         maintenance_row_count: 8,
+        change_retention: Duration::ZERO,
         ..StoreConfig::default()
     }
 }
@@ -90,12 +91,14 @@ pub fn build_install(snapshot: StagedSnapshot) -> GroupCheckpoint {
     GroupCheckpoint {
         group: snapshot.group,
         raft_state: snapshot.raft_state.clone(),
+        // The model's Raft state is its applied index.
+        applied_index: str::from_utf8(&snapshot.raft_state).unwrap().parse().unwrap_or(0),
         action: GroupAction::Install(snapshot),
     }
 }
 
 pub fn build_removal(group: GroupId) -> GroupCheckpoint {
-    GroupCheckpoint { group, raft_state: "removed".into(), action: GroupAction::Remove }
+    GroupCheckpoint { group, raft_state: "removed".into(), applied_index: 0, action: GroupAction::Remove }
 }
 
 /// Connects [`SOURCE`] and [`RECEIVER`] until it is dropped.

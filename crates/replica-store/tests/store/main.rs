@@ -1,6 +1,7 @@
 //! Compares the store with an in-memory model, under faults.
 
 mod checkpoints;
+mod deltas;
 mod harness;
 mod maintenance;
 mod model;

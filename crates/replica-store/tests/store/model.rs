@@ -103,6 +103,7 @@ impl GroupModel {
         GroupCheckpoint {
             group,
             raft_state: self.get_raft_state(),
+            applied_index: self.checkpoint_count,
             action: GroupAction::Update(Some(changes)),
         }
     }

@@ -88,7 +88,7 @@ impl Shard {
         let machines = &mut *self.machines.borrow_mut();
         let groups = self.list_groups().filter_map(|group| {
             let action = GroupAction::Update(Some(machines.capture_changes(group)?.encode()));
-            Some(GroupCheckpoint { group, raft_state: Bytes::new(), action })
+            Some(GroupCheckpoint { group, raft_state: Bytes::new(), applied_index: 0, action })
         });
         let checkpoint = Checkpoint { groups: groups.collect(), ..Checkpoint::default() };
         let changed_groups: Vec<_> = checkpoint.groups.iter().map(|entry| entry.group).collect();
