@@ -1,6 +1,6 @@
 //! The memory allocator. In a virtual machine, the first touch of a huge page can take 8 ms.
 
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -13,6 +13,12 @@ const PURGE_DELAY_MS: std::ffi::c_long = 300_000;
 pub fn configure_allocator() {
     // SAFETY: Setting an option is safe while no other thread uses the allocator.
     unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
+}
+
+/// Returns the free pages to the system now, instead of after [`PURGE_DELAY_MS`].
+pub fn release_free_memory() {
+    // SAFETY: Any thread may collect at any time.
+    unsafe { mi_collect(true) };
 }
 
 /// For a process with many short-lived threads, each of which would touch new huge pages.

@@ -109,14 +109,14 @@ pub struct Budgets {
     pub router_bytes: usize,
     /// Per worker: HTTP request bodies, and again response bodies.
     pub http_body_bytes: usize,
-    /// Per peer connection: unsent messages. Only connections to stalled peers approach it.
+    /// Per peer connection: unsent messages. All connections of a worker together hold twice this.
     pub send_queue_bytes: usize,
     /// Appends are refused below this much free disk space, which leaves room for a checkpoint.
     pub reserved_disk_bytes: u64,
 }
 
 impl NodeConfig {
-    /// Divides the memory budget. About a quarter is left for connections, stacks and the allocator.
+    /// Divides the memory budget. The shares are not all full at once; see [`crate::Node::set_memory_low`].
     pub fn get_budgets(&self) -> Budgets {
         if let Some(budgets) = self.tuning.budgets {
             return budgets;

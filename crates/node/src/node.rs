@@ -1,5 +1,6 @@
 //! The state that all threads of a node share.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use futures::channel::oneshot;
@@ -38,6 +39,7 @@ pub struct Node {
     pub(crate) shared: OnceLock<Arc<Shared>>,
     /// Set once the bucket's record of forced recoveries has been applied.
     pub(crate) are_fences_applied: OnceLock<()>,
+    pub(crate) is_memory_low: AtomicBool,
     random: Mutex<StdRng>,
 }
 
@@ -54,6 +56,7 @@ impl Node {
             joined: Notify::new(),
             shared: OnceLock::new(),
             are_fences_applied: OnceLock::new(),
+            is_memory_low: AtomicBool::new(false),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,

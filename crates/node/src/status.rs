@@ -37,6 +37,8 @@ pub struct NodeStats {
     pub wal_sync_count: u64,
     /// Checkpoints since the start.
     pub checkpoint_count: u64,
+    /// See [`Node::set_memory_low`].
+    pub is_memory_low: bool,
     /// Replicas with a damaged fragment that is in no object.
     pub damaged_replica_count: usize,
 }
@@ -77,6 +79,7 @@ impl Node {
             shards,
             routers,
             store: shared.store.get_stats(),
+            is_memory_low: self.is_memory_low.load(Ordering::Relaxed),
             snapshots: shared.snapshots.get_stats(),
             damaged_replica_count: shared.disk_health.damaged_replica_count.load(Ordering::Relaxed),
             wal_bytes: shared.wal.queue.get_live_bytes(),
@@ -88,6 +91,11 @@ impl Node {
     /// Returns the name, description and value of each tiering counter.
     pub fn list_tiering_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
         self.shared.get().map_or_else(Vec::new, |shared| shared.tiering.get_metrics().list_counters())
+    }
+
+    /// While `is_low`, the shards keep fewer log entries and unsaved changes, and refuse appends sooner.
+    pub fn set_memory_low(&self, is_low: bool) {
+        self.is_memory_low.store(is_low, Ordering::Relaxed);
     }
 
     /// Declines leadership from now on, and waits while it moves to other nodes.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{NodeId, RunId, WorkerIndex};
 
 /// How often the owner calls [`crate::Shard::tick`].
@@ -60,4 +61,16 @@ pub struct NodeCondition {
     pub is_disk_full: bool,
     /// The node hands over its leaderships and avoids new ones, as before a shutdown.
     pub declines_leadership: bool,
+    /// The process is close to its memory budget.
+    pub is_memory_low: bool,
+}
+
+impl NodeCondition {
+    /// Returns the usable part of `budget_bytes`. It is never zero, so low memory cannot stop a shard.
+    pub(crate) fn limit_budget(self, budget_bytes: usize) -> usize {
+        if !self.is_memory_low {
+            return budget_bytes;
+        }
+        (budget_bytes / 4).max(2 * MAX_MESSAGE_BYTES).min(budget_bytes)
+    }
 }

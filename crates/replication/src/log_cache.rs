@@ -62,7 +62,7 @@ impl Group {
 
 impl Shard {
     pub(crate) fn relieve_log_pressure(&mut self) {
-        let budget_bytes = self.context.config.log_cache_bytes;
+        let budget_bytes = self.context.condition.limit_budget(self.context.config.log_cache_bytes);
         for pressure in [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted] {
             if LogPressure::measure(self.log_bytes, budget_bytes) < pressure {
                 return;

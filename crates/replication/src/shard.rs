@@ -286,19 +286,22 @@ impl Shard {
     }
 
     fn check_memory(&mut self) {
+        let Context { config, condition, .. } = &self.context;
+        let log_budget_bytes = condition.limit_budget(config.log_cache_bytes);
+        let unsaved_budget_bytes = condition.limit_budget(config.unsaved_budget_bytes);
         // Entries that only a lagging follower needs must go before any write is refused.
-        if self.log_bytes > self.context.config.log_cache_bytes && !self.context.is_overloaded {
+        if self.log_bytes > log_budget_bytes && !self.context.is_overloaded {
             self.relieve_log_pressure();
         }
         let context = &mut self.context;
         let unsaved_bytes = context.machines.get_unsaved_bytes();
-        context.is_overloaded = unsaved_bytes > context.config.unsaved_budget_bytes
-            || self.log_bytes > context.config.log_cache_bytes
+        context.is_overloaded = unsaved_bytes > unsaved_budget_bytes
+            || self.log_bytes > log_budget_bytes
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES;
-        context.is_backlogged = unsaved_bytes > context.config.unsaved_budget_bytes / 4 * 5
+        context.is_backlogged = unsaved_bytes > unsaved_budget_bytes / 4 * 5
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 4 * 5;
         // Captured state counts as unsaved until its checkpoint finishes.
-        if unsaved_bytes > context.config.unsaved_budget_bytes / 4 && !self.checkpoint.is_running() {
+        if unsaved_bytes > unsaved_budget_bytes / 4 && !self.checkpoint.is_running() {
             context.request_checkpoint();
         }
     }

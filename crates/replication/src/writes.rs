@@ -15,6 +15,8 @@ const MAX_PENDING_BYTES: usize = 3 * MAX_APPEND_BYTES;
 /// How long an append that overtook its predecessor waits for it.
 const PARK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PARKED_WRITE_COUNT: usize = 256;
+/// An empty queue of proposals keeps at most this capacity, so that each group's peak does not add up.
+const MAX_IDLE_PROPOSAL_CAPACITY: usize = 16;
 /// Counts against the read budget for each receipt lookup.
 const RECEIPT_LOOKUP_BYTES: usize = 64 << 10;
 
@@ -108,6 +110,9 @@ impl Group {
     pub(crate) fn answer_proposal(&mut self, result: ApplyResult, context: &mut Context) {
         let proposal = self.proposals.pop_front().expect("the applied entry has a proposal");
         self.pending_bytes -= proposal.byte_count;
+        if self.proposals.is_empty() {
+            self.proposals.shrink_to(MAX_IDLE_PROPOSAL_CAPACITY);
+        }
         let index = proposal.index;
         match (proposal.proposer, result, proposal.record.command) {
             (Proposer::Router(requester), ApplyResult::Outcome(outcome), Command::Stream(command)) => {
@@ -166,6 +171,7 @@ impl Group {
                 self.pending_bytes -= parked.byte_count;
                 self.propose(Command::Stream(parked.command), Proposer::Router(parked.requester), context);
             }
+            self.shrink_parked_writes();
         }
     }
 
@@ -178,6 +184,13 @@ impl Group {
         {
             self.pending_bytes -= parked.byte_count;
             context.send_reply(parked.requester, retry_reply.clone().unwrap_or(parked.reply));
+        }
+        self.shrink_parked_writes();
+    }
+
+    fn shrink_parked_writes(&mut self) {
+        if self.parked_writes.is_empty() {
+            self.parked_writes = Vec::new();
         }
     }
 

@@ -6,6 +6,7 @@
 //! | `wal` | Group commit |
 //! | `service` | Listeners, control calls and the object store's connections |
 //! | `maintenance`, `stored-reads`, `tiering`, `cluster` | One [`tailwater_node::Service`] each |
+//! | `memory` | Compares resident memory with the budget |
 //! | `credentials` | Reloads keys and certificates |
 //! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
@@ -15,6 +16,7 @@ mod client_tls;
 mod credentials;
 mod forecast;
 mod listeners;
+mod memory;
 mod metrics;
 mod pacing;
 mod process;
@@ -27,6 +29,7 @@ mod transport;
 mod wiring;
 mod worker_thread;
 
+pub use memory::ReleaseFreeMemory;
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};
 pub use tailwater_node::{ClusterStatus, NodeState, NodeStatus, RecoveryPlan};

@@ -7,6 +7,7 @@ use tailwater_gateway::{GatewayMetrics, LatencyHistogram, Metric};
 use tailwater_node::{NodeStats, RouterStats, ShardStats};
 
 use crate::admin::check_readiness;
+use crate::memory::read_resident_bytes;
 use crate::process::Server;
 use crate::transport::TransportMetrics;
 
@@ -88,6 +89,7 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
             stats.missing_voter_count as u64,
         ),
         ("subscriptions", "Subscriptions to streams led here.", sum_shards(|s| s.subscription_count as u64)),
+        ("memory_low", "1 while queues are shrunk to stay within the budget.", stats.is_memory_low.into()),
         ("unsaved_bytes", "Applied changes in no checkpoint.", sum_shards(|s| s.unsaved_bytes as u64)),
         ("raft_log_bytes", "Raft log entries in memory.", sum_shards(|s| s.log_bytes as u64)),
         ("raft_applied_entries_total", "Log entries applied.", sum_shards(|s| s.applied_entry_count)),
@@ -209,11 +211,4 @@ fn add_transport_metrics(output: &mut Exposition, metrics: &TransportMetrics) {
     ] {
         output.add(name, help, counter.load(Ordering::Relaxed));
     }
-}
-
-/// Returns `None` on a system without `/proc`.
-fn read_resident_bytes() -> Option<u64> {
-    let page_counts = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let page_count: u64 = page_counts.split(' ').nth(1)?.parse().ok()?;
-    Some(page_count * rustix::param::page_size() as u64)
 }

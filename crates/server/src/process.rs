@@ -19,6 +19,7 @@ use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::credentials::Credentials;
 use crate::forecast::{Forecast, sample_storage_usage};
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
+use crate::memory::{ReleaseFreeMemory, start_memory_monitor};
 use crate::settings::LogFormat;
 use crate::transport::{PeerSecurity, TransportMetrics};
 use crate::worker_thread::{WorkerHandle, start_worker_thread};
@@ -89,9 +90,10 @@ impl Server {
 
 /// Runs a node until SIGTERM, SIGINT or a fatal error. Its threads end with the process, so the
 /// caller must then exit. Also installs the process's logger and panic hook.
-pub fn run_server(settings: Settings) -> anyhow::Result<()> {
+pub fn run_server(settings: Settings, release_free_memory: ReleaseFreeMemory) -> anyhow::Result<()> {
     configure_process(settings.log_format);
     settings.check_exposure()?;
+    settings.warn_about_small_budget();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(SERVICE_THREAD_COUNT)
         .thread_name("service")
@@ -99,7 +101,7 @@ pub fn run_server(settings: Settings) -> anyhow::Result<()> {
         .build()?;
     let disk = Arc::new(wiring::lock_data_directory(&settings)?);
     quarantine::quarantine_damaged_replicas(&disk)?;
-    let result = runtime.block_on(serve_until_stopped(settings, disk.clone()));
+    let result = runtime.block_on(serve_until_stopped(settings, disk.clone(), release_free_memory));
     // Dropping the runtime could wait for a hung disk, and would fail tasks that workers still await.
     std::mem::forget(runtime);
     result.map_err(|error| quarantine::restart_after_damage(error, &disk))
@@ -127,7 +129,11 @@ fn configure_process(log_format: LogFormat) {
     }
 }
 
-async fn serve_until_stopped(settings: Settings, disk: Arc<LocalDisk>) -> anyhow::Result<()> {
+async fn serve_until_stopped(
+    settings: Settings,
+    disk: Arc<LocalDisk>,
+    release_free_memory: ReleaseFreeMemory,
+) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let credentials = Credentials::load(&settings.security)?;
     let client_listener = bind_listener("http.listen", settings.http_listen)?;
@@ -150,6 +156,7 @@ async fn serve_until_stopped(settings: Settings, disk: Arc<LocalDisk>) -> anyhow
         workers: OnceLock::new(),
         service_runtime: tokio::runtime::Handle::current(),
     });
+    start_memory_monitor(server.node.clone(), release_free_memory)?;
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
     tokio::spawn(sample_storage_usage(server.clone()));

@@ -28,6 +28,8 @@ const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
 /// Longer lifecycle intervals would overflow timers.
 const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(64);
+/// A worker's queues each have room for two largest appends, whatever their share of the budget.
+const MIN_BUDGET_PER_WORKER: ByteSize = ByteSize::mib(256);
 
 /// Why the settings cannot be used.
 #[derive(Debug, thiserror::Error)]
@@ -110,7 +112,22 @@ pub struct Settings {
     pub(crate) object_store: ObjectStoreConfig,
 }
 
+/// Returns how many workers `memory_budget_bytes` has room for.
+fn get_max_worker_count(memory_budget_bytes: u64) -> usize {
+    (memory_budget_bytes / MIN_BUDGET_PER_WORKER.as_u64()).clamp(1, MAX_WORKER_COUNT as u64) as usize
+}
+
 impl Settings {
+    pub(crate) fn warn_about_small_budget(&self) {
+        let required_budget = MIN_BUDGET_PER_WORKER * self.worker_count as u64;
+        if self.memory_budget_bytes < required_budget.as_u64() {
+            tracing::warn!(
+                "node.memory_budget is below {required_budget}, so {} workers may exceed it under load",
+                self.worker_count
+            );
+        }
+    }
+
     /// Merges the file at `path`, the environment `variables` and the `KEY=VALUE` `assignments`.
     pub fn load(
         path: Option<&Path>,
@@ -138,6 +155,7 @@ impl Settings {
     }
 
     fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
+        let memory_budget_bytes = values.take("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let planner = PlannerConfig::default();
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
@@ -145,8 +163,10 @@ impl Settings {
             node_id: NodeId(values.take("node.id")?.unwrap_or(1)),
             data_directory: values.take("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
             zone: values.take("node.zone")?.unwrap_or_else(|| "default".into()),
-            worker_count: values.take("node.threads")?.unwrap_or(core_count.min(MAX_WORKER_COUNT)),
-            memory_budget_bytes: values.take("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64(),
+            worker_count: values
+                .take("node.threads")?
+                .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes))),
+            memory_budget_bytes,
             http_listen: values.take("http.listen")?.unwrap_or(loopback_address(4437)),
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
             max_batch_delay: (values.take::<humantime::Duration>("node.max_batch_delay")?)
@@ -356,6 +376,7 @@ mod tests {
         let settings = load(file, &variables, &assignments).unwrap();
         assert_eq!((settings.node_id, settings.zone.as_str(), settings.worker_count), (NodeId(7), "b", 4));
         assert_eq!(settings.seeds, ["a:1", "b:2"]);
+        assert_eq!(load("", &[], &["node.memory_budget=300MiB"]).unwrap().worker_count, 1);
         assert_eq!(settings.object_store.url, "s3://bucket");
         assert_eq!((settings.hot_budget_bytes, settings.hot_retention), (64 << 20, Duration::ZERO));
         assert!(settings.http_listen.ip().is_loopback() && settings.peer_listen.ip().is_loopback());

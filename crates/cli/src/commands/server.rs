@@ -24,7 +24,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.insecure {
         settings.allow_insecure_access();
     }
-    run_server(settings)
+    run_server(settings, crate::allocator::release_free_memory)
 }
 
 /// Merges the file at `path`, this process's environment and `assignments`.

@@ -35,6 +35,7 @@ pub(crate) struct OutboundConfig {
     pub node_id: NodeId,
     pub worker: WorkerIndex,
     /// A connection that has more unsent bytes than this when a message is added is dropped.
+    /// So is the fullest connection when all together have more than twice this.
     pub max_queued_bytes: usize,
     pub addresses: AddressBook,
     pub mailboxes: Mailboxes,
@@ -61,6 +62,12 @@ impl Link {
         if let Some(waker) = &self.task_waker {
             waker.wake_by_ref();
         }
+    }
+
+    fn discard_queue(&mut self, limit_bytes: usize) {
+        self.error = Some(io::Error::other(format!("send queue exceeds {limit_bytes} bytes")));
+        self.writer = FrameWriter::default();
+        self.wake_task();
     }
 
     /// Writes queued frames until the socket would block.
@@ -109,6 +116,19 @@ impl TcpPeerSender {
     }
 }
 
+impl TcpPeerSender {
+    /// Keeps the memory for stalled peers independent of their number.
+    fn limit_total_bytes(&self) {
+        let get_queued_bytes = |link: &&Rc<RefCell<Link>>| link.borrow().writer.get_queued_byte_count();
+        let limit = 2 * self.config.max_queued_bytes;
+        while self.links.values().map(|link| get_queued_bytes(&link)).sum::<usize>() > limit
+            && let Some(link) = self.links.values().max_by_key(get_queued_bytes)
+        {
+            link.borrow_mut().discard_queue(limit);
+        }
+    }
+}
+
 impl Outbox for TcpPeerSender {
     fn send(&mut self, destination: NodeId, message: Message) {
         let shared_link = self.links.entry(destination).or_insert_with(|| {
@@ -119,9 +139,7 @@ impl Outbox for TcpPeerSender {
         let mut link = shared_link.borrow_mut();
         let limit = self.config.max_queued_bytes;
         if link.writer.get_queued_byte_count() > limit {
-            link.error = Some(io::Error::other(format!("send queue exceeds {limit} bytes")));
-            link.writer = FrameWriter::default();
-            link.wake_task();
+            link.discard_queue(limit);
         }
         if link.error.is_none() {
             link.writer.push(&message);
@@ -134,6 +152,11 @@ impl Outbox for TcpPeerSender {
 
 impl PeerSender for TcpPeerSender {
     fn flush(&mut self) {
+        // The total can exceed its limit only if some queue exceeds an equal share.
+        let share_bytes = 2 * self.config.max_queued_bytes / self.links.len().max(1);
+        if self.dirty_links.iter().any(|link| link.borrow().writer.get_queued_byte_count() > share_bytes) {
+            self.limit_total_bytes();
+        }
         for link in self.dirty_links.drain(..) {
             let link = &mut *link.borrow_mut();
             (link.is_dirty, link.idle_check_count) = (false, 0);
