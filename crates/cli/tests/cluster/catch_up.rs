@@ -32,19 +32,38 @@ fn catch_up_from_log() {
     assert_eq!(cluster.get_metric(2, INSTALLED_SNAPSHOTS), 0.0);
 }
 
-#[test]
-fn catch_up_from_snapshot_without_object_store() {
+/// Node 2 misses more than the log holds. Returns how many of its snapshots were deltas.
+fn catch_up_from_snapshot_without_object_store(catch_up_window: &str) -> f64 {
     // The single worker keeps about 20 MiB of log entries, and the node misses 48 MiB.
-    let options = ClusterOptions { group_count: 6, ..build_tiering_options() };
-    let mut cluster =
-        start_cluster(options.with_setting("node.threads", "1").with_setting("node.memory_budget", "64MiB"));
-    cluster.set_store_faults(r#"{"outage":true}"#);
+    let options = ClusterOptions { group_count: 6, ..build_tiering_options() }
+        .with_setting("node.threads", "1")
+        .with_setting("node.memory_budget", "64MiB")
+        .with_setting("storage.catch_up_window", catch_up_window);
+    let mut cluster = start_cluster(options);
     let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 300);
+    // Node 2 then has a checkpoint of every group.
+    wait_until_tiered(&cluster, &[0, 1, 2]);
+    cluster.set_store_faults(r#"{"outage":true}"#);
     cluster.kill_node(2);
     (0..16).for_each(|_| append_to_streams(&mut streams, 0, MIB / 2));
     cluster.restart_node(2);
-    assert_last_node_caught_up(&mut cluster, &mut streams);
+    wait_until_leaders_balanced(&cluster);
+    streams.iter().for_each(|stream| stream.assert_reads_from(2, 300));
     assert!(cluster.get_metric(2, INSTALLED_SNAPSHOTS) > 0.0);
+    cluster.set_store_faults("{}");
+    assert_last_node_caught_up(&mut cluster, &mut streams);
+    cluster.get_metric(2, "tailwater_fetched_delta_snapshots_total")
+}
+
+#[test]
+fn catch_up_from_delta_snapshot() {
+    assert!(catch_up_from_snapshot_without_object_store("30m") > 0.0);
+}
+
+#[test]
+fn catch_up_from_full_snapshot() {
+    assert_eq!(catch_up_from_snapshot_without_object_store("0s"), 0.0);
 }
 
 #[test]

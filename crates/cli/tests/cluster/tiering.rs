@@ -60,6 +60,25 @@ fn read_from_object_store_after_killing_all_nodes() {
 }
 
 #[test]
+fn append_to_idle_streams_while_the_store_is_down() {
+    let mut cluster = start_cluster(build_tiering_options());
+    let mut streams = create_stream_per_group(&cluster);
+    append_to_streams(&mut streams, 0, 1_000);
+    wait_until_tiered(&cluster, ALL_NODES);
+    // After a restart, no row is cached and no byte is local.
+    cluster.kill_all_nodes();
+    (0..3).for_each(|index| cluster.restart_node(index));
+    cluster.wait_until_ready();
+
+    cluster.kill_store();
+    append_to_streams(&mut streams, 1, 300);
+    streams.iter().for_each(|stream| stream.assert_reads_from(2, 1_000));
+    assert_eq!(sum_metric(&cluster, ALL_NODES, "tailwater_tiering_cold_reads_total"), 0.0);
+    cluster.restart_store();
+    assert_streams_read_back(&streams, ALL_NODES);
+}
+
+#[test]
 fn read_cold_and_hot_bytes_in_one_response() {
     let mut cluster = start_cluster(build_tiering_options());
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
