@@ -19,6 +19,9 @@ impl Group {
 
     /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
+        if context.is_apply_paused {
+            return false;
+        }
         for _ in 0..max_entry_count {
             if self.applied_index == self.replica.get_commit_index()
                 || self.has_undecodable_entry

@@ -40,6 +40,9 @@ pub(crate) struct Context {
     /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
     /// further commits, so dropping entries cannot deadlock the group.
     pub(crate) is_backlogged: bool,
+    /// Whether committed entries wait until a checkpoint has freed memory. Applying an append to an
+    /// idle stream takes several times the memory of its entry, so refusing new entries is no bound.
+    pub(crate) is_apply_paused: bool,
     pub(crate) now: Duration,
     /// The last estimate and when it was made. Absent until another node's clock is known, unless
     /// this node is the only voter of a group.

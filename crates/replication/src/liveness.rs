@@ -26,7 +26,7 @@ const SUBSCRIBER_PROBE_TIMEOUT: Duration = Duration::from_secs(7);
 /// leader, which is a read, waits for a row.
 #[derive(Debug, Default)]
 pub(crate) struct RowLoadProgress {
-    pending_count: usize,
+    pub(crate) pending_count: usize,
     last_progress_at: Duration,
 }
 

@@ -23,6 +23,8 @@ const APPLY_ENTRIES_PER_FLUSH: usize = 4096;
 const MIN_APPLY_ENTRIES_PER_GROUP: usize = 8;
 /// New entries are refused while this much waits for a WAL sync.
 const MAX_UNSYNCED_BYTES: usize = 24 << 20;
+/// Writes are refused while more rows than this are loading, so that they do not queue until they time out.
+const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
 
 /// Some of a node's replicas, with their state machines. See the crate documentation.
 pub struct Shard {
@@ -71,6 +73,7 @@ impl Shard {
                 is_disk_hung: false,
                 is_overloaded: false,
                 is_backlogged: false,
+                is_apply_paused: false,
                 now,
                 time: None,
                 random: SmallRng::seed_from_u64(config.seed),
@@ -297,9 +300,14 @@ impl Shard {
         let unsaved_bytes = context.machines.get_unsaved_bytes();
         context.is_overloaded = unsaved_bytes > unsaved_budget_bytes
             || self.log_bytes > log_budget_bytes
-            || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES;
+            || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES
+            || self.liveness.row_loads.pending_count > MAX_PENDING_ROW_LOAD_COUNT;
         context.is_backlogged = unsaved_bytes > unsaved_budget_bytes / 4 * 5
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 4 * 5;
+        let is_apply_paused = unsaved_bytes > unsaved_budget_bytes / 2 * 3;
+        if std::mem::replace(&mut context.is_apply_paused, is_apply_paused) && !is_apply_paused {
+            self.groups.visit_all(|group| group.applied_index < group.replica.get_commit_index());
+        }
         // Captured state counts as unsaved until its checkpoint finishes.
         if unsaved_bytes > unsaved_budget_bytes / 4 && !self.checkpoint.is_running() {
             context.request_checkpoint();

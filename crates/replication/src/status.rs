@@ -34,6 +34,8 @@ pub struct ShardStats {
     pub unverified_replica_count: usize,
     /// Current leaders.
     pub leader_count: usize,
+    /// Streams in all replicas.
+    pub stream_count: u64,
     /// Current subscriptions, one for each stream and node.
     pub subscription_count: usize,
     /// Current memory of log entries.
@@ -89,6 +91,7 @@ impl Shard {
             stats.replica_count += 1;
             stats.verified_voter_count += usize::from(is_voter && group.replica.is_verified());
             stats.unverified_replica_count += usize::from(!group.replica.is_verified());
+            stats.stream_count += self.context.machines.get_header(group.id).stream_count;
             stats.leader_count += usize::from(group.replica.is_leader());
         }
         stats.subscription_count = self.context.subscriber_counts.get_total();

@@ -82,6 +82,7 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         |select: fn(&RouterStats) -> usize| stats.routers.iter().map(select).sum::<usize>() as u64;
     for (name, help, value) in [
         ("replicas", "Replicas on this node.", sum_shards(|s| s.replica_count as u64)),
+        ("streams", "Streams in those replicas.", sum_shards(|s| s.stream_count)),
         ("leaders", "Groups that this node leads.", sum_shards(|s| s.leader_count as u64)),
         (
             "unverified_replicas",

@@ -23,6 +23,7 @@ const INITIAL_RECEIPT_CAPACITY: usize = 32;
 /// A new run has capacity for this many appends of its first one's size, or for 1.5 times the stream's
 /// previous run, within [`MAX_SPARE_BYTES`].
 const INITIAL_APPEND_CAPACITY: usize = 4;
+/// The first run since a row was loaded has no spare capacity: most idle streams get a single append.
 const MAX_SPARE_BYTES: usize = 16 << 10;
 
 #[derive(Debug)]
@@ -150,7 +151,7 @@ impl GroupBuffers {
         let previous_length = previous_offset.map_or(0, |offset| (stream.tail_offset - offset) as usize);
         let capacity = (byte_count * INITIAL_APPEND_CAPACITY)
             .max(previous_length + previous_length / 2)
-            .min(if byte_count == 0 { 0 } else { byte_count + MAX_SPARE_BYTES });
+            .min(byte_count + if byte_count == 0 || previous_offset.is_none() { 0 } else { MAX_SPARE_BYTES });
         self.open_byte_count += size_of::<RunBuffer>() + name.as_str().len() + capacity;
         stream.last_buffer = self.open.runs.add_buffer(RunBuffer {
             previous: stream.last_buffer,
@@ -180,15 +181,15 @@ impl GroupBuffers {
 
     /// Starts a receipt buffer in `run` whose first receipt will be for `tuple`.
     pub fn start_receipts(&mut self, previous: BufferId, run: BufferId, tuple: &ProducerTuple) -> BufferId {
+        let capacity = if previous == 0 { 1 } else { INITIAL_RECEIPT_CAPACITY };
         let receipts = ReceiptRun {
             producer_id: tuple.id.clone(),
             epoch: tuple.epoch,
             first_sequence: tuple.sequence,
-            end_offsets: Vec::with_capacity(INITIAL_RECEIPT_CAPACITY),
+            end_offsets: Vec::with_capacity(capacity),
         };
-        self.open_byte_count += size_of::<ReceiptBuffer>()
-            + tuple.id.len()
-            + INITIAL_RECEIPT_CAPACITY * size_of::<StreamOffset>();
+        self.open_byte_count +=
+            size_of::<ReceiptBuffer>() + tuple.id.len() + capacity * size_of::<StreamOffset>();
         self.open.receipts.add_buffer(ReceiptBuffer { previous, run, receipts })
     }
 
