@@ -9,7 +9,7 @@ const SOCK_DIAG_BY_FAMILY: u16 = 20;
 /// The size of `nlmsghdr` and `inet_diag_req_v2`.
 const REQUEST_BYTES: u32 = 72;
 /// The position of `inet_diag_msg.idiag_inode` in a response.
-const INODE_INDEX: usize = 84;
+const INODE_OFFSET: usize = 84;
 
 /// Asks `sock_diag(7)` for one socket. Reading `/proc/net/tcp` costs time for every socket of the machine.
 pub fn find_socket_inode(local_port: u16, remote_port: u16) -> Option<u32> {
@@ -33,7 +33,7 @@ pub fn find_socket_inode(local_port: u16, remote_port: u16) -> Option<u32> {
     let mut response = [0; 512];
     recv(&socket, &mut response, RecvFlags::empty()).ok()?;
     let is_found = response[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
-    is_found.then(|| u32::from_ne_bytes(*response[INODE_INDEX..].first_chunk().expect("response is longer")))
+    is_found.then(|| u32::from_ne_bytes(*response[INODE_OFFSET..].first_chunk().expect("response is longer")))
 }
 
 pub fn has_socket(pid: u32, inode: u32) -> bool {

@@ -3,7 +3,7 @@
 use super::machine::{Key, KeySet, Machine, Manifest, Upload};
 use super::{TieringModel, Weakness};
 
-const NODE_COUNT: usize = 2;
+const REPLICA_COUNT: usize = 2;
 /// The two nodes are symmetric for reads, except that this one leads first.
 const READING_NODE: usize = 0;
 
@@ -39,7 +39,7 @@ enum Read {
 pub struct TieringState {
     term: u8,
     machine: Machine,
-    nodes: [Node; NODE_COUNT],
+    nodes: [Node; REPLICA_COUNT],
     /// In ascending order of key.
     uploads: Vec<Upload>,
     late_put_count: u8,
@@ -90,7 +90,7 @@ impl TieringState {
                 ApplyDeleteCompletion { key },
             ]);
         }
-        for node in 0..NODE_COUNT {
+        for node in 0..REPLICA_COUNT {
             actions.extend([Checkpoint { node }, Trim { node }]);
             if node <= usize::from(self.term) {
                 self.list_leader_actions(model, node, actions);
@@ -175,7 +175,7 @@ impl TieringState {
         end: u8,
         inputs: Option<Manifest>,
     ) {
-        let term = self.term - (self.term + node as u8) % NODE_COUNT as u8;
+        let term = self.term - (self.term + node as u8) % REPLICA_COUNT as u8;
         let previous_count = self.uploads.iter().filter(|upload| upload.key.get_term() == term).count() as u8;
         let attempt = if model.has_weakness(Weakness::ReuseKey) { 1 } else { previous_count + 1 };
         let key = Key::new(term, attempt);
@@ -310,7 +310,7 @@ impl TieringState {
         use TieringAction::*;
         let mut state =
             Self { proposed_orphans: KeySet::default(), delete_requests: KeySet::default(), ..self.clone() };
-        let node = usize::from(self.term) % NODE_COUNT;
+        let node = usize::from(self.term) % REPLICA_COUNT;
         for &Upload { key, .. } in self.uploads.iter().filter(|upload| upload.is_stored) {
             let sweep = [ApplyFence { key }, Checkpoint { node }, Sweep { node, key }, ApplyOrphan { key }];
             let deletion = [Checkpoint { node }, SendDelete { node, key }, LandDelete { key }];

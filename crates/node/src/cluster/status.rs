@@ -11,7 +11,7 @@ use crate::control::ControlRequest;
 
 /// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
 /// last reports, if there is a coordinator.
-const MAX_POLLED_NODE_COUNT: usize = 32;
+const MAX_POLLED_NODES: usize = 32;
 /// Most group IDs in one list.
 const MAX_LISTED_GROUP_COUNT: usize = 100;
 
@@ -134,7 +134,7 @@ impl Node {
             return ClusterStatus { node_id, ..ClusterStatus::default() };
         };
         let nodes: Vec<_> = self.get_map().iter_members().map(|(node, _)| node).collect();
-        let coordinator = self.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODE_COUNT);
+        let coordinator = self.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODES);
         if let Some(address) = coordinator.and_then(|node| self.addresses.find_address(node))
             && let Ok(Some(status)) = self.call_node(&address, &ControlRequest::GetCachedStatus).await
         {

@@ -12,7 +12,7 @@ use crate::cluster::Cluster;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_range};
 use crate::run_state::count_path;
 
-const MAX_EXTRA_NODE_COUNT: usize = 5;
+const MAX_EXTRA_MACHINES: usize = 5;
 const STATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Starts a random change every few seconds, until faults end.
@@ -60,8 +60,7 @@ async fn wait_for_state(cluster: &Cluster, node: NodeId, state: MemberState, tim
 
 fn add_nodes(cluster: &Rc<Cluster>) {
     for _ in 0..draw_range(1..=3) {
-        if cluster.list_machines().len() < usize::from(cluster.settings.replica_count) + MAX_EXTRA_NODE_COUNT
-        {
+        if cluster.list_machines().len() < usize::from(cluster.settings.replica_count) + MAX_EXTRA_MACHINES {
             count_path("node added");
             cluster.add_machine();
         }

@@ -18,7 +18,7 @@ use crate::signal::wait_until;
 use crate::workloads::{run_appender, run_producer, run_reader, run_tail_reader};
 
 const CLIENTS_PER_WORKLOAD: usize = 20;
-const ADDED_NODE_COUNT: u32 = 3;
+const ADDED_MACHINE_COUNT: u32 = 3;
 /// The coordinator talks to every node. Any other node talks to its replication peers, the coordinator,
 /// and the nodes that this small workload routes it to.
 const MAX_MEDIAN_IDLE_LINK_COUNT: usize = 12;
@@ -26,7 +26,7 @@ const MAX_MEDIAN_IDLE_LINK_COUNT: usize = 12;
 /// Ends with `node_count` machines having run.
 pub(super) async fn run_large_cluster(node_count: u32) {
     let mut settings = Settings {
-        node_count: node_count - ADDED_NODE_COUNT,
+        node_count: node_count - ADDED_MACHINE_COUNT,
         group_count: 3 * node_count + 72,
         max_worker_count: 1,
         stream_count: 400,
@@ -47,7 +47,7 @@ pub(super) async fn run_large_cluster(node_count: u32) {
         cluster.spawn_client(run_reader(client.clone()));
         cluster.spawn_client(run_tail_reader(client));
     }
-    (0..ADDED_NODE_COUNT).for_each(|_| drop(cluster.add_machine()));
+    (0..ADDED_MACHINE_COUNT).for_each(|_| drop(cluster.add_machine()));
     cluster.wait_for_processes("join", |process| process.is_serving()).await;
     lose_nodes(&cluster).await;
     cluster.verify_recovery().await;
