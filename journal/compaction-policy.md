@@ -2,7 +2,7 @@
 
 ## Problem
 
-At the design peak a group writes 39 KB/s and keeps 90 days. One object a minute is 130,000 manifest entries for each
+At the design peak of 400,000 appends/s, a group writes 39 KB/s and keeps 90 days. One object a minute is 130,000 manifest entries for each
 group, and spreads a conversation over many objects. Deleted conversations must leave objects that they share with
 hundreds of live ones. All of it has to fit $1,500 a month in requests and a few percent of a node's memory.
 

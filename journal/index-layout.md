@@ -66,7 +66,7 @@ One run of the kept version, in ns per append:
 | 40,000 | 1109 | 44 | 16 |
 | 400,000 | 1727 | 335 | 169 |
 
-**The target is missed at 40,000 streams: about 0.95 µs is not well under 1 µs.** An append does one hash lookup. It
+**The target, well under 1 µs, is missed at 40,000 streams: about 0.95 µs.** An append does one hash lookup. It
 allocates only when it starts or grows a buffer, which at 400,000 streams (two appends per checkpoint) is frequent.
 Cloning the command's `Bytes` for the tail event also allocates, if they were not shared before.
 

@@ -14,7 +14,7 @@ within a group. The core must also support restarts with an old or empty disk ([
 | raft-rs 0.7 | 3.6-5.8 µs | Measured below |
 | Own core | 0.5-1.1 µs | Measured below |
 
-The design named raft-rs. **The own core was chosen and written before it was measured**, on three arguments:
+The first plan was to use raft-rs. **The own core was chosen and written before it was measured**, on three arguments:
 
 - Cost per entry.
 - No per-group timers: raft-rs needs a tick for every group, while here one failure detector serves all groups.

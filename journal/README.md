@@ -1,0 +1,57 @@
+# Journal
+
+Each entry covers one design decision: the problem, the options with their measurements, and what failed. An entry
+describes the system at the time of its decision. The [manual](../README.md#documentation) describes it as it is.
+
+## Replication
+
+| Entry | Topic |
+|---|---|
+| [Raft core](raft-core.md) | Why the Raft core is not raft-rs, and its cost for each entry |
+| [Restart protocol](restart-protocol.md) | Voting after an old or empty disk; the model checks and the holes that were found |
+| [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
+| [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |
+| [Partial partitions](partial-partitions.md) | Relaying through a third node |
+| [Disk repair](disk-repair.md) | Repairing damaged files from peers |
+| [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
+
+## Local storage
+
+| Entry | Topic |
+|---|---|
+| [Write-ahead log](wal.md) | The cost of a group commit, and telling a torn write from damage |
+| [Checkpoints](checkpoints.md) | Moving all groups' bytes and rows out of memory and the WAL |
+| [Row store](row-store.md) | The choice of the embedded key-value store |
+| [Index layout](index-layout.md) | The rows of a stream, and the cost of applying an append |
+| [Segment format](segment-format.md) | Block size and compression of fragments and objects |
+
+## Object storage
+
+| Entry | Topic |
+|---|---|
+| [Tiering order](tiering-order.md) | The order of upload, commit, trim and deletion |
+| [Tiering model](tiering-model.md) | The exhaustive model of that order |
+| [Compaction policy](compaction-policy.md) | When to flush, merge and erase, and what it costs |
+| [Cold reads](cold-reads.md) | Caches, shared fetches and hedged GETs |
+
+## Requests
+
+| Entry | Topic |
+|---|---|
+| [HTTP gateway](http-gateway.md) | JSON message boundaries, shared SSE frames and timeouts |
+| [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
+| [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
+| [Forks](forks.md) | Forks across groups, listing and writer timeouts |
+| [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
+| [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
+
+## Testing and measurement
+
+| Entry | Topic |
+|---|---|
+| [Baseline](baseline.md) | The figures of the first complete version |
+| [Load generator](load-generator.md) | An HTTP client that costs less than the server |
+| [Object-store server](object-server.md) | The S3 server for development and fault tests |
+| [Simulator](simulator.md) | Its design, and which check catches which planted bug |
+| [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
+| [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
