@@ -7,6 +7,12 @@ use crate::group::{Context, Group};
 
 /// A follower lets its log grow to this size before it applies the entries.
 const FOLLOWER_BATCH_BYTES: usize = 16 << 10;
+/// How many entries after a row miss have their rows loaded with it.
+const PREFETCH_ENTRY_COUNT: u64 = 256;
+/// Prefetching stops while the shard has this many row loads pending.
+const MAX_PREFETCH_LOAD_COUNT: usize = 2048;
+/// Decoding a larger entry twice costs more than its row miss.
+const MAX_PREFETCH_ENTRY_BYTES: usize = 64 << 10;
 
 impl Group {
     /// Nobody waits for a follower's state, so it applies in batches, at the latest on the leader's
@@ -23,14 +29,36 @@ impl Group {
             return false;
         }
         for _ in 0..max_entry_count {
-            if self.applied_index == self.replica.get_commit_index()
-                || self.has_undecodable_entry
-                || self.apply_next_entry(context).is_err()
-            {
+            if self.applied_index == self.replica.get_commit_index() || self.has_undecodable_entry {
+                return false;
+            }
+            if self.apply_next_entry(context).is_err() {
+                self.prefetch_later_entries(context);
                 return false;
             }
         }
         self.applied_index < self.replica.get_commit_index()
+    }
+
+    /// Without this, a follower would wait for one row at a time. Proposals are prefetched when proposed.
+    fn prefetch_later_entries(&mut self, context: &mut Context) {
+        let log = self.replica.get_log();
+        let first_proposed_index = self.proposals.front().map_or(u64::MAX, |proposal| proposal.index);
+        let last_index = log.get_last().index.min(self.applied_index + PREFETCH_ENTRY_COUNT);
+        for index in self.prefetched_index.max(self.applied_index + 1) + 1..=last_index {
+            if index >= first_proposed_index
+                || context.machines.get_pending_load_count() >= MAX_PREFETCH_LOAD_COUNT
+            {
+                return;
+            }
+            self.prefetched_index = index;
+            if let Some(Payload::Command(encoded_record)) = log.get_entry(index).map(|entry| &entry.payload)
+                && encoded_record.len() <= MAX_PREFETCH_ENTRY_BYTES
+                && let Ok(record) = codec::decode::<LogRecord>(encoded_record)
+            {
+                context.machines.prefetch(self.id, &record.command);
+            }
+        }
     }
 
     fn apply_next_entry(&mut self, context: &mut Context) -> Result<(), RowMiss> {

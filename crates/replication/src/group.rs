@@ -118,6 +118,8 @@ pub(crate) struct Group {
     pub(crate) led_term: Option<Term>,
     /// In ascending order of log index.
     pub(crate) proposals: VecDeque<Proposal>,
+    /// The last entry whose rows were requested ahead of its application.
+    pub(crate) prefetched_index: LogIndex,
     pub(crate) parked_writes: Vec<ParkedWrite>,
     /// Size of `proposals` and `parked_writes`.
     pub(crate) pending_bytes: usize,
@@ -159,6 +161,7 @@ impl Group {
             wal_batch: 0,
             led_term: None,
             proposals: VecDeque::new(),
+            prefetched_index: 0,
             parked_writes: Vec::new(),
             pending_bytes: 0,
             reads: VecDeque::new(),

@@ -131,6 +131,10 @@ impl RowCache {
         self.byte_count
     }
 
+    pub fn get_pending_load_count(&self) -> usize {
+        self.pending_loads.len()
+    }
+
     /// Returns the entry with the key `tag + suffix`. If there is none, adds one and queues its load.
     #[inline]
     pub fn find_or_load(&mut self, owner: Owner, tag: u8, suffix: &[u8]) -> Slot {

@@ -123,6 +123,11 @@ impl StateMachines {
         self.cache.take_loads()
     }
 
+    /// Returns the number of loads that are queued or running.
+    pub fn get_pending_load_count(&self) -> usize {
+        self.cache.get_pending_load_count()
+    }
+
     /// Caches the `value` that `load` read. Ignores a load from before its group was closed or reopened.
     ///
     /// # Panics
