@@ -51,6 +51,11 @@ fn catch_up_from_snapshot_without_object_store(catch_up_window: &str) -> f64 {
     wait_until_leaders_balanced(&cluster);
     streams.iter().for_each(|stream| stream.assert_reads_from(2, 300));
     assert!(cluster.get_metric(2, INSTALLED_SNAPSHOTS) > 0.0);
+    // Node 2 also completes every quorum while the store is still down.
+    cluster.kill_node(0);
+    append_to_streams(&mut streams, 2, 300);
+    streams.iter().for_each(|stream| stream.assert_reads_from(1, 300));
+    cluster.restart_node(0);
     cluster.set_store_faults("{}");
     assert_last_node_caught_up(&mut cluster, &mut streams);
     cluster.get_metric(2, "tailwater_fetched_delta_snapshots_total")

@@ -1,0 +1,38 @@
+# Changes to fault tests
+
+A fault test that fails calls for a fix of the system. If the test itself is wrong, its replacement must be as strict. A
+model that wrote none of the changes below compared each with its predecessor and with the documented promise. The
+verdicts come from reading the code and the history, unless a row gives figures. Changes marked * were made before the
+test's first commit, so only the result could be checked.
+
+## Strictness was lost, and is restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `reject_oversized_requests` stopped half-closing its socket* | It hid a defect: the first HTTP server abandoned a request after a half-close. That was fixed later, but the test stayed | Each request is sent with and without a half-close |
+| The harness skips `/readyz` on a drained node | Correct, because a drained node is unready by design. But a run that ended with one never checked that node's recovery | The final check undrains it first, and it must become ready |
+| The snapshot catch-up test ends the store outage before its last step | Nothing showed that the caught-up node completes a quorum while the store is down | That step runs during the outage as well |
+
+## As strict as before
+
+| Change | Why |
+|---|---|
+| The `forks` scenario accepts an absent stream after the retention period | The test was wrong: about 9% of seeds draw a retention of 2 to 10 s. The period counts from the first request, which precedes the creation, and other seeds are unaffected. Bytes and pins are still checked |
+| The bound without a quorum went from 11 s to 20.1 s* | 11 s matched no setting or promise. The bound is the documented 20 s plus one 100 ms timer step, on simulated time, and is below the promised 30 s |
+| Invariants decode relayed messages | Stricter. A relayed message is checked once, as its origin's. Otherwise it would escape every Raft invariant |
+| Vote refusals are exempt from the rejoin invariant with one replica | A sole voter rejoins without a message, so the checker cannot see it. A refusal forms no quorum. Grants and append responses are still checked, as is everything with 3 or 5 replicas |
+| The simulated `fan-out` turns leader balancing off | The check, that no term changes, is unchanged, and a deliberate transfer is not the fault that it looks for. The harness's `fan-out` keeps balancing on and counts campaigns |
+| The harness reboots no machine while a lost voter is being removed | One dead voter plus one reboot stops a group by design, so the run demanded what is not promised. Other faults still hit removals, and the tests of `cluster recover` cover groups without a quorum |
+| The load generator has 10 s instead of 3 s for setup | Only setup is longer. The fault still comes 4 s into the same 8 s of load |
+| The swarm's lasting outage takes a damaged node first (seed 322) | That seed had two faulty replicas of three, which is outside the fault model. The outage still covers a whole minority, with the same 15 s limit. The price: a dead node beside another's undetected damage is not tested for availability |
+| A missing or truncated hot file no longer fails `open` | The product now repairs it. The test requires that the scrub reports the group, and that reads fail |
+| A rollback to a current copy of the disk requires no rejoin | Such a copy has lost nothing |
+| `serve_and_fail_over_without_metadata_group` stops 2 of 5 nodes instead of 3 of 6 | With the present placement the old test fails its own precondition, because no surviving group has to fail over. The metadata group still loses its quorum, and the assertions are the same |
+| The simulator's orphan check covers only the running cluster's prefix | A restore only reads the lost cluster's prefix |
+
+## Weaker, and not restored
+
+| Change | Consequence |
+|---|---|
+| The swarm pauses clients while nodes rejoin, if the log budget is below 8 MiB | It avoids a real, documented limit: a follower cannot catch up with a group that overwrites the whole log memory during a snapshot transfer. The `catch-up` scenario covers rejoining under load that is spread over groups |
+| The placement test allows 8 leaders of deviation for each worker, instead of 10% and at least 5 | Not a fault test. It is tighter above 80 leaders for each worker and looser below. The old bound fails on real imbalance: 8 of 32 leaders with 6 nodes of 16 workers, and 8 of 8 with 24 such nodes. The count for each node must still be exact |
