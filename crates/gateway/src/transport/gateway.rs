@@ -2,7 +2,6 @@
 
 use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -13,7 +12,7 @@ use tailwater_router::RouterHandle;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::unconstrained;
-use tokio::time::{Instant, Sleep};
+use tokio::time::Instant;
 
 use super::TICKS_PER_TIMEOUT;
 use super::backlog::Backlog;
@@ -25,6 +24,8 @@ use crate::service::dispatch::Dispatcher;
 use crate::service::fan_out::run_fan_out;
 use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
+/// Connections that a periodic check wakes in one cycle of the worker.
+const TICK_SLICE_COUNT: usize = 256;
 /// About 20 chat appends.
 const BUSY_READ_BYTES: usize = 8 << 10;
 /// How long input is discarded before a close, so that a TCP reset does not overtake the last response.
@@ -38,9 +39,10 @@ struct GatewayState {
     dispatcher: Rc<Dispatcher>,
     buffers: RefCell<SharedBuffers>,
     input_gate: InputGate,
-    /// The task of every open connection, to wake when draining begins.
+    /// The task of every open connection, to wake for periodic checks and when draining begins.
     connections: RefCell<Slab<Waker>>,
     is_draining: Cell<bool>,
+    tick_count: Cell<u32>,
 }
 
 impl Gateway {
@@ -51,13 +53,16 @@ impl Gateway {
         tokio::task::spawn_local(input_gate.clone().run_slices(router.clone()));
         let service = StreamService::new(router, config);
         let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
-        Self(Rc::new(GatewayState {
+        let gateway = Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog)),
             input_gate,
             connections: RefCell::default(),
             is_draining: Cell::new(false),
-        }))
+            tick_count: Cell::new(0),
+        }));
+        tokio::task::spawn_local(gateway.clone().run_ticks());
+        gateway
     }
 
     /// Returns the counters, which any thread may read.
@@ -105,12 +110,15 @@ impl Gateway {
             }
             let _registration =
                 Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-            let mut timer = pin!(tokio::time::sleep(self.get_tick_interval()));
-            let mut is_timer_registered = false;
-            let mut pass = InputPass::default();
-            let run_turn = |context: &mut Context<'_>| {
-                let idle_tick_limit = self.poll_tick(timer.as_mut(), &mut is_timer_registered, context);
-                self.run_turn(&mut connection, &mut pass, idle_tick_limit, context)
+            let (mut pass, mut seen_tick_count) = (InputPass::default(), self.0.tick_count.get());
+            let (gateway, served_connection) = (&self, &mut connection);
+            let run_turn = move |context: &mut Context<'_>| {
+                gateway.run_turn(
+                    served_connection,
+                    &mut pass,
+                    gateway.take_tick(&mut seen_tick_count),
+                    context,
+                )
             };
             match unconstrained(poll_fn(run_turn)).await {
                 Ok(()) => Box::pin(close_socket(&mut connection.socket, &[])).await,
@@ -144,24 +152,26 @@ impl Gateway {
         result
     }
 
-    /// Returns `idle_timeout` in checks if a periodic check is due. A task's waker does not change, so the
-    /// timer is polled only after it has been set.
-    fn poll_tick(
-        &self,
-        mut timer: Pin<&mut Sleep>,
-        is_timer_registered: &mut bool,
-        context: &mut Context<'_>,
-    ) -> Option<u32> {
-        let mut idle_tick_limit = None;
-        if !std::mem::replace(is_timer_registered, true) || timer.is_elapsed() {
-            while timer.as_mut().poll(context).is_ready() {
-                let interval = self.get_tick_interval();
-                timer.as_mut().reset(Instant::now() + interval);
-                idle_tick_limit =
-                    Some(self.get_service().config.idle_timeout.div_duration_f64(interval).ceil() as u32);
+    /// Starts each periodic check. One timer serves all connections, which keeps idle ones small.
+    async fn run_ticks(self) {
+        loop {
+            tokio::time::sleep(self.get_tick_interval()).await;
+            self.0.tick_count.set(self.0.tick_count.get().wrapping_add(1));
+            let key_count = self.0.connections.borrow().capacity();
+            for key in 0..key_count {
+                self.0.connections.borrow().get(key).into_iter().for_each(Waker::wake_by_ref);
+                if key % TICK_SLICE_COUNT == TICK_SLICE_COUNT - 1 {
+                    tokio::task::yield_now().await;
+                }
             }
         }
-        idle_tick_limit
+    }
+
+    /// Returns `idle_timeout` in checks, if a check has begun since `seen_tick_count`.
+    fn take_tick(&self, seen_tick_count: &mut u32) -> Option<u32> {
+        let is_due = std::mem::replace(seen_tick_count, self.0.tick_count.get()) != *seen_tick_count;
+        let idle_timeout = self.get_service().config.idle_timeout;
+        is_due.then(|| idle_timeout.div_duration_f64(self.get_tick_interval()).ceil() as u32)
     }
 
     fn get_tick_interval(&self) -> Duration {
