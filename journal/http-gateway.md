@@ -24,6 +24,9 @@ Both events carry `id:`. With an ID on the control event alone, a cut between th
 
 ## Timeouts
 
+This section and the next describe the first version, on hyper. [http-connections.md](http-connections.md) has its
+replacement, which keeps the periodic timer and the task for large reads.
+
 hyper's header timeout arms a timer for each request. Instead, each connection has one periodic timer that inspects
 flags set by the socket wrapper, at the price of a timeout that varies between 30 and 45 s. A body gets a timer only
 if it has not arrived with its head. An SSE response has one timer, which events do not reset, so heartbeats are also
