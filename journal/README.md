@@ -13,6 +13,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |
 | [Disk repair](disk-repair.md) | Repairing damaged files from peers |
+| [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |
 | [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
 
 ## Local storage
@@ -23,6 +24,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Checkpoints](checkpoints.md) | Moving all groups' bytes and rows out of memory and the WAL |
 | [Row store](row-store.md) | The choice of the embedded key-value store |
 | [Index layout](index-layout.md) | The rows of a stream, and the cost of applying an append |
+| [Memory budget](memory-budget.md) | Holding the resident size within `node.memory_budget` |
 | [Segment format](segment-format.md) | Block size and compression of fragments and objects |
 
 ## Object storage
@@ -39,6 +41,10 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | Entry | Topic |
 |---|---|
 | [HTTP gateway](http-gateway.md) | JSON message boundaries, shared SSE frames and timeouts |
+| [HTTP connections](http-connections.md) | Why client connections do not use hyper |
+| [Batch endpoint](batch-endpoint.md) | Appends to many streams in one request |
+| [Fan-out](fan-out.md) | Waking many readers without delaying other streams |
+| [Overload](overload.md) | When to refuse writes, and whose |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
@@ -55,3 +61,4 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Simulator](simulator.md) | Its design, and which check catches which planted bug |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
+| [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
