@@ -1,0 +1,164 @@
+#!/usr/bin/env bash
+# Usage: scripts/benchmark.sh [SCENARIO...]
+#
+# Runs each scenario on a new three-node cluster and prints its figures; see docs/performance.md.
+# Needs 24 CPUs, jq and taskset. Exits non-zero if a scenario fails verification or is overloaded.
+#
+#   BENCHMARK_PROGRAM    the tailwater executable of the servers, instead of a release build
+#   BENCHMARK_GENERATOR  the tailwater executable of the load generator (default: the same)
+#   BENCHMARK_PORT       the first of ten free loopback ports (default 15437)
+#   TMPDIR               the parent of the data directories; it must be on a disk for fsync to count
+set -euo pipefail
+
+readonly default_scenarios=(
+  idle chat-2000 chat-30000 chat-60000 chat-80000 chat-100000 http1-30000 appends-110000
+  batches-150000 batches-250000 resume-60000 viral-20000 kill-30000
+)
+readonly port=${BENCHMARK_PORT:-15437}
+readonly endpoints=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
+# The nodes are pinned to CPUs 0-5, or to 0-11 in the viral scenario.
+readonly object_store_cpus=12-15 generator_cpus=16-23
+readonly warmup_seconds=6 idle_seconds=4
+
+# shellcheck disable=SC2016 # The variables are jq's.
+readonly jq_functions='
+  def format_ms: if . < 100 then (. * 10 | round) / 10 else round end;
+  def format_latency: "p50 \(.p50_ms | format_ms) p99 \(.p99_ms | format_ms) p99.9 \(.p999_ms | format_ms) ms";
+  def get_rate: .duration_seconds as $seconds
+    | [.timeline[.warmup_seconds:.warmup_seconds + $seconds][].acknowledgement.count] | add / $seconds | round;
+  def get_verdict:
+    if .violation_count > 0 then "VIOLATIONS \(.violation_count)"
+    elif .failed_write_count > 0 then "UNACKNOWLEDGED \(.failed_write_count)"
+    else "verified" end;
+  def format_outcome: "\([.errors[]] | add // 0) retries, \(get_verdict)";
+  def format_main: (.main | if .delivery.count > 0 then .delivery else .acknowledgement end) as $latency
+    | "\(get_rate)/s \($latency | format_latency), \(format_outcome)";'
+
+program=${BENCHMARK_PROGRAM:-}
+if [[ -z $program ]]; then
+  cd "$(dirname "$0")/.."
+  cargo build --release --locked --package tailwater
+  program=${CARGO_TARGET_DIR:-target}/release/tailwater
+fi
+readonly generator=${BENCHMARK_GENERATOR:-$program}
+
+directory=$(mktemp -d)
+exit_code=0
+
+stop_cluster() {
+  local pid
+  # SIGKILL skips the leadership transfers of a graceful shutdown; the data is discarded anyway.
+  for pid in "${node_pids[@]}"; do kill -9 "$pid" 2>/dev/null || true; done
+  node_pids=()
+  for pid in $(jobs -p); do kill "$pid" 2>/dev/null || true; done
+  wait
+  rm -rf "${directory:?}"/*
+}
+node_pids=()
+trap 'stop_cluster; rmdir "$directory"' EXIT
+
+# start_cluster CPUS_PER_NODE
+start_cluster() {
+  taskset -c "$object_store_cpus" "$program" dev --port "$port" --data-dir "$directory/cluster" \
+    --cpus-per-node "$1" >"$directory/dev.log" 2>&1 &
+  local dev_pid=$!
+  until [[ -f $directory/cluster/cluster.json ]]; do
+    if ! kill -0 "$dev_pid" 2>/dev/null; then
+      cat "$directory/dev.log" >&2
+      exit 1
+    fi
+    sleep 0.1
+  done
+  mapfile -t node_pids < <(jq '.nodes[].pid' "$directory/cluster/cluster.json")
+}
+
+# generate_load REPORT_NAME DURATION [OPTION...]
+generate_load() {
+  taskset -c "$generator_cpus" "$generator" bench --endpoint "$endpoints" --threads 4 --drain-timeout 3s \
+    --warmup "${warmup_seconds}s" --duration "$2" --json "$directory/$1.json" "${@:3}" >"$directory/$1.log" 2>&1
+}
+
+# print_report REPORT_NAME JQ_FILTER
+print_report() {
+  if [[ -f $directory/$1.json ]]; then
+    jq --raw-output "$jq_functions $2" "$directory/$1.json"
+  else
+    tail -n 1 "$directory/$1.log"
+  fi
+}
+
+# Prints the CPU time of all nodes, in clock ticks.
+get_cpu_ticks() {
+  local pid
+  for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{ ticks += $14 + $15 } END { print ticks }'
+}
+
+measure_idle() {
+  local start_ticks pid
+  sleep "$warmup_seconds"
+  start_ticks=$(get_cpu_ticks)
+  sleep "$idle_seconds"
+  awk -v ticks=$(($(get_cpu_ticks) - start_ticks)) -v core_ticks=$(($(getconf CLK_TCK) * idle_seconds)) \
+    'BEGIN { printf "%.3f cores per node, RSS in MiB:", ticks / core_ticks / 3 }'
+  for pid in "${node_pids[@]}"; do awk '/^VmRSS/ { printf " %d", $2 / 1024 }' "/proc/$pid/status"; done
+  echo
+}
+
+# measure_load RATE [OPTION...]
+measure_load() {
+  generate_load main 10s --rate "$@" || exit_code=1
+  print_report main format_main
+}
+
+# measure_resume RATE
+measure_resume() {
+  generate_load main 4s --rate "$1" --resume-at "$((warmup_seconds + 1))s" || exit_code=1
+  print_report main 'format_main + "; \(.main.resume.count) resumes \(.main.resume | format_latency)"'
+}
+
+# measure_viral CHAT_RATE
+measure_viral() {
+  generate_load viral 10s --rate 0 --viral-readers 50000 --viral-blocked-ratio 0.01 --viral-late-ratio 0.1 &
+  local generator_pid=$!
+  measure_load "$1"
+  wait "$generator_pid" || exit_code=1
+  print_report viral '"  viral stream: \(.viral.delivery | format_latency), \(format_outcome)"'
+}
+
+# measure_kill RATE
+measure_kill() {
+  generate_load main 7s --rate "$1" &
+  local generator_pid=$!
+  sleep "$((warmup_seconds + 2)).3"
+  kill -9 "${node_pids[2]}"
+  unset 'node_pids[2]'
+  wait "$generator_pid" || exit_code=1
+  print_report main 'format_main, "  longest write pause \(.main.longest_write_pause_ms | round) ms;"
+    + " p99 by second: \([.timeline[:.warmup_seconds + .duration_seconds][].delivery.p99_ms | format_ms] | join(" "))"'
+}
+
+# run_scenario KIND-RATE
+run_scenario() {
+  local kind=${1%-*} rate=${1##*-}
+  if [[ $kind == viral ]]; then start_cluster 4; else start_cluster 2; fi
+  printf '%s: ' "$1"
+  case $kind in
+    idle) measure_idle ;;
+    chat) measure_load "$rate" ;;
+    http1) measure_load "$rate" --http 1.1 ;;
+    appends) measure_load "$rate" --readers none ;;
+    batches) measure_load "$rate" --readers none --batch-interval 2ms ;;
+    resume) measure_resume "$rate" ;;
+    viral) measure_viral "$rate" ;;
+    kill) measure_kill "$rate" ;;
+    *)
+      echo "unknown scenario; expected one of these, at any rate: ${default_scenarios[*]}" >&2
+      exit 2
+      ;;
+  esac
+  stop_cluster
+}
+
+(($# > 0)) || set -- "${default_scenarios[@]}"
+for scenario in "$@"; do run_scenario "$scenario"; done
+exit "$exit_code"
