@@ -55,6 +55,10 @@ pub struct FileSets {
     pub spare: Vec<FileName>,
     /// Files that are retired or may hold evidence of damage. They stay untouched until a new frame is durable.
     pub quarantined: Vec<FileName>,
+    /// Files that are removed by the next maintenance call, even before a new frame is durable.
+    pub obsolete: Vec<FileName>,
+    /// Files with lower numbers are removed instead of recycled.
+    pub first_reusable_number: u64,
     pub next_number: u64,
 }
 
@@ -62,8 +66,6 @@ pub struct FileSets {
 struct PoolState {
     files: FileSets,
     release_sequence: u64,
-    /// Files with lower numbers are removed instead of recycled.
-    first_reusable_number: u64,
     has_committed: bool,
     /// Files acquired by the writer since the last maintenance call.
     acquired_count: usize,
@@ -73,17 +75,17 @@ struct PoolState {
 
 impl PoolState {
     fn release_files(&mut self) {
-        let FileSets { live, spare, quarantined, .. } = &mut self.files;
+        let FileSets { live, spare, quarantined, first_reusable_number, .. } = &mut self.files;
         while live.len() > 1
             && let Some((name, _)) =
                 live.pop_front_if(|(_, last_sequence)| *last_sequence < self.release_sequence)
         {
-            if name.number < self.first_reusable_number { &mut *quarantined } else { &mut *spare }.push(name);
+            if name.number < *first_reusable_number { &mut *quarantined } else { &mut *spare }.push(name);
         }
     }
 
     fn take_removable_files(&mut self) -> Vec<FileName> {
-        let mut removable = Vec::new();
+        let mut removable = std::mem::take(&mut self.files.obsolete);
         if self.has_committed {
             removable.append(&mut self.files.quarantined);
         }
@@ -151,7 +153,7 @@ impl FilePool {
     /// Marks every existing file for removal once it is released.
     pub fn retire_files(&self) {
         let state = &mut *self.state.lock();
-        state.first_reusable_number = state.files.next_number;
+        state.files.first_reusable_number = state.files.next_number;
         state.files.quarantined.append(&mut state.files.spare);
     }
 

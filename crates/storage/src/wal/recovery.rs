@@ -138,12 +138,17 @@ fn assign_file_roles(names: &[FileName], scan: &Scan, chain: &[StoredFrame], tru
     for &name in names {
         files.next_number = files.next_number.max(name.number + 1);
         if files.live.iter().any(|(live_name, _)| *live_name == name) {
+            // In a spare file, the damage would look like the loss of the log's next frame.
+            if scan.damaged_files.contains(&name) {
+                files.first_reusable_number = files.first_reusable_number.max(name.number + 1);
+            }
             continue;
         }
-        if trust == Trust::Lost || scan.damaged_files.contains(&name) {
-            files.quarantined.push(name);
-        } else {
-            files.spare.push(name);
+        match (trust, scan.damaged_files.contains(&name)) {
+            // The marker proves that the damage is outside the log. A recovery without the marker could not.
+            (Trust::Verified, true) => files.obsolete.push(name),
+            (Trust::Lost, _) | (Trust::Unverified, true) => files.quarantined.push(name),
+            (Trust::Verified | Trust::Unverified, false) => files.spare.push(name),
         }
     }
     files

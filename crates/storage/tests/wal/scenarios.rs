@@ -214,3 +214,38 @@ fn retain_evidence_of_damage_when_the_first_new_commit_is_torn() {
         assert!(run.recovery.trust == Trust::Lost || run.replayed.len() == 2, "seed {seed}");
     }
 }
+
+#[test]
+fn remove_a_damaged_spare_file_when_the_marker_verifies_the_log() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    let batch = run.commit_batch(b"acknowledged");
+    run.queue.maintain_files().unwrap();
+    machine.disk.flip_bit(machine.list_paths().last().unwrap(), 1000).unwrap();
+    assert_eq!(machine.start_run().recovery.trust, Trust::Verified);
+
+    machine.lose_power(0);
+    let run = machine.start_run();
+    assert_eq!((run.recovery.trust, run.replayed), (Trust::Unverified, vec![batch]));
+}
+
+#[test]
+fn never_recycle_a_file_with_a_damaged_checkpointed_frame() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.commit_batch(b"checkpointed");
+    let (sequence, _) = run.commit_batch(b"replayed");
+    machine.write_checkpoint(&run, sequence);
+    let damaged_path = machine.list_paths().remove(0);
+    machine.disk.flip_bit(&damaged_path, 1000).unwrap();
+
+    let mut run = machine.start_run();
+    assert_eq!(run.recovery.trust, Trust::Verified);
+    let (sequence, _) = run.commit_batch(b"in the next file");
+    machine.write_checkpoint(&run, sequence);
+    run.queue.maintain_files().unwrap();
+    assert!(!machine.list_paths().contains(&damaged_path));
+
+    machine.lose_power(0);
+    assert_eq!(machine.start_run().recovery.trust, Trust::Unverified);
+}
