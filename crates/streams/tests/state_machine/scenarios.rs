@@ -271,3 +271,31 @@ fn keep_soft_deleted_bytes_while_fork_copies() {
         assert_eq!(matches!(replica.read_page(&request), ReadPlan::Ready(Ok(_))), is_readable);
     }
 }
+
+#[test]
+fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
+    let mut replica = Replica::new(0);
+    let begin = BeginFork {
+        source: Incarnation { name: parse_name("a"), stream_id: StreamId(99) },
+        lineage: Lineage::EMPTY,
+        range: 0..1,
+        is_offset_explicit: true,
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        is_closed: false,
+        writer_timeout_seconds: None,
+        copy_timeout_seconds: 30,
+        may_create: true,
+    };
+    replica.time.spread_ms = 1 << 38;
+    let begin = build_command("b", None, Operation::Fork(Box::new(ForkStep::Begin(begin))));
+    let ApplyResult::Outcome(Outcome::Fork(ForkOutcome::Copying { fork_id, .. })) =
+        replica.execute_command(begin)
+    else {
+        panic!("the copy did not begin")
+    };
+    replica.time = QuorumTime { earliest: replica.time.earliest + 30_000, spread_ms: 0 };
+    replica.execute_command(build_command("b", None, Operation::CheckTimer));
+    let abort = build_command("b", None, Operation::Fork(Box::new(ForkStep::Abort(fork_id))));
+    assert_eq!(replica.execute_command(abort), ApplyResult::Outcome(Outcome::Rejected(Rejection::NotFound)));
+}
