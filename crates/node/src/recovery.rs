@@ -124,9 +124,6 @@ impl Node {
         replay_result?;
 
         let trust = self.decide_trust(identity, &outcome);
-        if trust != Trust::Verified {
-            *self.cluster.rejoin_progress.lock() = RejoinProgress::AwaitingCoordinator;
-        }
         let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
         tracing::info!(
             ?trust,
@@ -140,7 +137,13 @@ impl Node {
             recovery.replay_batch(queue.submit(&batch), &batch)?;
             writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?;
         }
-        Ok((recovery.finish().collect(), queue, writer, trust))
+        let groups: Vec<_> = recovery.finish().collect();
+        // A restart during a rejoin finds a verified WAL, but the cached map may still be outdated.
+        let may_be_rejoining = !outcome.is_new && !groups.iter().any(RecoveredGroup::is_verified);
+        if trust != Trust::Verified || may_be_rejoining {
+            *self.cluster.rejoin_progress.lock() = RejoinProgress::AwaitingCoordinator;
+        }
+        Ok((groups, queue, writer, trust))
     }
 
     fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery) -> Trust {

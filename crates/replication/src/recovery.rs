@@ -138,6 +138,11 @@ impl Recovery {
 }
 
 impl RecoveredGroup {
+    /// Returns whether the replica counts toward a quorum.
+    pub fn is_verified(&self) -> bool {
+        self.state.replica.hard_state.trust == Trust::Verified
+    }
+
     pub(crate) fn create_empty(group: GroupId) -> Self {
         let state = RaftState { wal_sequence: 0, replica: SavedReplica::create_empty() };
         Self { group, state, header: None, is_changed: false }
