@@ -41,6 +41,13 @@ impl Dispatcher {
             tracing::warn!(node = %source, "dropped a malformed message");
             return self.report_link_reset(source);
         }
+        if let Message::Push { workers, group, stream_id, .. } = message {
+            // These workers existed only in an earlier run, so no router would end their subscriptions.
+            for worker in WorkerSet(workers.0 & !self.get_all_workers().0).iter() {
+                let unsubscribe = Message::Unsubscribe { group, worker, stream_id };
+                self.add_event(self.own_worker, Event::Send(source, unsubscribe), 0);
+            }
+        }
         let mut workers = self.select_workers(&message).iter();
         let Some(first_worker) = workers.next() else { return };
         for worker in workers {

@@ -59,6 +59,8 @@ pub(crate) struct Context {
     pub(crate) encode_buffer: Vec<u8>,
     pub(crate) is_checkpoint_requested: bool,
     pub(crate) stored_read_bytes: usize,
+    /// Link resets since the start, of all nodes.
+    pub(crate) link_reset_count: u64,
     /// Leadership transfers toward the preferred leader that may still start in this tick.
     pub(crate) transfer_allowance: usize,
     pub(crate) stats: ShardStats,

@@ -9,6 +9,7 @@ use tailwater_types::{GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
 use crate::config::{DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, NODE_HEARTBEAT_INTERVAL};
+use crate::group::Context;
 use crate::peers::get_local_time;
 use crate::target::Target;
 
@@ -52,6 +53,8 @@ impl RowLoadProgress {
 pub(crate) struct Liveness {
     pub(crate) row_loads: RowLoadProgress,
     last_tick_at: Duration,
+    /// The wall clock at `last_tick_at`. Absent before the first tick.
+    wall_time: Option<UnixMillis>,
     next_heartbeat_at: Duration,
     next_subscriber_check_at: Duration,
     /// The other members and the leaders of all groups.
@@ -70,6 +73,7 @@ impl Liveness {
         Self {
             row_loads: RowLoadProgress::default(),
             last_tick_at: now,
+            wall_time: None,
             next_heartbeat_at: now,
             next_subscriber_check_at: now,
             replication_peers: BTreeSet::new(),
@@ -81,10 +85,27 @@ impl Liveness {
     }
 }
 
+impl Context {
+    fn build_heartbeat(&self, wall_time: UnixMillis) -> Heartbeat {
+        Heartbeat {
+            run_id: self.config.run_id,
+            worker: self.config.worker,
+            worker_count: self.config.worker_count as u8,
+            wall_time,
+            is_disk_stalled: self.is_disk_stalled,
+            is_full: self.condition.is_full,
+            declines_leadership: self.condition.declines_leadership,
+            is_receiving: true,
+            needs_clock: self.time.is_none(),
+        }
+    }
+}
+
 impl Shard {
     /// Advances the timers. Call it every [`crate::TICK_INTERVAL`].
     pub fn tick(&mut self, now: Duration, wall_time: UnixMillis) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.liveness.last_tick_at, now));
+        self.liveness.wall_time = Some(wall_time);
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
         let wait_starts = [self.wal.get_oldest_submit_time(), self.liveness.row_loads.get_wait_start()];
@@ -121,6 +142,7 @@ impl Shard {
     /// Reports that messages from `node` may have been lost, as when its connection closes.
     pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
         self.context.now = now;
+        self.context.link_reset_count += 1;
         self.context.peers.mark_down(node);
         self.handle_node_failure(node);
         self.drop_subscriber(node);
@@ -130,6 +152,15 @@ impl Shard {
         if self.context.peers.note_heartbeat(from, heartbeat, self.context.now) {
             self.handle_node_failure(from);
             self.handle_node_recovery(from);
+        }
+        // The sender cannot campaign without a second clock, and may be the only replica whose log has
+        // the membership that added it.
+        if heartbeat.needs_clock
+            && !self.liveness.replication_peers.contains(&from)
+            && let Some(wall_time) = self.liveness.wall_time
+        {
+            let reply = Heartbeat { needs_clock: false, ..self.context.build_heartbeat(wall_time) };
+            self.context.messages.push((from, Message::Heartbeat(reply)));
         }
     }
 
@@ -168,16 +199,7 @@ impl Shard {
             }
             liveness.replication_peers.remove(&context.config.node_id);
         }
-        let heartbeat = Heartbeat {
-            run_id: context.config.run_id,
-            worker: context.config.worker,
-            worker_count: context.config.worker_count as u8,
-            wall_time,
-            is_disk_stalled: context.is_disk_stalled,
-            is_full: context.condition.is_full,
-            declines_leadership: context.condition.declines_leadership,
-            is_receiving: true,
-        };
+        let heartbeat = context.build_heartbeat(wall_time);
         for &node in &liveness.replication_peers {
             let is_receiving = context.peers.is_up(node);
             context.messages.push((node, Message::Heartbeat(Heartbeat { is_receiving, ..heartbeat })));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
 use tailwater_types::{
-    Bytes, LogIndex, Message, ReadPage, ReadRequest, Refusal, Reply, StreamId, TailEvent, WorkerSet,
+    Bytes, GroupId, LogIndex, Message, ReadPage, ReadRequest, Refusal, Reply, StreamId, TailEvent, WorkerSet,
 };
 
 use crate::group::{Context, Group, Requester};
@@ -28,6 +28,8 @@ pub(crate) struct PendingRead {
     /// The index that must be applied.
     index: LogIndex,
     replan_count: u32,
+    /// The value of [`Context::link_reset_count`] when the read arrived.
+    link_reset_count: u64,
     pub(crate) not_before: Duration,
 }
 
@@ -40,6 +42,14 @@ impl Context {
         }
         is_admitted
     }
+
+    /// Sends an empty push. A router that does not know the subscription answers it by unsubscribing.
+    fn probe_subscription(&mut self, requester: Requester, group: GroupId, stream_id: StreamId) {
+        let mut workers = WorkerSet::default();
+        workers.insert(requester.worker);
+        let event = TailEvent::Appended { offset: 0, data: Bytes::new(), close_reason: None };
+        self.messages.push((requester.node, Message::Push { workers, group, stream_id, event }));
+    }
 }
 
 impl Group {
@@ -50,6 +60,7 @@ impl Group {
             round: 0,
             index: 0,
             replan_count: 0,
+            link_reset_count: context.link_reset_count,
             not_before: Duration::ZERO,
         };
         self.queue_read(read, context);
@@ -123,6 +134,10 @@ impl Group {
     fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
         if read.request.subscribes {
             self.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
+            // The requester may have restarted while the read waited, and then ignores the reply.
+            if read.link_reset_count != context.link_reset_count {
+                context.probe_subscription(read.requester, self.id, stream_id);
+            }
         }
     }
 
@@ -141,11 +156,8 @@ impl Shard {
         let context = &mut self.context;
         context.stored_read_bytes -= reserved_bytes;
         if result.is_err() && read.request.subscribes {
-            // The router may never learn of its subscription. It answers an unexpected push by unsubscribing.
-            let mut workers = WorkerSet::default();
-            workers.insert(read.requester.worker);
-            let event = TailEvent::Appended { offset: 0, data: Bytes::new(), close_reason: None };
-            context.messages.push((read.requester.node, Message::Push { workers, group, stream_id, event }));
+            // The router may never learn of its subscription.
+            context.probe_subscription(read.requester, group, stream_id);
         }
         let reply = match (result, self.groups.get_ready(group)) {
             (Ok(page), _) => {

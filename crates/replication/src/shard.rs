@@ -87,6 +87,7 @@ impl Shard {
                 encode_buffer: Vec::new(),
                 is_checkpoint_requested: false,
                 stored_read_bytes: 0,
+                link_reset_count: 0,
                 transfer_allowance: 0,
                 stats: Default::default(),
                 config,

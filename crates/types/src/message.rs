@@ -83,6 +83,8 @@ pub struct Heartbeat {
     pub declines_leadership: bool,
     /// Whether the sender gets the receiver's messages. It does not during a one-way partition.
     pub is_receiving: bool,
+    /// Whether the sender knows no other clock, so that a receiver that shares no group with it must reply.
+    pub needs_clock: bool,
 }
 
 /// A message between workers.
