@@ -20,8 +20,32 @@ checks that faults must *end* in recovery, and that a majority must stay availab
 Found by reading the shard, not by a seed: after a process pause, requests were stamped with the time of the last tick, so
 a TTL could start early by the length of the pause. The upper time bound now grows with the age of its estimate.
 
+## A run of 100,000 swarm seeds
+
+Twenty seeds failed on commit 49ba7d4. All were stalls or leaks. The count is in parentheses.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 11 | A group never had a leader again after a move (2). | The only replica that could win was the newly added voter, and it had restarted. The other voters' logs lacked its membership entry, so nobody sent it heartbeats. Without a second clock it never campaigned. | A heartbeat says whether its sender needs a clock, and a node that shares no group with the sender replies. |
+| 12 | A majority was known to have lost data, so no election could succeed (4). | A node found a damaged WAL file, proved that no needed frame was affected, and kept the file. After a later power loss, without the marker, the same damage looked like a lost frame. By then another node had lost its disk. | Recovery removes a damaged file outside a verified chain at once. A damaged file inside the chain is removed instead of recycled. |
+| 13 | Two of three voters lost their data (1). | A rolled-back node restarted during its rejoin. Its WAL was now verified and its cached map was outdated, so it reported ready without its replica. The simulator, like an operator, then damaged the next node. | A restarted node without a verified replica is not ready until the coordinator has confirmed its map. |
+| 14 | A leader kept a subscription that no router knew of (4). | A subscribing read waited for its quorum round while the requester restarted. The link reset found no subscription to drop, and the new process ignored the reply. | A read that waited through a link reset is followed by an empty push. |
+| 15 | The same, in two of those seeds, after fix 14. | The requester had restarted with fewer workers, and the push to a missing worker was dropped. | The dispatcher unsubscribes for missing workers. Dropping a node's subscriptions when its heartbeat shows a restart fixed only one seed: a subscriber need not send heartbeats. |
+| 16 | An abandoned fork kept its name and its source's pin (8). | The copy's timeout started at the upper time bound. With only two clocks known, one wrong clock put that bound hours or years ahead. | The timeout starts at the lower bound. A wrong clock can now abort a copy early, which is safe. |
+
+A fix changes a seed's run, so a passing seed alone proves little. Fix 11 was therefore also replayed with its reply
+disabled until the faults had ended; both seeds kept their fault schedule and passed. Fixes 12 and 16 have unit tests.
+
 ## What is not fixed
 
+- **One seed of the 100,000 still fails:** erasure had not finished two minutes after the faults. It progressed
+  throughout, at about three objects a second with a store delay of up to 435 ms, because a group rewrites one object at a
+  time and the seed's compaction budget was 281 bytes. Nothing leaked, and the check is unchanged.
+- **Bug 12 has a remainder,** by reasoning: a power loss before the damaged file is removed still gives `Lost`.
+- **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with some replicas
+  verified trusts its cached map.
+- **Bug 16 has a remainder,** by reasoning: the writer timeout and the grace of a soft-deleted stream must not fire early,
+  so they still start at the upper bound, and a wrong clock can delay them.
 - **Bug 3 has a limit.** If one group's own appends during a snapshot transfer exceed about three quarters of the shard's log
   memory, its follower is overtaken again and again until the load drops. Only refusing appends, or keeping the log on
   disk, would prevent that, and a slow follower must not stop a leader. The swarm therefore pauses its clients while it
