@@ -17,6 +17,8 @@ use crate::transition::Transition;
 /// A soft-deleted stream keeps its bytes this long after the deletion or the last read of a copy in progress.
 /// Complete forks have their own bytes.
 const SOFT_DELETE_GRACE_SECONDS: u32 = 30;
+/// A timer that starts further in the future than this may have been started by a wrong clock.
+const MAX_CLOCK_SPREAD_MS: u64 = 10_000;
 
 /// Where a fork came from.
 #[derive(Debug, Serialize, Deserialize)]
@@ -136,6 +138,12 @@ impl Transition<'_> {
     /// Acts if the deadline has passed on every clock that the entry's time covers.
     fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
         let stream = row.as_mut().expect("the stream exists");
+        // Every upper bound is after the last append, so the correction cannot make the timer fire early.
+        let latest_time = self.time.get_latest();
+        if stream.lifecycle.last_append_time > latest_time.saturating_add(MAX_CLOCK_SPREAD_MS) {
+            stream.lifecycle.last_append_time = latest_time;
+            self.is_row_changed = true;
+        }
         let is_due = stream.get_timer_deadline().is_some_and(|deadline| deadline <= self.time.earliest);
         match stream.get_visibility() {
             _ if !is_due => {}
@@ -161,10 +169,13 @@ impl Transition<'_> {
         Outcome::TimerChecked
     }
 
-    /// Brings the timer index row of `stream` up to date.
+    /// Brings the timer index row of `stream` up to date. A timer that starts far in the future is indexed
+    /// before its deadline, so that a check can correct it.
     pub fn update_timer(&mut self, stream: &mut StreamRow) {
-        let deadline = stream.get_timer_deadline();
-        self.set_timer(stream, deadline);
+        let max_start_time = self.time.earliest.saturating_add(MAX_CLOCK_SPREAD_MS);
+        let excess_ms = stream.lifecycle.last_append_time.saturating_sub(max_start_time);
+        let check_time = stream.get_timer_deadline().map(|deadline| deadline - excess_ms);
+        self.set_timer(stream, check_time);
     }
 
     pub fn set_timer(&mut self, stream: &mut StreamRow, time: Option<UnixMillis>) {

@@ -148,11 +148,7 @@ impl Transition<'_> {
 
     /// Also restarts the timer. A cluster that is rebuilt from objects omits the hidden stream.
     fn store_hidden_bytes(&mut self, stream: &mut StreamRow, data: &[u8]) {
-        // One wrong clock can put the upper bound years ahead. Aborting a copy early is safe, whereas a
-        // copy that is never aborted keeps its name and its source's pin.
-        let is_copying = stream.get_visibility() == Visibility::Copying;
-        let time = if is_copying { self.time.earliest } else { self.time.get_latest() };
-        stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(time);
+        stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
         self.record_change(stream, data).is_deleted = true;
     }
 

@@ -294,8 +294,12 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
     else {
         panic!("the copy did not begin")
     };
-    replica.time = QuorumTime { earliest: replica.time.earliest + 30_000, spread_ms: 0 };
-    replica.execute_command(build_command("b", None, Operation::CheckTimer));
-    let abort = build_command("b", None, Operation::Fork(Box::new(ForkStep::Abort(fork_id))));
-    assert_eq!(replica.execute_command(abort), ApplyResult::Outcome(Outcome::Rejected(Rejection::NotFound)));
+    for (delay_ms, is_aborted) in [(40_000, false), (29_999, false), (1, true)] {
+        replica.time = QuorumTime { earliest: replica.time.earliest + delay_ms, spread_ms: 0 };
+        replica.execute_command(build_command("b", None, Operation::CheckTimer));
+        // An incomplete fork only reports its progress.
+        let complete = ForkStep::Complete { fork_id, data: Bytes::new(), close: None };
+        let result = replica.execute_command(build_command("b", None, Operation::Fork(Box::new(complete))));
+        assert_eq!(result == ApplyResult::Outcome(Outcome::Rejected(Rejection::NotFound)), is_aborted);
+    }
 }
