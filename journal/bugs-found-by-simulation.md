@@ -31,7 +31,7 @@ Twenty seeds failed on commit 49ba7d4. All were stalls or leaks. The count is in
 | 13 | Two of three voters lost their data (1). | A rolled-back node restarted during its rejoin. Its WAL was now verified and its cached map was outdated, so it reported ready without its replica. The simulator, like an operator, then damaged the next node. | A restarted node without a verified replica is not ready until the coordinator has confirmed its map. |
 | 14 | A leader kept a subscription that no router knew of (4). | A subscribing read waited for its quorum round while the requester restarted. The link reset found no subscription to drop, and the new process ignored the reply. | A read that waited through a link reset is followed by an empty push. |
 | 15 | The same, in two of those seeds, after fix 14. | The requester had restarted with fewer workers, and the push to a missing worker was dropped. | The dispatcher unsubscribes for missing workers. Dropping a node's subscriptions when its heartbeat shows a restart fixed only one seed: a subscriber need not send heartbeats. |
-| 16 | An abandoned fork kept its name and its source's pin (8). | The copy's timeout started at the upper time bound. With only two clocks known, one wrong clock put that bound hours or years ahead. | The timeout starts at the lower bound. A wrong clock can now abort a copy early, which is safe. |
+| 16 | An abandoned fork kept its name and its source's pin (8). | The copy's timeout started at the upper time bound. With only two clocks known, one wrong clock put that bound hours or years ahead. | A timer that starts over 10 s ahead is indexed early, and its check restarts it at the current upper bound. Starting copies at the lower bound fixed these seeds too, but a `forks` seed then showed the same fault in the writer timeout, which must never fire early. |
 
 A fix changes a seed's run, so a passing seed alone proves little. Fix 11 was therefore also replayed with its reply
 disabled until the faults had ended; both seeds kept their fault schedule and passed. Fixes 12 and 16 have unit tests.
@@ -44,8 +44,8 @@ disabled until the faults had ended; both seeds kept their fault schedule and pa
 - **Bug 12 has a remainder,** by reasoning: a power loss before the damaged file is removed still gives `Lost`.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with some replicas
   verified trusts its cached map.
-- **Bug 16 has a remainder,** by reasoning: the writer timeout and the grace of a soft-deleted stream must not fire early,
-  so they still start at the upper bound, and a wrong clock can delay them.
+- **Bug 16 has a remainder,** by reasoning: retention and `Stream-TTL` also start at the upper bound and are not
+  corrected, so a clock that is far ahead can delay an expiry.
 - **Bug 3 has a limit.** If one group's own appends during a snapshot transfer exceed about three quarters of the shard's log
   memory, its follower is overtaken again and again until the load drops. Only refusing appends, or keeping the log on
   disk, would prevent that, and a slow follower must not stop a leader. The swarm therefore pauses its clients while it
