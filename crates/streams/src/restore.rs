@@ -27,6 +27,13 @@ pub struct RestoreProgress {
     pub used_epoch_count: Option<u32>,
 }
 
+impl RestoreProgress {
+    /// Returns whether some, but not all, of the restore's entries are applied.
+    pub fn is_partial(&self) -> bool {
+        self.used_epoch_count.is_none() && *self != Self::default()
+    }
+}
+
 /// One run of the next object.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RestoredRun {

@@ -52,6 +52,7 @@ impl<'a> LocalReader<'a> {
         stream_id: StreamId,
         range: Range<StreamOffset>,
     ) -> Result<Vec<RangePart>, StoredReadError> {
+        self.require_complete_restore()?;
         let extents = self.check_result(locate_range(&self.view, name, stream_id, range.clone()))?;
         let extents = extents.ok_or(StoredReadError::Replan)?;
         let end_offset = extents.iter().try_fold(range.start, |offset, (_, extent)| {
@@ -81,6 +82,7 @@ impl<'a> LocalReader<'a> {
     }
 
     pub fn find_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptSource, StoredReadError> {
+        self.require_complete_restore()?;
         let segment = self.check_result(locate_receipt(&self.view, query))?.ok_or(StoredReadError::Replan)?;
         let hot_error =
             match self.check_result(self.view.find_hot_receipt(segment, query.stream_id, &query.producer)) {
@@ -89,6 +91,13 @@ impl<'a> LocalReader<'a> {
                 Err(error) => error,
             };
         Ok(ReceiptSource::Cold(self.find_object(segment)?.ok_or(hot_error)?))
+    }
+
+    /// A shard serves reads once it has applied a restore, which can be before its checkpoint has all
+    /// of the restored rows. Such a view is outdated, not corrupt.
+    fn require_complete_restore(&self) -> Result<(), StoredReadError> {
+        let is_partial = self.view.get_header().is_some_and(|header| header.restore.is_partial());
+        if is_partial { Err(StoredReadError::Replan) } else { Ok(()) }
     }
 
     /// Returns the manifest entry that holds `segment`.
