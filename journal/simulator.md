@@ -63,5 +63,7 @@ fix, and the fix's effect has not been measured by itself.
 ## Seeds that have passed
 
 Swarm seeds 0 to 3,399 passed on commit 6717768 plus the last three checks above. So did 100 `membership` seeds and one
-seed each of `leader-change`, `store-stall` (ten minutes), `fan-out`, `catch-up` and `100-nodes`. The aim of 100,000 swarm
-seeds has not been run: it needs about four CPU-hours.
+seed each of `leader-change`, `store-stall` (ten minutes), `fan-out`, `catch-up` and `100-nodes`.
+
+Swarm seeds 0 to 99,999 ran on commit 49ba7d4, 400 on each of 250 one-core machines, in under three minutes. 99,980 passed;
+`bugs-found-by-simulation.md` has the other 20 and their fixes. After those fixes, seeds 0 to 4,399 passed.
