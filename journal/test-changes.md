@@ -36,3 +36,11 @@ test's first commit, so only the result could be checked.
 |---|---|
 | The swarm pauses clients while nodes rejoin, if the log budget is below 8 MiB | It avoids a real, documented limit: a follower cannot catch up with a group that overwrites the whole log memory during a snapshot transfer. The `catch-up` scenario covers rejoining under load that is spread over groups |
 | The placement test allows 8 leaders of deviation for each worker, instead of 10% and at least 5 | Not a fault test. It is tighter above 80 leaders for each worker and looser below. The old bound fails on real imbalance: 8 of 32 leaders with 6 nodes of 16 workers, and 8 of 8 with 24 such nodes. The count for each node must still be exact |
+
+## The fork check accepts 409 after a close
+
+A run of `random` reported that the fork of an existing stream was refused. Four `PUT`s had waited 13-16 s at a node that was
+cut off. Meanwhile the fork was created through another node and closed, and the protocol requires 409 for a `PUT` on a
+closed stream, so the check was wrong. It now accepts that answer only after a close that was not refused. A second model
+reviewed the change and asked for that last condition. One gap remains: a close with an unknown outcome excuses the 409 even
+if a later response shows the fork open.

@@ -93,9 +93,12 @@ fn send_heartbeats_and_rotate() {
         run_test_with_config(config, async |server| {
             let client = server.create_http1_client();
             client.create_stream("s", &[TEXT], "").await;
+            let start_time = std::time::Instant::now();
             let mut tail = client.send_get("s?offset=now&live=sse").await;
             assert_eq!(tail.read_control().await["upToDate"], true);
             assert_eq!(tail.read_event().await.as_deref(), expected_event);
+            // The official client stops after three responses that end within their first second.
+            assert!(expected_event.is_some() || start_time.elapsed() >= Duration::from_secs(1));
         });
     }
 }

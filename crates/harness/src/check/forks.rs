@@ -4,7 +4,8 @@ use super::model::StreamModel;
 use super::report::{Promise, Report};
 use crate::history::{Cursor, Offset, Operation, Request};
 
-/// A fork is refused only after a request to delete its source. Returns the bytes that it must inherit.
+/// A fork is refused only after a request to delete its source, or as a repeated `PUT` after a request
+/// to close the fork, which the protocol answers with 409. Returns the bytes that it must inherit.
 pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], report: &mut Report) -> Vec<u8> {
     let mut inherited_bytes = None;
     for operation in operations {
@@ -12,7 +13,14 @@ pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], repor
         let is_refused = (400..500).contains(&operation.response.status);
         let may_be_deleted =
             source.list_removal_attempts().any(|attempt| attempt.start_us <= operation.end_us);
-        report.check(Promise::Forks, !is_refused || may_be_deleted, || {
+        let may_be_closed = operation.response.status == 409
+            && operation.response.code == "configuration_mismatch"
+            && operations.iter().any(|other| {
+                matches!(other.request, Request::Append { closes: true, .. })
+                    && other.start_us <= operation.end_us
+                    && !other.response.is_refusal()
+            });
+        report.check(Promise::Forks, !is_refused || may_be_deleted || may_be_closed, || {
             ("the fork of an existing stream was refused".into(), vec![operation])
         });
         // If the source has lost these bytes, its own checks fail, and so do the fork's.

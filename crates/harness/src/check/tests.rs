@@ -287,6 +287,24 @@ fn detect_wrong_fork() {
 }
 
 #[test]
+fn allow_repeated_fork_to_conflict_only_after_a_close() {
+    let source = History::create_with_two_appends().finish(&[0, 1]);
+    let request = Request::Fork { offset: Offset { incarnation: 1, position: LENGTH } };
+    let close = Request::Append { payload: None, producer: None, closes: true };
+    let fork = History { operations: Vec::new(), ..source.clone() }.add_operation(request, 201, "", Some(1));
+    let is_violated = |fork: History| {
+        let history = History { fork_operations: Some(fork.finish(&[0]).operations), ..source.clone() };
+        history.build_report(&RunFacts::default()).list_violated_promises().contains(&Promise::Forks)
+    };
+    let add_conflict = |fork: History| fork.add_operation(request, 409, "configuration_mismatch", None);
+    let add_close = |fork: History| fork.add_operation(close, 204, "", Some(1));
+    assert!(!is_violated(add_conflict(add_close(fork.clone()))));
+    assert!(is_violated(add_close(add_conflict(fork.clone()).advance_time(SECOND_US))));
+    assert!(is_violated(add_conflict(fork.clone().add_operation(close, 403, "stale_epoch", None))));
+    assert!(is_violated(add_close(fork).add_operation(request, 404, "stream_not_found", None)));
+}
+
+#[test]
 fn detect_early_expiry() {
     let history = History::create(Some(2)).advance_time(SECOND_US);
     history.clone().finish_as_absent().assert_violates(Promise::NoEarlyExpiry);
