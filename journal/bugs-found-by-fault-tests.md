@@ -15,7 +15,7 @@ No run has shown a lost, duplicated, reordered, stale or wrong byte.
 | `HEAD` over HTTP/2 ended in `PROTOCOL_ERROR` instead of 404 | hyper drops the body of a `HEAD` response only in HTTP/1.1, and errors had one | Fixed by the server's own HTTP sessions |
 | The same, instead of 503, for about a second after each restart | The listener of a starting node still uses hyper | Fixed |
 | An SSE request to a lagging node was answered after 34 s | Opening a tail is up to three requests in sequence (an earlier shared read, its own, the first chunk), each retried for 20 s | Fixed: 25 s for all three |
-| 554 MiB resident with `node.memory_budget=512MiB` | Not found yet. The lagging node of `store-stall` went from 196 to 548 MiB within 8 s of starting to catch up 3,072 replicas, and its two sources grew by 160 MiB each | A memory monitor now shrinks the queues, but this run has not been repeated: `run store-stall --duration 150s --rate 3000 --streams 8 --set storage.hot_budget=32MiB` |
+| 554 MiB resident with `node.memory_budget=512MiB` | Not found yet. The lagging node of `store-stall` went from 196 to 548 MiB within 8 s of starting to catch up 3,072 replicas, and its two sources grew by 160 MiB each | A memory monitor now shrinks the queues, and the same run peaked at 287 MiB: `run store-stall --duration 150s --rate 3000 --streams 8 --set storage.hot_budget=32MiB` |
 | A read just after `cluster restore` got 500 `storage_corrupt` | The shard had applied the whole restore, but its last checkpoint had only a part, and a stored read took the missing rows for damage | Fixed: such a read is planned again after the next checkpoint |
 | An open SSE response on a lagging node delivered nothing for 412 s | A tail waits for a leader without limit. The harness turns rotation off; by default the response ends after 60 to 72 s | By design |
 

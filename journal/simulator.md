@@ -67,3 +67,6 @@ seed each of `leader-change`, `store-stall` (ten minutes), `fan-out`, `catch-up`
 
 Swarm seeds 0 to 99,999 ran on commit 49ba7d4, 400 on each of 250 one-core machines, in under three minutes. 99,980 passed;
 `bugs-found-by-simulation.md` has the other 20 and their fixes. After those fixes, seeds 0 to 4,399 passed.
+
+Seeds 100,000 to 199,999 then ran on d52e18e, in 378 s on 32 cores. Three fail, and have not been examined: 130384 (a shard
+still holds state after 120 s), 138933 (a group stays without a leader) and 159257 (clients did not finish).
