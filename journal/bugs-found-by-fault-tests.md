@@ -30,6 +30,15 @@ Starvation is the likely cause of each, but it is an inference.
 | `upload-failover` on two such cores | 123 of about 8,800 objects remained after 3 minutes | With priority on the same cores the bucket emptied in 70 s |
 | `failover` at 30,000 appends/s | Writes were unacknowledged at the end | The cluster served only 2,000 appends/s before the fault |
 
+## Leaders that stayed at 7, 8 and 9
+
+`catch_up_from_log` failed once in CI: after a restart, the nodes never led 8 groups each. The log showed a change of relay
+path, which was a wrong lead. Repeating the test gave the same failure in 1 of 144 runs, with 7, 9 and 8 leaders.
+
+The balancer counted the metadata group as an idle stream group. A difference of a few requests a second then moved one
+leader away from the coordinator, and 7 plus the metadata group against 9 was within the margin for ever. The metadata group
+now weighs nothing, and a load below the idle cost counts as idle. A planner test reproduces the case without timing.
+
 ## In the harness
 
 - **The first checker passed the `HEAD` bug.** It took any missing response for a fault's effect. The 25 missing responses of

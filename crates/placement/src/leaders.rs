@@ -13,7 +13,8 @@ use crate::assignment::order_groups;
 use crate::observations::Observations;
 use crate::{ClusterMap, MapChanges, MemberState};
 
-/// The cost of leading an idle group, in requests a second. It balances counts in a quiet cluster.
+/// The least cost of leading a group, in requests a second. A quiet cluster thus balances counts, and
+/// ignores differences in load below this.
 const IDLE_GROUP_LOAD: f64 = 4.0;
 /// The margin, as a share of the mean load of a node.
 const MARGIN_RATIO: f64 = 0.1;
@@ -24,12 +25,14 @@ const MAX_TRANSFERS_PER_ROUND: usize = 64;
 /// change it, so a restart causes no rebalancing.
 pub(crate) struct LeaderLoads<'a> {
     observations: &'a Observations,
+    metadata_group: GroupId,
     loads: BTreeMap<NodeId, f64>,
 }
 
 impl<'a> LeaderLoads<'a> {
     pub fn measure(map: &ClusterMap, observations: &'a Observations) -> Self {
-        let mut loads = Self { observations, loads: BTreeMap::new() };
+        let mut loads =
+            Self { observations, metadata_group: map.get_metadata_group(), loads: BTreeMap::new() };
         for (group, placement) in map.iter_groups() {
             *loads.loads.entry(placement.voters[0]).or_default() += loads.get_group_load(group);
         }
@@ -37,7 +40,11 @@ impl<'a> LeaderLoads<'a> {
     }
 
     fn get_group_load(&self, group: GroupId) -> f64 {
-        IDLE_GROUP_LOAD + self.observations.get_average_load(group)
+        // The metadata group serves no client, so it must not displace a stream group.
+        if group == self.metadata_group {
+            return 0.0;
+        }
+        IDLE_GROUP_LOAD.max(self.observations.get_average_load(group))
     }
 
     fn get_node_load(&self, node: NodeId) -> f64 {

@@ -297,3 +297,20 @@ fn reach_current_map_from_any_earlier_version() {
         assert_eq!(model.map.apply_changes(map.get_changes_since(0)), None);
     }
 }
+
+#[test]
+fn restore_equal_leader_counts_after_uneven_load_ends() {
+    for (busy_node, load) in (0..3).flat_map(|node| [(node, 1), (node, 10), (node, 500)]) {
+        let mut model = Model::found("abc", 24, 3);
+        for (group, placement) in model.map.groups[..24].iter().enumerate() {
+            model.loads[group] = if placement.voters[0].0 == busy_node { load } else { 0 };
+        }
+        model.run_for(20);
+        model.loads.fill(0);
+        model.run_for(100);
+        let count_leaders =
+            |node| model.map.groups[..24].iter().filter(|group| group.voters[0].0 == node).count();
+        assert_eq!([0, 1, 2].map(count_leaders), [8; 3], "load {load} on node {busy_node}");
+        assert_eq!(model.transfer_count == 0, load == 1, "load {load} on node {busy_node}");
+    }
+}

@@ -134,9 +134,16 @@ pub fn wait_until_leaders_balanced(cluster: &TestCluster) {
     cluster.wait_until_ready();
     let group_count = cluster.get_cluster_status(0)["groups_total"].as_u64().unwrap();
     let minimum_count = (group_count / cluster.get_node_count() as u64) as f64;
+    let mut previous_counts = Vec::new();
     wait_until("every node leads its share of the groups", || {
-        (0..cluster.get_node_count())
-            .all(|index| cluster.get_metric(index, "tailwater_leaders") >= minimum_count)
+        let counts: Vec<_> = (0..cluster.get_node_count())
+            .map(|index| cluster.get_metric(index, "tailwater_leaders"))
+            .collect();
+        if counts != previous_counts {
+            eprintln!("leader counts: {counts:?}");
+            previous_counts = counts;
+        }
+        previous_counts.iter().all(|&count| count >= minimum_count)
     });
 }
 
