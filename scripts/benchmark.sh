@@ -2,11 +2,14 @@
 # Usage: scripts/benchmark.sh [SCENARIO...]
 #
 # Runs each scenario on a new three-node cluster and prints its figures; see docs/performance.md.
-# Needs 24 CPUs, jq and taskset. Exits non-zero if a scenario fails verification or is overloaded.
+# A scenario is a kind and a number, or one of the groups "default" and "features".
+# Needs 24 CPUs, curl, jq and taskset. Exits non-zero if a scenario fails verification or is overloaded.
 #
 #   BENCHMARK_PROGRAM    the tailwater executable of the servers, instead of a release build
 #   BENCHMARK_GENERATOR  the tailwater executable of the load generator (default: the same)
 #   BENCHMARK_PORT       the first of ten free loopback ports (default 15437)
+#   BENCHMARK_FIRST_CPU, BENCHMARK_VIRAL_NODE_CPUS, BENCHMARK_STORE_CPUS, BENCHMARK_GENERATOR_CPUS
+#                        another division of the CPUs (default 0, 4, 12-15 and 16-23)
 #   TMPDIR               the parent of the data directories; it must be on a disk for fsync to count
 set -euo pipefail
 
@@ -14,10 +17,15 @@ readonly default_scenarios=(
   idle chat-2000 chat-30000 chat-60000 chat-80000 chat-100000 http1-30000 appends-110000
   batches-150000 batches-250000 resume-60000 viral-20000 kill-30000
 )
+readonly feature_scenarios=(
+  long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
+  operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
+)
 readonly port=${BENCHMARK_PORT:-15437}
 readonly endpoints=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
-# The nodes are pinned to CPUs 0-5, or to 0-11 in the viral scenario.
-readonly object_store_cpus=12-15 generator_cpus=16-23
+# The nodes are pinned to CPUs 0-5, or to 0-11 in the viral scenarios.
+readonly first_cpu=${BENCHMARK_FIRST_CPU:-0} viral_node_cpu_count=${BENCHMARK_VIRAL_NODE_CPUS:-4}
+readonly object_store_cpus=${BENCHMARK_STORE_CPUS:-12-15} generator_cpus=${BENCHMARK_GENERATOR_CPUS:-16-23}
 readonly warmup_seconds=6 idle_seconds=4
 
 # shellcheck disable=SC2016 # The variables are jq's.
@@ -26,6 +34,9 @@ readonly jq_functions='
   def format_latency: "p50 \(.p50_ms | format_ms) p99 \(.p99_ms | format_ms) p99.9 \(.p999_ms | format_ms) ms";
   def get_rate: .duration_seconds as $seconds
     | [.timeline[.warmup_seconds:.warmup_seconds + $seconds][].acknowledgement.count] | add / $seconds | round;
+  def get_delivery_p99($first_second; $end_second):
+    [.timeline[$first_second:$end_second][].delivery.buckets[]] | sort | (map(.[1]) | add * 0.99) as $rank
+    | first(foreach .[] as $bucket (0; . + $bucket[1]; select(. >= $rank) | $bucket[0] / 1000)) | format_ms;
   def get_verdict:
     if .violation_count > 0 then "VIOLATIONS \(.violation_count)"
     elif .failed_write_count > 0 then "UNACKNOWLEDGED \(.failed_write_count)"
@@ -33,6 +44,11 @@ readonly jq_functions='
   def format_outcome: "\([.errors[]] | add // 0) retries, \(get_verdict)";
   def format_main: (.main | if .delivery.count > 0 then .delivery else .acknowledgement end) as $latency
     | "\(get_rate)/s \($latency | format_latency), \(format_outcome)";'
+
+for part in "$(dirname "$0")"/benchmark/*.sh; do
+  # shellcheck disable=SC1090 # Each part is checked by itself.
+  source "$part"
+done
 
 program=${BENCHMARK_PROGRAM:-}
 if [[ -z $program ]]; then
@@ -52,15 +68,16 @@ stop_cluster() {
   node_pids=()
   for pid in $(jobs -p); do kill "$pid" 2>/dev/null || true; done
   wait
+  unset TAILWATER_TOKEN TAILWATER_CA_FILE
   rm -rf "${directory:?}"/*
 }
 node_pids=()
 trap 'stop_cluster; rmdir "$directory"' EXIT
 
-# start_cluster CPUS_PER_NODE
+# start_cluster CPUS_PER_NODE [OPTION...]
 start_cluster() {
   taskset -c "$object_store_cpus" "$program" dev --port "$port" --data-dir "$directory/cluster" \
-    --cpus-per-node "$1" >"$directory/dev.log" 2>&1 &
+    --first-cpu "$first_cpu" --cpus-per-node "$@" >"$directory/dev.log" 2>&1 &
   local dev_pid=$!
   until [[ -f $directory/cluster/cluster.json ]]; do
     if ! kill -0 "$dev_pid" 2>/dev/null; then
@@ -72,10 +89,11 @@ start_cluster() {
   mapfile -t node_pids < <(jq '.nodes[].pid' "$directory/cluster/cluster.json")
 }
 
-# generate_load REPORT_NAME DURATION [OPTION...]
+# [scheme=https] [warmup=SECONDS] generate_load REPORT_NAME DURATION [OPTION...]
 generate_load() {
-  taskset -c "$generator_cpus" "$generator" bench --endpoint "$endpoints" --threads 4 --drain-timeout 3s \
-    --warmup "${warmup_seconds}s" --duration "$2" --json "$directory/$1.json" "${@:3}" >"$directory/$1.log" 2>&1
+  taskset -c "$generator_cpus" "$generator" bench --endpoint "${endpoints//http/${scheme:-http}}" --threads 4 \
+    --drain-timeout 3s --warmup "${warmup:-$warmup_seconds}s" --duration "$2" --json "$directory/$1.json" "${@:3}" \
+    >"$directory/$1.log" 2>&1
 }
 
 # print_report REPORT_NAME JQ_FILTER
@@ -116,9 +134,9 @@ measure_resume() {
   print_report main 'format_main + "; \(.main.resume.count) resumes \(.main.resume | format_latency)"'
 }
 
-# measure_viral CHAT_RATE
+# measure_viral CHAT_RATE [VIRAL_OPTION...]
 measure_viral() {
-  generate_load viral 10s --rate 0 --viral-readers 50000 --viral-blocked-ratio 0.01 --viral-late-ratio 0.1 &
+  generate_load viral 10s --rate 0 --viral-readers 50000 --viral-blocked-ratio 0.01 --viral-late-ratio 0.1 "${@:2}" &
   local generator_pid=$!
   measure_load "$1"
   wait "$generator_pid" || exit_code=1
@@ -137,28 +155,51 @@ measure_kill() {
     + " p99 by second: \([.timeline[:.warmup_seconds + .duration_seconds][].delivery.p99_ms | format_ms] | join(" "))"'
 }
 
-# run_scenario KIND-RATE
+# run_scenario KIND-NUMBER
 run_scenario() {
-  local kind=${1%-*} rate=${1##*-}
-  if [[ $kind == viral ]]; then start_cluster 4; else start_cluster 2; fi
+  local kind=${1%-*} number=${1##*-}
+  case $kind in
+    viral*) start_cluster "$viral_node_cpu_count" ;;
+    tls) start_secure_cluster ;;
+    *-cold) start_cluster 2 --set tiering.flush_interval=2s --set tiering.hot_retention=0s ;;
+    *) start_cluster 2 ;;
+  esac
   printf '%s: ' "$1"
   case $kind in
     idle) measure_idle ;;
-    chat) measure_load "$rate" ;;
-    http1) measure_load "$rate" --http 1.1 ;;
-    appends) measure_load "$rate" --readers none ;;
-    batches) measure_load "$rate" --readers none --batch-interval 2ms ;;
-    resume) measure_resume "$rate" ;;
-    viral) measure_viral "$rate" ;;
-    kill) measure_kill "$rate" ;;
+    chat) measure_load "$number" ;;
+    http1) measure_load "$number" --http 1.1 ;;
+    appends) measure_load "$number" --readers none ;;
+    batches) measure_load "$number" --readers none --batch-interval 2ms ;;
+    resume) measure_resume "$number" ;;
+    viral) measure_viral "$number" ;;
+    viral-one-node) measure_viral "$number" --viral-endpoint 0 ;;
+    viral-long-poll) measure_viral "$number" --readers long-poll ;;
+    viral-long-poll-one-node) measure_viral "$number" --readers long-poll --viral-endpoint 0 ;;
+    kill) measure_kill "$number" ;;
+    long-poll) measure_load "$number" --readers long-poll ;;
+    json) measure_load "$number" --content-type application/json ;;
+    tls) scheme=https measure_load "$number" ;;
+    operations) measure_operations "$number" ;;
+    history-hot | history-cold) measure_history "${kind#*-}" "$number" ;;
+    large-hot | large-cold) measure_large_stream "${kind#*-}" "$number" ;;
+    lines) measure_lines "$number" ;;
+    stall) measure_stall "$number" ;;
     *)
-      echo "unknown scenario; expected one of these, at any rate: ${default_scenarios[*]}" >&2
+      echo "unknown scenario; expected one of these, with any number: ${default_scenarios[*]} ${feature_scenarios[*]}" >&2
       exit 2
       ;;
   esac
   stop_cluster
 }
 
-(($# > 0)) || set -- "${default_scenarios[@]}"
-for scenario in "$@"; do run_scenario "$scenario"; done
+scenarios=()
+for argument in "${@:-default}"; do
+  case $argument in
+    default) scenarios+=("${default_scenarios[@]}") ;;
+    features) scenarios+=("${feature_scenarios[@]}") ;;
+    *) scenarios+=("$argument") ;;
+  esac
+done
+for scenario in "${scenarios[@]}"; do run_scenario "$scenario"; done
 exit "$exit_code"

@@ -20,6 +20,9 @@ pub enum BenchError {
     /// The streams that the workload needs could not be created.
     #[error("setup failed: {0}")]
     Setup(String),
+    /// A request of `bench operations` failed or had a wrong response.
+    #[error("{0}")]
+    Operation(String),
     /// The event loop failed.
     #[error("event loop failed: {0}")]
     EventLoop(#[from] io::Error),

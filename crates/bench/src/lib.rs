@@ -7,6 +7,7 @@ mod content;
 mod error;
 mod histogram;
 mod http;
+mod operations;
 mod options;
 mod record;
 mod report;
@@ -18,6 +19,7 @@ mod worker;
 
 pub use error::BenchError;
 pub use histogram::LatencyHistogram;
+pub use operations::{OperationOptions, OperationReport, run_operations};
 pub use options::{ClientOptions, WorkloadOptions};
 pub use report::Report;
 pub use run::{run_workload, verify_record};

@@ -187,12 +187,16 @@ impl Report {
 
     /// Writes the report as JSON.
     pub fn save(&self, path: &Path) -> Result<(), BenchError> {
-        let bytes = serde_json::to_vec(self).map_err(|error| BenchError::for_file(path, error))?;
-        std::fs::write(path, bytes).map_err(|error| BenchError::for_file(path, error))
+        save_json(self, path)
     }
 
     /// Whether every write was acknowledged and every byte was read correctly.
     pub fn is_successful(&self) -> bool {
         self.violation_count == 0 && self.failed_write_count == 0
     }
+}
+
+pub(crate) fn save_json(value: &impl Serialize, path: &Path) -> Result<(), BenchError> {
+    let bytes = serde_json::to_vec(value).map_err(|error| BenchError::for_file(path, error))?;
+    std::fs::write(path, bytes).map_err(|error| BenchError::for_file(path, error))
 }

@@ -26,6 +26,7 @@ pub struct Http1Session {
     pub request_id: Option<RequestId>,
     pub is_blocked: bool,
     pub is_closing: bool,
+    is_head_request: bool,
     expected: Expected,
 }
 
@@ -39,6 +40,7 @@ impl Http1Session {
     ) {
         assert!(self.request_id.replace(request.id).is_none(), "HTTP/1.1 connection is already in use");
         self.is_blocked = request.receive_mode == ReceiveMode::Blocked;
+        self.is_head_request = request.method == "HEAD";
         let mut write_parts =
             |parts: [&[u8]; 4]| parts.iter().for_each(|part| output.extend_from_slice(part));
         write_parts([request.method.as_bytes(), b" ", request.path, b" HTTP/1.1\r\n"]);
@@ -112,7 +114,7 @@ impl Http1Session {
                 name => head.set_header(name, value),
             }
         }
-        if matches!(head.status, 204 | 304) {
+        if self.is_head_request || matches!(head.status, 204 | 304) {
             self.expected = Expected::Body(BodyDecoder::for_length(0));
         }
         batch.push(request_id, Event::Head(head));

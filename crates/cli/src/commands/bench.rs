@@ -4,7 +4,9 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use clap::Subcommand;
-use tailwater_bench::{ClientOptions, Report, WorkloadOptions, run_workload, verify_record};
+use tailwater_bench::{
+    ClientOptions, OperationOptions, Report, WorkloadOptions, run_operations, run_workload, verify_record,
+};
 use tailwater_client::Credentials;
 
 use crate::credentials::CredentialArgs;
@@ -34,6 +36,13 @@ enum Command {
         #[command(flatten)]
         client: ClientOptions,
     },
+    /// Time create, HEAD, read, list, fork, trim and delete, with --concurrency requests per thread
+    Operations {
+        #[command(flatten)]
+        options: OperationOptions,
+        #[command(flatten)]
+        client: ClientOptions,
+    },
     /// Combine the reports of all shards of a run
     Merge {
         /// Files written by --json
@@ -53,6 +62,11 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         None => run_workload(&add_credentials(&args.client), &args.workload)?,
         Some(Command::Verify { record, client }) => verify_record(&add_credentials(client), record)?,
         Some(Command::Merge { reports }) => Report::merge_files(reports)?,
+        Some(Command::Operations { options, client }) => {
+            let report = run_operations(&add_credentials(client), options)?;
+            write!(std::io::stdout(), "{report}")?;
+            return Ok(args.json.as_deref().map_or(Ok(()), |path| report.save(path))?);
+        }
     };
     let save_result = args.json.as_deref().map_or(Ok(()), |path| report.save(path));
     write!(std::io::stdout(), "{report}")?;

@@ -45,3 +45,16 @@ fn verify_chat_traffic_with_bench() {
     .expect_success();
     assert!(cluster.get_metric(0, "tailwater_appends_total") > 0.0);
 }
+
+#[test]
+fn time_operations_with_bench() {
+    let cluster = start_cluster(build_tiering_options());
+    let endpoints = [0, 1, 2].map(|index| cluster.get_node_url(index)).join(",");
+    for version in ["1.1", "2"] {
+        let options = format!("bench operations --streams 30 --concurrency 4 --threads 2 --http {version}");
+        let arguments: Vec<_> = options.split(' ').chain(["--endpoint", &endpoints]).collect();
+        let output = String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap();
+        let operations: Vec<_> = output.lines().skip(1).filter_map(|line| line.split(' ').next()).collect();
+        assert_eq!(operations, ["Create", "Head", "Read", "List", "Fork", "Trim", "Delete"]);
+    }
+}
