@@ -24,3 +24,14 @@ allocates inodes slowly just after many deletions.
 
 An upload continues after its client disconnects. Cancelling it would be simpler, but would hide the
 late PUTs that the orphan sweep must handle.
+
+## Uploads that never ended
+
+After a ten-minute stall at 400,000 appends/s, two of five servers stored almost nothing for the rest of the run. The
+first guess, that the stall had used up their file descriptors, was wrong: both still answered `/_stats`. One of them also
+stored two more objects, so its stall had been cleared.
+
+Reading the code gave this cause; the run itself was not repeated. Stalled uploads fill the memory budget, and later ones
+wait with unread bodies, behind which hyper cannot see a disconnect. Their clients give up, and after minutes the clients'
+kernels drop the closed sockets without a reset. When the stall ends, such an upload gets its budget and waits forever for
+the rest of its body. Both waits now have a timeout, and a test holds the budget with uploads that send no body.

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use http_body_util::{BodyExt, Limited};
 use s3s::dto::{
@@ -13,6 +14,7 @@ use s3s::dto::{
 };
 use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 
 use crate::faults::FaultInjector;
 use crate::listing::ListQuery;
@@ -24,6 +26,11 @@ const MAX_OBJECT_BYTES: u32 = 512 << 20;
 const UPLOAD_BUDGET_BYTES: usize = 1 << 30;
 /// Charged for each upload in addition to its body, which bounds the number of stalled uploads.
 const UPLOAD_OVERHEAD_BYTES: u32 = 16 << 10;
+/// Limit on that wait. A client's disconnect is invisible behind its unread body, so without a limit
+/// a long stall would queue every abandoned attempt ahead of the live ones.
+const UPLOAD_QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Limit on a pause within a body. A client that vanished without a reset must not keep its budget.
+const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The limit of S3 for both a listing page and a batch delete.
 const MAX_KEYS_PER_REQUEST: i32 = 1000;
 
@@ -101,6 +108,19 @@ fn check_read_conditions(
     Ok(())
 }
 
+async fn read_body(body: Body, length: usize) -> S3Result<Vec<u8>> {
+    let (mut body, mut content) = (Limited::new(body, length), Vec::with_capacity(length));
+    while let Some(frame) = timeout(BODY_IDLE_TIMEOUT, body.frame())
+        .await
+        .map_err(|_| s3_error!(RequestTimeout, "no body bytes arrived for {BODY_IDLE_TIMEOUT:?}"))?
+    {
+        if let Some(data) = frame.map_err(|error| s3_error!(IncompleteBody, "{error}"))?.data_ref() {
+            content.extend_from_slice(data);
+        }
+    }
+    Ok(content)
+}
+
 fn write_object(store: &Store, input: PutObjectInput, content: &[u8]) -> S3Result<PutObjectOutput> {
     let is_allowed = |current| {
         input.if_match.as_ref().is_none_or(|condition| is_match(condition, current))
@@ -174,9 +194,12 @@ impl S3 for Operations {
             .ok()
             .filter(|length| *length <= MAX_OBJECT_BYTES)
             .ok_or_else(|| s3_error!(EntityTooLarge, "Content-Length {length} exceeds {MAX_OBJECT_BYTES}"))?;
-        let permit = Arc::clone(&self.upload_budget).acquire_many_owned(length + UPLOAD_OVERHEAD_BYTES).await;
-        let body = Limited::new(input.body.take().map(Body::from).unwrap_or_default(), length as usize);
-        let content = body.collect().await.map_err(|error| s3_error!(IncompleteBody, "{error}"))?.to_bytes();
+        let permit = Arc::clone(&self.upload_budget).acquire_many_owned(length + UPLOAD_OVERHEAD_BYTES);
+        let permit = timeout(UPLOAD_QUEUE_TIMEOUT, permit).await.map_err(|_| {
+            s3_error!(SlowDown, "other uploads used the whole budget for {UPLOAD_QUEUE_TIMEOUT:?}")
+        })?;
+        let content =
+            read_body(input.body.take().map(Body::from).unwrap_or_default(), length as usize).await?;
         // As in S3, a fully received upload can take effect after its client has timed out.
         let operations = self.clone();
         let upload = tokio::spawn(async move {

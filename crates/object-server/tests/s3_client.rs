@@ -186,6 +186,22 @@ async fn complete_stalled_uploads_even_without_their_client() {
 }
 
 #[tokio::test]
+async fn release_budget_of_uploads_whose_body_never_arrives() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = TestServer::start_server(directory.path()).await;
+    // The second upload does not fit in the budget beside the first, and blocks all later ones.
+    let first_socket = server.start_request("PUT /bucket/first", 512 << 20, "").await;
+    let second_socket = server.start_request("PUT /bucket/second", 512 << 20, "").await;
+    server.wait_until_stat("put_count", 2).await;
+    assert_eq!(server.send_request("PUT /bucket/live", "a").await.0, 200);
+    for socket in [first_socket, second_socket] {
+        let (status, body) = read_response(socket).await;
+        assert!(status == 400 && body.contains("RequestTimeout"), "{status} {body}");
+    }
+    assert_eq!(server.get_stats().await["object_count"], 1);
+}
+
+#[tokio::test]
 async fn store_nothing_for_truncated_or_oversized_uploads() {
     let directory = tempfile::tempdir().unwrap();
     let server = TestServer::start_server(directory.path()).await;
