@@ -33,6 +33,8 @@ T = TypeVar("T")
 
 MAX_IN_FLIGHT_COUNT = 4
 MAX_BATCH_BYTES = 1024 * 1024
+# A request takes about 1 ms of CPU time. Without this interval, a fast caller pays that for each value.
+MIN_REQUEST_INTERVAL_SECONDS = 0.005
 MAX_SEQUENCE = 2**53 - 1
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
 
@@ -81,6 +83,7 @@ class AsyncProducer(Generic[T]):
         self._progress = asyncio.Event()
         self._error: BaseException | None = None
         self._is_closing = False
+        self._interval_timer: asyncio.TimerHandle | None = None
 
     async def append(self, value: T) -> str | None:
         """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
@@ -100,6 +103,7 @@ class AsyncProducer(Generic[T]):
     async def flush(self) -> str | None:
         """Returns `acknowledged_offset` when all earlier values are durable."""
         batch_count = self._acknowledged_count + len(self._tasks) + len(self._batches)
+        self._end_interval()
         await self._wait_until(lambda: self._acknowledged_count >= batch_count)
         return self.acknowledged_offset
 
@@ -147,13 +151,25 @@ class AsyncProducer(Generic[T]):
     def _start_batches(self) -> None:
         # Sequence number 0 establishes the epoch, so it is sent alone.
         max_in_flight_count = MAX_IN_FLIGHT_COUNT if self._acknowledged_count else 1
-        while self._batches and len(self._tasks) < max_in_flight_count:
+        while self._batches and len(self._tasks) < max_in_flight_count and not self._error:
+            if self._interval_timer and len(self._batches) == 1:
+                return
             body = bytes(self._batches.popleft())
             if self._content_type == JSON_CONTENT_TYPE:
                 body = b"[" + body[1:] + b"]"
             task = asyncio.create_task(self._send_batch(self._acknowledged_count + len(self._tasks), body))
             task.add_done_callback(self._record_result)
             self._tasks.append(task)
+            self._interval_timer = self._interval_timer or task.get_loop().call_later(
+                MIN_REQUEST_INTERVAL_SECONDS, self._end_interval
+            )
+
+    def _end_interval(self) -> None:
+        """Lets the last batch start although it has capacity for more values."""
+        if self._interval_timer:
+            self._interval_timer.cancel()
+        self._interval_timer = None
+        self._start_batches()
 
     def _record_result(self, task: asyncio.Task[None]) -> None:
         error = (
