@@ -11,7 +11,7 @@ use crate::{RouteError, RouterHandle, UnavailableCause};
 /// Most streams in a page.
 pub const MAX_LISTING_COUNT: usize = 1000;
 /// Most groups that one page waits for at a time.
-const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 256;
 /// Each group is asked for twice its expected share of a page, plus this many names. Among 3,072 groups,
 /// one then has more names in the page about once in 10^5 pages, which only makes that page shorter.
 const SPARE_NAME_COUNT: usize = 7;
