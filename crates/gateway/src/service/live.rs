@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, Rejection, StreamInfo, StreamOffset};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -27,8 +28,15 @@ const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
     &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
 
-fn build_open_timeout_problem() -> Problem {
-    Problem::new(ErrorCode::NoLeader, format!("the live read could not start within {OPEN_TIMEOUT:?}"))
+fn run_with_open_timeout<T>(
+    step: impl Future<Output = Result<T, Problem>>,
+) -> impl Future<Output = Result<T, Problem>> {
+    timeout(OPEN_TIMEOUT, step).map(|result| {
+        result.unwrap_or_else(|_| {
+            let detail = format!("the live read could not start within {OPEN_TIMEOUT:?}");
+            Err(Problem::new(ErrorCode::NoLeader, detail))
+        })
+    })
 }
 
 impl StreamService {
@@ -42,8 +50,7 @@ impl StreamService {
     }
 
     pub(super) async fn serve_long_poll(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let result = timeout(OPEN_TIMEOUT + self.config.long_poll_timeout, self.wait_for_bytes(query)).await;
-        let mut response = result.map_err(|_| build_open_timeout_problem())??;
+        let mut response = self.wait_for_bytes(query).await?;
         if response.head.close_reason.is_none() {
             response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
         }
@@ -55,8 +62,9 @@ impl StreamService {
         query.token_deadline.map_or(deadline, |token_deadline| token_deadline.min(deadline))
     }
 
+    /// Each reader of a large audience holds this future, so it has one timer at a time and boxes rare paths.
     async fn wait_for_bytes(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let (mut tail, _permit) = self.open_tail(query).await?;
+        let (mut tail, _permit) = run_with_open_timeout(self.open_tail(query)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_sub(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
@@ -65,8 +73,11 @@ impl StreamService {
                 Ok(item) => item,
             },
             // Readers that are slightly behind share a chunk, instead of reading from the leader.
-            1..=PART_BYTES => wait_for_item(&mut tail).await,
-            _ => return self.read_range(query, ReadStart::At(build_token(&info, offset))).await,
+            1..=PART_BYTES => run_with_open_timeout(wait_for_item(&mut tail).map(Ok)).await?,
+            _ => {
+                let read = self.read_range(query, ReadStart::At(build_token(&info, offset)));
+                return Box::pin(run_with_open_timeout(read)).await;
+            }
         };
         let chunk = extract_chunk(item, &tail)?;
         let info = tail.get_info();
@@ -77,8 +88,7 @@ impl StreamService {
     }
 
     pub(super) async fn open_event_stream(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let result = timeout(OPEN_TIMEOUT, self.build_event_response(query)).await;
-        result.map_err(|_| build_open_timeout_problem())?
+        run_with_open_timeout(self.build_event_response(query)).await
     }
 
     async fn build_event_response(&self, query: &ReadQuery) -> Result<Response, Problem> {
@@ -139,8 +149,8 @@ fn has_backlog(tail: &Tail) -> bool {
     tail.get_offset() < info.tail_offset || info.close_reason.is_some()
 }
 
-async fn wait_for_item(tail: &mut Tail) -> TailItem {
-    poll_fn(|context| tail.poll_next(context)).await
+fn wait_for_item(tail: &mut Tail) -> impl Future<Output = TailItem> {
+    poll_fn(|context| tail.poll_next(context))
 }
 
 fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {

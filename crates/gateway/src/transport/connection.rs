@@ -18,7 +18,9 @@ use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::service::dispatch::Dispatcher;
 
 /// Most bytes that one turn reads: about 150 chat appends.
-const TURN_INPUT_BYTES: usize = 64 << 10;
+pub const TURN_INPUT_BYTES: usize = 64 << 10;
+/// The same for a connection that carries only reads: about 170 long-polls.
+pub const READ_TURN_INPUT_BYTES: usize = 16 << 10;
 /// No input is read above this much unsent output, which bounds the replies to a client that does not
 /// read. It is more than bodies alone can cause, so downloads do not delay requests.
 const INPUT_PAUSE_BYTES: usize = 4 * OUTPUT_LIMIT_BYTES;
@@ -73,6 +75,8 @@ pub struct TurnOptions {
     pub idle_tick_limit: Option<u32>,
     pub is_draining: bool,
     pub is_input_paused: bool,
+    /// At most [`TURN_INPUT_BYTES`].
+    pub max_input_bytes: usize,
 }
 
 pub struct Connection<S> {
@@ -110,6 +114,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
+    /// Returns whether the latest requests of the connection were all `GET`.
+    pub fn carries_only_reads(&self) -> bool {
+        self.exchanges.carries_only_reads()
+    }
+
     /// Runs one turn. It is ready with `Ok` when the session has finished and all output is sent.
     pub fn run_turn(
         &mut self,
@@ -124,7 +133,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let has_more_input = !self.is_input_closed
             && !options.is_input_paused
             && self.unsent_bytes < INPUT_PAUSE_BYTES
-            && self.receive_input(context, buffers)?;
+            && self.receive_input(context, buffers, options.max_input_bytes)?;
         if let Some(idle_tick_limit) = options.idle_tick_limit {
             self.check_progress(idle_tick_limit, &mut buffers.output)?;
         }
@@ -155,11 +164,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         &mut self,
         context: &mut Context<'_>,
         buffers: &mut SharedBuffers,
+        max_input_bytes: usize,
     ) -> Result<bool, Disconnect> {
         let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
         // Reading continues during a response, in order to notice a client that has gone.
         let is_full = self.is_input_deferred && prefix.len() >= MAX_HEAD_BYTES;
-        let mut unread = ReadBuf::new(&mut buffers.input[prefix.len()..][..TURN_INPUT_BYTES]);
+        let mut unread = ReadBuf::new(&mut buffers.input[prefix.len()..][..max_input_bytes]);
         let has_more_input = !is_full && self.read_socket(context, &mut unread)?;
         let (read_length, is_accepting) = (unread.filled().len(), self.session.is_accepting_input());
         buffers.read_bytes = read_length;

@@ -16,6 +16,9 @@ use crate::service::shedding::ClientLoad;
 /// Most requests that one turn polls, so that other tasks wait well under a millisecond.
 const MAX_TURN_POLL_COUNT: usize = 256;
 
+/// A connection is taken to carry only reads after this many in a row.
+const MIN_READ_RUN_LENGTH: u8 = 64;
+
 struct Slot {
     exchange: Exchange,
     waker: Arc<RequestWaker>,
@@ -35,6 +38,8 @@ pub struct ExchangeTable {
     active_count: u32,
     /// Whether a request has begun since the last periodic check.
     has_new_request: bool,
+    /// `GET` requests since the last request with another method. Saturates.
+    read_run_length: u8,
     is_tls: bool,
 }
 
@@ -49,8 +54,13 @@ impl ExchangeTable {
             room_keys,
             active_count: 0,
             has_new_request: false,
+            read_run_length: 0,
             is_tls,
         }
+    }
+
+    pub fn carries_only_reads(&self) -> bool {
+        self.read_run_length >= MIN_READ_RUN_LENGTH
     }
 
     /// Returns whether another turn has work without a further wake-up.
@@ -106,7 +116,8 @@ impl ExchangeTable {
 
     /// Also releases the table's memory. Wakers that are still held elsewhere become ineffective.
     pub fn cancel_all_requests(&mut self) {
-        *self = Self::new(self.dispatcher.clone(), self.is_tls);
+        let read_run_length = self.read_run_length;
+        *self = Self { read_run_length, ..Self::new(self.dispatcher.clone(), self.is_tls) };
     }
 
     fn queue_if_runnable(&mut self, key: RequestKey) {
@@ -126,6 +137,8 @@ impl RequestSink for ExchangeTable {
             let waker = self.wake_queue.create_waker(self.slots.len());
             self.slots.push(Slot { exchange: Exchange::Vacant, waker, needs_room: false });
         }
+        let is_read = head.as_ref().is_ok_and(|head| head.method == "GET");
+        self.read_run_length = if is_read { self.read_run_length.saturating_add(1) } else { 0 };
         let exchange = &mut self.slots[key].exchange;
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
         let load =

@@ -16,8 +16,10 @@ use tokio::time::Instant;
 
 use super::TICKS_PER_TIMEOUT;
 use super::backlog::Backlog;
-use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
-use super::input_gate::{InputGate, InputPass};
+use super::connection::{
+    Connection, Disconnect, READ_TURN_INPUT_BYTES, SharedBuffers, TURN_INPUT_BYTES, TurnOptions,
+};
+use super::input_gate::{InputGate, InputPass, READ_SLICE_TIME, SLICE_TIME};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
@@ -39,6 +41,7 @@ struct GatewayState {
     dispatcher: Rc<Dispatcher>,
     buffers: RefCell<SharedBuffers>,
     input_gate: InputGate,
+    read_gate: InputGate,
     /// The task of every open connection, to wake for periodic checks and when draining begins.
     connections: RefCell<Slab<Waker>>,
     is_draining: Cell<bool>,
@@ -49,14 +52,18 @@ impl Gateway {
     /// Creates the gateway, on the worker's `LocalSet`. `admin` serves the paths outside `/v1/stream/`.
     pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
         tokio::task::spawn_local(run_fan_out(router.clone()));
-        let input_gate = InputGate::new();
-        tokio::task::spawn_local(input_gate.clone().run_slices(router.clone()));
+        let [input_gate, read_gate] = [SLICE_TIME, READ_SLICE_TIME].map(InputGate::new);
+        let shedding_router = router.clone();
+        tokio::task::spawn_local(input_gate.clone().run_slices(move || shedding_router.begin_shedding()));
+        // Refusing writes would not shorten a queue of reads.
+        tokio::task::spawn_local(read_gate.clone().run_slices(|| {}));
         let service = StreamService::new(router, config);
         let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
         let gateway = Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog)),
             input_gate,
+            read_gate,
             connections: RefCell::default(),
             is_draining: Cell::new(false),
             tick_count: Cell::new(0),
@@ -137,11 +144,21 @@ impl Gateway {
         idle_tick_limit: Option<u32>,
         context: &mut Context<'_>,
     ) -> Poll<Result<(), Disconnect>> {
-        let (gate, shed_writes) = (&self.0.input_gate, &self.get_service().metrics.shed_writes);
+        // The choice changes only in a turn that reads, which also replaces `pass`.
+        let (gate, max_input_bytes) = match connection.carries_only_reads() {
+            true => (&self.0.read_gate, READ_TURN_INPUT_BYTES),
+            false => (&self.0.input_gate, TURN_INPUT_BYTES),
+        };
+        let shed_writes = &self.get_service().metrics.shed_writes;
         let is_input_paused = !gate.try_pass(pass, context.waker());
         let start = (!is_input_paused && !matches!(pass, InputPass::Quiet)).then(Instant::now);
         let (buffers, previous_shed_count) = (&mut *self.0.buffers.borrow_mut(), shed_writes.get_value());
-        let options = TurnOptions { idle_tick_limit, is_draining: self.0.is_draining.get(), is_input_paused };
+        let options = TurnOptions {
+            idle_tick_limit,
+            is_draining: self.0.is_draining.get(),
+            is_input_paused,
+            max_input_bytes,
+        };
         let result = connection.run_turn(context, buffers, options);
         start.into_iter().for_each(|start| gate.record_turn(start));
         if !is_input_paused {

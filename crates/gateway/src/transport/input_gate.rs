@@ -11,12 +11,15 @@ use std::rc::Rc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use tailwater_router::RouterHandle;
 use tokio::time::Instant;
 
 use crate::service::fan_out::run_queued_tasks;
 
-const SLICE_TIME: Duration = Duration::from_millis(2);
+/// The slice of connections that carry writes.
+pub const SLICE_TIME: Duration = Duration::from_millis(2);
+/// The slice of connections that carry only reads, such as the long-polls of a large audience. They have a
+/// gate of their own, so that writes never queue behind them. See `journal/fan-out.md`.
+pub const READ_SLICE_TIME: Duration = Duration::from_millis(1);
 /// If connections wait in every cycle for this long, the queue is in their sockets, where the router
 /// cannot see it.
 const STANDING_QUEUE_TIME: Duration = Duration::from_millis(700);
@@ -26,6 +29,7 @@ const STANDING_QUEUE_TIME: Duration = Duration::from_millis(700);
 pub struct InputGate(Rc<RefCell<GateState>>);
 
 struct GateState {
+    slice_time: Duration,
     slice_start: Instant,
     used_time: Duration,
     waiting_tasks: VecDeque<Waker>,
@@ -53,8 +57,9 @@ impl GateState {
 }
 
 impl InputGate {
-    pub fn new() -> Self {
+    pub fn new(slice_time: Duration) -> Self {
         Self(Rc::new(RefCell::new(GateState {
+            slice_time,
             slice_start: Instant::now(),
             used_time: Duration::ZERO,
             waiting_tasks: VecDeque::new(),
@@ -69,7 +74,7 @@ impl InputGate {
         match *pass {
             InputPass::Quiet => true,
             InputPass::Waiting { ticket } => ticket < state.first_ticket,
-            InputPass::Busy if state.waiting_tasks.is_empty() && state.used_time < SLICE_TIME => true,
+            InputPass::Busy if state.waiting_tasks.is_empty() && state.used_time < state.slice_time => true,
             InputPass::Busy => {
                 *pass = InputPass::Waiting { ticket: state.first_ticket + state.waiting_tasks.len() as u64 };
                 state.waiting_tasks.push_back(task.clone());
@@ -83,14 +88,14 @@ impl InputGate {
     pub fn record_turn(&self, start: Instant) {
         let state = &mut *self.0.borrow_mut();
         // Below half of the thread's time, nothing has to wait.
-        if state.waiting_tasks.is_empty() && start > state.slice_start + 2 * SLICE_TIME {
+        if state.waiting_tasks.is_empty() && start > state.slice_start + 2 * state.slice_time {
             state.begin_slice(start);
         }
         state.used_time += start.elapsed();
     }
 
     /// Lets waiting connections read in their order of arrival, for one slice per cycle. Never completes.
-    pub async fn run_slices(self, router: RouterHandle) {
+    pub async fn run_slices(self, report_standing_queue: impl Fn()) {
         loop {
             self.wait_for_connection().await;
             let start = Instant::now();
@@ -98,7 +103,7 @@ impl InputGate {
             tokio::task::yield_now().await;
             while !self.0.borrow().waiting_tasks.is_empty() {
                 if start.elapsed() >= STANDING_QUEUE_TIME {
-                    router.begin_shedding();
+                    report_standing_queue();
                 }
                 self.0.borrow_mut().begin_slice(Instant::now());
                 while self.grant_next() {
@@ -123,7 +128,7 @@ impl InputGate {
 
     fn grant_next(&self) -> bool {
         let state = &mut *self.0.borrow_mut();
-        let Some(task) = state.waiting_tasks.pop_front_if(|_| state.used_time < SLICE_TIME) else {
+        let Some(task) = state.waiting_tasks.pop_front_if(|_| state.used_time < state.slice_time) else {
             return false;
         };
         state.first_ticket += 1;
@@ -138,7 +143,7 @@ mod tests {
 
     #[test]
     fn queue_only_busy_connections_and_grant_in_order() {
-        let gate = InputGate::new();
+        let gate = InputGate::new(SLICE_TIME);
         let mut passes = [InputPass::Busy, InputPass::Quiet, InputPass::Busy];
         let mut try_passes = || passes.each_mut().map(|pass| gate.try_pass(pass, Waker::noop()));
         assert_eq!(try_passes(), [true; 3]);
