@@ -9,7 +9,7 @@ run_client() {
 start_secure_cluster() {
   local keys=$directory/keys
   "$program" keys generate --directory "$keys" --host 127.0.0.1 >/dev/null 2>&1
-  TAILWATER_TOKEN=$("$program" token --keys "$keys/token-keys.json" --all --allow admin)
+  TAILWATER_TOKEN=$("$program" token --keys "$keys/token-keys.json" --all --allow read,write,admin)
   export TAILWATER_TOKEN TAILWATER_CA_FILE=$keys/ca.pem
   start_cluster 2 --set "auth.keys_file=$keys/token-keys.json" --set "peer.tls_ca=$keys/ca.pem" \
     --set "http.tls_certificate=$keys/http.pem" --set "http.tls_key=$keys/http-key.pem" \

@@ -9,7 +9,7 @@ use bytes::{Bytes, BytesMut};
 use http::header::AUTHORIZATION;
 use http::{HeaderValue, StatusCode, Uri};
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
@@ -285,7 +285,7 @@ impl ClientState {
 
     async fn receive_body(&self, body: Incoming) -> Result<Bytes, Box<dyn Error + Send + Sync>> {
         let mut body = Limited::new(body, MAX_RESPONSE_BYTES);
-        let mut data = BytesMut::new();
+        let mut data = BytesMut::with_capacity(body.size_hint().lower() as usize);
         while let Some(frame) = timeout(self.config.attempt_timeout, body.frame()).await? {
             data.extend_from_slice(&frame?.into_data().unwrap_or_default());
         }

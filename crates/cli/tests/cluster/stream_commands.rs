@@ -74,3 +74,14 @@ fn continue_append_and_tail_after_their_node_is_killed() {
     expect_success(append.wait_with_output().unwrap());
     assert_eq!(expect_success(tail.wait_with_output().unwrap()), b" world");
 }
+
+#[test]
+fn fork_stream_of_many_pages() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let run = |arguments: &[&str], input: &[u8]| expect_success(run_command(&cluster, arguments, input));
+    let data: Vec<u8> = (0..3_000_000u32).flat_map(u32::to_le_bytes).collect();
+    run(&["create", "source"], b"");
+    run(&["append", "source"], &data);
+    run(&["fork", "source", "copy", "--offset", "11234567"], b"");
+    assert!(run(&["read", "copy"], b"") == data[..11_234_567]);
+}

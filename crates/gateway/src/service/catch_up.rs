@@ -4,9 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
-use tailwater_types::{MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset};
+use tailwater_types::{
+    MediaType, ReadPage, ReadRequest, ReadStart, StreamId, StreamInfo, StreamName, StreamOffset,
+};
 
-use super::page_stream::{PART_BYTES, PageSource, PageStream};
+use super::page_stream::{PART_BYTES, PageStream};
+use super::read_ahead::PageSource;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
@@ -50,9 +53,13 @@ impl StreamService {
         if is_json {
             json::check_message_start(&data)?;
         }
-        let source =
-            PageSource { router: self.router.clone(), name: query.name.clone(), stream_id: info.stream_id };
-        let range = offset..find_response_end(&source, &media_type, offset..info.tail_offset).await?;
+        let stream_id = info.stream_id;
+        let create_source =
+            || PageSource { router: self.router.clone(), name: query.name.clone(), stream_id };
+        let mut range = offset..info.tail_offset;
+        if range.end - range.start > RESPONSE_TARGET_BYTES {
+            range.end = Box::pin(find_response_end(create_source(), media_type, range.clone())).await?;
+        }
         let head = build_read_head(query, info, &range);
         self.metrics.reads.add(1);
         if head.entity_tag.as_deref().is_some_and(|tag| query.matches_entity_tag(tag)) {
@@ -66,7 +73,7 @@ impl StreamService {
                 data
             })
         } else {
-            ResponseBody::Pages(PageStream::spawn(self, source, range, data, is_json)?)
+            ResponseBody::Pages(PageStream::spawn(self, create_source(), range, data, is_json)?)
         };
         Ok(Response { head, body })
     }
@@ -74,14 +81,14 @@ impl StreamService {
 
 /// Returns where a response for the `available` bytes ends. Clients decode each response separately.
 async fn find_response_end(
-    source: &PageSource,
-    media_type: &MediaType,
+    source: PageSource,
+    media_type: MediaType,
     available: Range<StreamOffset>,
 ) -> Result<StreamOffset, Problem> {
     let mut end = available.start + RESPONSE_TARGET_BYTES;
     let (search_end, find_boundary): (_, fn(&Bytes) -> Option<usize>) = match media_type {
         MediaType::Json => (available.end, |data| memchr::memchr(json::SEPARATOR, data)),
-        _ if is_text_type(media_type) => {
+        _ if is_text_type(&media_type) => {
             (end + MAX_CHARACTER_BYTES as u64 - 1, |data| data.iter().position(|byte| byte & 0xc0 != 0x80))
         }
         _ => (end, |_| None),
@@ -108,8 +115,7 @@ fn build_read_head(query: &ReadQuery, info: StreamInfo, range: &Range<StreamOffs
     };
     ResponseHead {
         cache_policy: Some(if is_cacheable { CachePolicy::Revalidate } else { CachePolicy::NoStore }),
-        entity_tag: is_cacheable
-            .then(|| format!("\"{}:{}:{}{state}\"", info.stream_id, range.start, range.end)),
+        entity_tag: is_cacheable.then(|| format_entity_tag(info.stream_id, range, state)),
         next_offset: Some(build_token(&info, range.end)),
         start_offset: (query.start == ReadStart::Beginning).then(|| build_token(&info, range.start)),
         is_up_to_date,
@@ -117,4 +123,11 @@ fn build_read_head(query: &ReadQuery, info: StreamInfo, range: &Range<StreamOffs
         content_type: Some(info.content_type),
         ..ResponseHead::new(200)
     }
+}
+
+/// Avoids `format!`, which would grow the string several times for each long-poll.
+fn format_entity_tag(stream_id: StreamId, range: &Range<StreamOffset>, state: &str) -> String {
+    let [mut id, mut start, mut end] = [itoa::Buffer::new(); 3];
+    let (id, start, end) = (id.format(stream_id.0), start.format(range.start), end.format(range.end));
+    ["\"", id, ":", start, ":", end, state, "\""].concat()
 }

@@ -9,6 +9,7 @@ mod extended;
 pub mod fan_out;
 mod live;
 mod page_stream;
+mod read_ahead;
 pub mod shedding;
 mod write;
 

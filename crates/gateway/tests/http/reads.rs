@@ -3,7 +3,7 @@
 use tailwater_types::Refusal;
 
 use crate::client::{CLOSED, Client, JSON, TEXT};
-use crate::server::run_test;
+use crate::server::{ReadLimits, run_test};
 
 /// Follows `Stream-Next-Offset` to the tail, and returns each response's body.
 async fn read_all_responses(client: &Client, name: &str) -> Vec<bytes::Bytes> {
@@ -99,5 +99,22 @@ fn abort_response_when_later_page_fails() {
         server.refusal.set(Some(Refusal::StorageCorrupt));
         assert!(reply.try_read_body().await.is_err());
         client.send_get("s").await.assert_problem(500, "storage_corrupt").await;
+    });
+}
+
+#[test]
+fn keep_order_when_pages_ahead_are_short_or_refused() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        let content: Vec<u8> =
+            (0..700_000).flat_map(|number| format!("{number:09}\n").into_bytes()).collect();
+        client.create_stream("s", &[TEXT], &content).await;
+        for (max_page_bytes, max_concurrent_count) in
+            [(Some(300_001), None), (None, Some(1)), (Some(700_001), Some(1))]
+        {
+            server.read_limits.set(ReadLimits { max_page_bytes, max_concurrent_count });
+            let body = client.send_get("s").await.read_body().await;
+            assert!(body == content, "page limit {max_page_bytes:?}, concurrency {max_concurrent_count:?}");
+        }
     });
 }

@@ -25,6 +25,15 @@ pub struct TestServer {
     pub gateway: Gateway,
     /// While set, the leader refuses every request.
     pub refusal: Rc<Cell<Option<Refusal>>>,
+    pub read_limits: Rc<Cell<ReadLimits>>,
+}
+
+/// Imitates a leader that is short of memory.
+#[derive(Clone, Copy, Default)]
+pub struct ReadLimits {
+    pub max_page_bytes: Option<u32>,
+    /// Further reads that arrive in the same turn are refused.
+    pub max_concurrent_count: Option<usize>,
 }
 
 pub fn run_test(test: impl AsyncFnOnce(TestServer)) {
@@ -55,7 +64,8 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     });
     router.set_replicas(GROUP, &[NODE]);
     let refusal = Rc::<Cell<_>>::default();
-    spawn_local(run_leader(router.clone(), refusal.clone()));
+    let read_limits = Rc::<Cell<_>>::default();
+    spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone()));
     let echo_body = |request: AdminRequest| {
         (request.path == "/echo").then(|| AdminResponse {
             status: 200,
@@ -66,7 +76,12 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     let gateway =
         Gateway::new(router, config, Box::new(move |request| Box::pin(async move { echo_body(request) })));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let server = TestServer { address: listener.local_addr().unwrap(), gateway: gateway.clone(), refusal };
+    let server = TestServer {
+        address: listener.local_addr().unwrap(),
+        gateway: gateway.clone(),
+        refusal,
+        read_limits,
+    };
     spawn_local(async move {
         while let Ok((socket, _)) = listener.accept().await {
             spawn_local(gateway.clone().serve_connection(socket));
@@ -75,10 +90,14 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     server
 }
 
-async fn run_leader(router: RouterHandle, refusal: Rc<Cell<Option<Refusal>>>) {
+async fn run_leader(
+    router: RouterHandle,
+    refusal: Rc<Cell<Option<Refusal>>>,
+    read_limits: Rc<Cell<ReadLimits>>,
+) {
     let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 64 << 20 });
     machines.open_group(GROUP, None);
-    let mut leader = Leader { machines, index: 0, refusal, output: Vec::new() };
+    let mut leader = Leader { machines, index: 0, refusal, read_limits, output: Vec::new() };
     let (start, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
     poll_fn(|context| {
         router.set_waker(context.waker().clone());
@@ -101,6 +120,7 @@ struct Leader {
     machines: StateMachines,
     index: LogIndex,
     refusal: Rc<Cell<Option<Refusal>>>,
+    read_limits: Rc<Cell<ReadLimits>>,
     output: Vec<Message>,
 }
 
@@ -110,7 +130,7 @@ impl Leader {
             Message::Request { worker, request_id, request, .. } => {
                 let reply = match (self.refusal.get(), request) {
                     (Some(refusal), _) => Reply::Refused(refusal),
-                    (None, Request::Read(request)) => Reply::Read(self.read_page(&request)),
+                    (None, Request::Read(request)) => self.answer_read(request),
                     (None, Request::Query(query)) => unreachable!("the tests sent {query:?}"),
                     (None, Request::Write(command)) => self.apply_command(command),
                 };
@@ -119,6 +139,15 @@ impl Leader {
             Message::Ping { worker } => self.output.push(Message::Pong { worker, run_id: RunId(1) }),
             _ => {}
         }
+    }
+
+    fn answer_read(&mut self, mut request: ReadRequest) -> Reply {
+        let ReadLimits { max_page_bytes, max_concurrent_count } = self.read_limits.get();
+        if max_concurrent_count.is_some_and(|count| self.output.len() >= count) {
+            return Reply::Refused(Refusal::StorageUnavailable);
+        }
+        request.max_bytes = request.max_bytes.min(max_page_bytes.unwrap_or(u32::MAX));
+        Reply::Read(self.read_page(&request))
     }
 
     fn read_page(&mut self, request: &ReadRequest) -> ReadResult {

@@ -3,6 +3,10 @@
 //! Until the last step the fork is invisible. If this procedure stops, an equal request continues the
 //! copy; otherwise the fork's leader aborts it after the copy timeout and releases the pin.
 
+use std::future::poll_fn;
+use std::ops::Range;
+
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
     BeginFork, ByteString, Bytes, CloseReason, Expiry, ForkOutcome, ForkStep, Incarnation, MediaType,
     OffsetToken, Outcome, Rejection, SourceState, StreamId, StreamName, StreamOffset,
@@ -10,10 +14,12 @@ use tailwater_types::{
 
 use super::messages::resolve_token;
 use super::{ProcedureError, Result};
-use crate::{RouteError, RouterHandle, UnavailableCause};
+use crate::{PageQueue, RouteError, RouterHandle, UnavailableCause};
 
 /// A request starts again this often if concurrent requests abort its copy or fence its pin.
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// Most pages of the source that are read ahead of the copy. Each copied page allows one more.
+const MAX_READ_AHEAD_COUNT: usize = 8;
 
 /// A request to create a fork, or to confirm that it exists with this configuration.
 #[derive(Debug, Clone)]
@@ -175,12 +181,13 @@ impl Attempt<'_> {
             Ok(_) | Err(ProcedureError::Rejected(Rejection::SoftDeleted)) => return Ok(None),
             Err(error) => return Err(clear_ambiguity(error)),
         }
+        let mut pages = None;
         while let Outcome::Fork(ForkOutcome::Copying { remaining, .. }) = outcome {
             let result = if remaining.is_empty() {
                 let (data, close) = (self.data.clone(), self.request.close);
                 self.execute_step(ForkStep::Complete { fork_id, data, close }).await
             } else {
-                self.copy_page(fork_id, remaining.start, remaining.end).await.map_err(clear_ambiguity)
+                self.copy_page(fork_id, remaining, &mut pages).await.map_err(clear_ambiguity)
             };
             let Some(next_outcome) = detect_removal(result)? else { return Ok(None) };
             outcome = next_outcome;
@@ -188,11 +195,36 @@ impl Attempt<'_> {
         Ok(Some(outcome))
     }
 
-    async fn copy_page(&self, fork_id: StreamId, offset: StreamOffset, end: StreamOffset) -> Result<Outcome> {
-        let source_id = self.source.info.stream_id;
-        let data =
-            self.router.read_pinned_page(&self.request.source, source_id, offset, end - offset, true).await?;
+    async fn copy_page(
+        &self,
+        fork_id: StreamId,
+        remaining: Range<StreamOffset>,
+        pages: &mut Option<PageQueue<ProcedureError>>,
+    ) -> Result<Outcome> {
+        let offset = remaining.start;
+        // An equal request may be copying too, and may have gone further.
+        pages.take_if(|pages| pages.get_offset() != offset);
+        let pages = pages.get_or_insert_with(|| {
+            let (router, source) = (self.router.clone(), self.request.source.clone());
+            let source_id = self.source.info.stream_id;
+            PageQueue::start(remaining, move |range| {
+                router.read_pinned_page(&source, source_id, range.start, range.end - range.start, true)
+            })
+        });
+        let data = poll_fn(|context| pages.poll_page(context)).await?;
+        if pages.can_increase_depth(MAX_READ_AHEAD_COUNT) && self.has_spare_budget() {
+            pages.increase_depth();
+        }
         self.execute_step(ForkStep::Copy { fork_id, offset, data }).await
+    }
+
+    /// Pages that are read ahead stay in the router's budget, which appends need too.
+    fn has_spare_budget(&self) -> bool {
+        self.router.inspect_router(|router| {
+            let requests = &router.tails.requests;
+            requests.get_reserved_bytes() + MAX_READ_PAGE_BYTES
+                < requests.config.get_request_budget_bytes() / 4
+        })
     }
 
     async fn execute_step(&self, step: ForkStep) -> Result<Outcome> {

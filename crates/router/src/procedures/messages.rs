@@ -72,15 +72,15 @@ impl RouterHandle {
     }
 
     /// Returns between one and `max_bytes` bytes from `offset`, which is before the tail. If `is_copying`,
-    /// the read keeps a soft-deleted stream from discarding its bytes.
-    pub(super) async fn read_pinned_page(
+    /// the read keeps a soft-deleted stream from discarding its bytes. This call submits the read.
+    pub(super) fn read_pinned_page(
         &self,
         name: &StreamName,
         stream_id: StreamId,
         offset: StreamOffset,
         max_bytes: u64,
         is_copying: bool,
-    ) -> Result<Bytes> {
+    ) -> impl Future<Output = Result<Bytes>> + use<> {
         let request = ReadRequest {
             name: name.clone(),
             start: ReadStart::Pinned(OffsetToken { stream_id, offset }),
@@ -88,11 +88,14 @@ impl RouterHandle {
             renews_ttl: is_copying,
             subscribes: false,
         };
-        let page = self.read(request).await??;
-        if page.data.is_empty() {
-            return Err(Rejection::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into());
+        let reply = self.read(request);
+        async move {
+            let page = reply.await??;
+            if page.data.is_empty() {
+                return Err(Rejection::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into());
+            }
+            Ok(page.data)
         }
-        Ok(page.data)
     }
 }
 
