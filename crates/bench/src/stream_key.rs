@@ -29,12 +29,15 @@ impl StreamKey {
         mix_seed(u64::from(self.run_id) << 8 | self.kind as u64, self.number)
     }
 
-    /// Writes `bench-<run ID>-<kind><number>`, which is as long as a UUID with a short prefix.
+    /// Writes `<kind>-<random UUID>`, which compresses and sorts like the names of real conversations.
     pub fn write_name(self, output: &mut Vec<u8>) {
-        output.extend_from_slice(b"bench-");
-        write_hexadecimal(&self.run_id.to_be_bytes(), output);
-        output.extend_from_slice(&[b'-', self.kind as u8]);
-        write_hexadecimal(&self.number.to_be_bytes(), output);
+        let halves = [self.get_seed(), mix_seed(self.get_seed(), self.number)].map(u64::to_be_bytes);
+        let bytes = halves.as_flattened();
+        output.push(self.kind as u8);
+        for field in [0..4, 4..6, 6..8, 8..10, 10..16] {
+            output.push(b'-');
+            write_hexadecimal(&bytes[field], output);
+        }
     }
 }
 
