@@ -22,6 +22,8 @@ use crate::sessions::SessionBucket;
 
 /// Memory of an entry without its heap allocations, including the hash table and the eviction queue.
 pub(crate) const ENTRY_BYTES: usize = size_of::<Entry>() + 24;
+/// Limits the address space that a cache reserves at its start.
+const MAX_RESERVED_ENTRY_COUNT: usize = 1 << 21;
 
 /// A row is not cached. Nothing changed and a [`RowLoad`] is queued: call again after it completes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -124,7 +126,10 @@ fn widen_hash(hash: u32) -> u64 {
 
 impl RowCache {
     pub fn new(budget_bytes: usize) -> Self {
-        Self { budget_bytes, ..Self::default() }
+        // Growing would copy all entries and leave the old pages resident. Unused capacity is not resident.
+        // Pinned rows can exceed the budget, hence the factor.
+        let entries = Vec::with_capacity((budget_bytes / ENTRY_BYTES * 2).min(MAX_RESERVED_ENTRY_COUNT));
+        Self { budget_bytes, entries, ..Self::default() }
     }
 
     pub fn get_byte_count(&self) -> usize {
