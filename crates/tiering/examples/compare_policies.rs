@@ -54,8 +54,8 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (conversations, byte_count) =
         write_traffic(&mut node, std::fs::read(path)?.into(), shape == "sparse").await;
 
-    let (state, header) =
-        (node.store.state.lock().clone(), node.shard.open_view().get_header().cloned().unwrap());
+    let get_header = |node: &TestNode| node.shard.open_view().get_header().cloned().unwrap();
+    let (state, header) = (node.store.state.lock().clone(), get_header(&node));
     let (put_count, put_bytes) = (state.puts.len(), state.puts.iter().map(|(_, size)| size).sum::<usize>());
     let dollars =
         MONTH_FACTOR * ((put_count + state.list_count) as f64 * 5e-6 + state.get_count as f64 * 4e-7);
@@ -73,7 +73,11 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         node.reader = StoredReader::new(node.create_context(TieringConfig { hedges_gets, ..config.clone() }));
         measure_reads(&node, &conversations[..conversations.len() / 2]).await;
     }
-    println!();
+    // A quarter of this run's bytes can await their merge, but almost none of 90 days' bytes do.
+    node.store.state.lock().latency_p99_factor = None;
+    node.run_for(2 * lifecycle.compaction_interval.as_millis().min(1_800_000) as u64).await;
+    node.shard.write_checkpoint();
+    println!(" {:.1}% when merged |", 100.0 * get_header(&node).object_bytes as f64 / byte_count as f64);
     Ok(())
 }
 

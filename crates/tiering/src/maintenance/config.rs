@@ -49,11 +49,30 @@ impl LifecycleConfig {
     }
 
     /// Returns the longest time between a removal and the start of its erasure round.
+    ///
+    /// Each round costs requests, so it is as long as the waits and the rewriting allow.
     pub(super) fn get_erasure_period(&self) -> Duration {
-        self.erasure_deadline / 3 * 2
+        let longest_wait = self.compaction_interval.max(self.gc_interval).max(self.gc_grace);
+        // The other two waits, for the flush and for hot files, depend on settings that are not known here.
+        let wait_time = self.limit_wait(longest_wait) * 6 + self.limit_wait(Duration::MAX) * 2;
+        let rewrite_time = self.erasure_deadline / 12;
+        (self.erasure_deadline - wait_time - rewrite_time).min(self.erasure_deadline / 5 * 4)
     }
 
     pub(super) fn get_expiry_interval(&self) -> Duration {
         self.limit_interval(MAX_EXPIRY_INTERVAL.min(self.gc_interval).min(self.retention / 4))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shorten_erasure_period_if_waits_are_long() {
+        let defaults = LifecycleConfig::default();
+        assert_eq!(defaults.get_erasure_period(), defaults.erasure_deadline / 5 * 4);
+        let short_deadline = LifecycleConfig { erasure_deadline: Duration::from_secs(60), ..defaults };
+        assert_eq!(short_deadline.get_erasure_period(), Duration::from_secs(40));
     }
 }
