@@ -6,7 +6,7 @@ A checkpoint commits up to a few hundred thousand rows, atomically, every few se
 20 million rows or more in bounded memory. Every stream creation is a lookup that misses. Damage must
 never look like a missing row, which would let a stream be created twice.
 
-## Design on `lsm-tree` 3.1
+## First design: the tree of `lsm-tree` 3.1
 
 These choices come from reading the library's source; the alternatives were not measured.
 
@@ -18,10 +18,12 @@ These choices come from reading the library's source; the alternatives were not 
 - **Partition filters and indexes at every level, and pin none.** Only their top-level indexes stay
   outside the cache.
 - **Verify the manifest.** The library stores its checksum but never compares it, and opens an empty
-  tree if `current` is missing. The damage test fails when our checksum comparison is removed.
+  tree if `current` is missing.
 - **Stall commits at 64 level-0 runs.** The manifest stores the run count in one byte.
 
-## Measurements
+The first three still hold. Commit `8b46a47` has this design.
+
+### Measurements
 
 `cargo run --release -p tailwater-storage --example row_store_load -- DIR 20000000`: 100 commits of
 200,000 new rows and up to 40,000 rewrites skewed toward recent rows, with 41-byte random keys in 3,072
@@ -44,8 +46,32 @@ LZ4 cuts writes by 38% for about a tenth more time. A threshold of 16 compacts a
 It was not chosen because a range scan cannot use filters and reads a block from every level-0 table;
 scans were not measured, so this may be the wrong choice.
 
-## What remains expensive
+### What failed
 
-A row costs about 1.2 µs to commit and 4 µs to compact. Hashed keys make every commit overlap the
-whole key range, so the compaction after one commit took up to 12 s; it needs its own thread. Tiered
-compaction would write less, but the library provides none.
+Hashed keys make every commit overlap the whole key range, so level 0 was merged with the whole base level in one step, of
+up to 12 s on an idle core. While level 0 had the higher score, the base level was not drained, and each step took longer.
+With 20 million streams and saturated cores, a checkpoint waited 55 s for the low-priority thread that held the compaction
+lock, and appends spread over those streams failed at 10,000/s. A merge also doubled the disk use. And the only way to erase
+deleted names was one merge of everything, which was therefore skipped above 1 GiB.
+
+## Second design: our own manifest and compaction
+
+| Option | Verdict |
+|---|---|
+| A higher thread priority, or a smaller base level | Shortens the wait but does not bound it, and erases nothing. Not built. |
+| Our own strategy inside the library | Its trait takes types that the library does not export. A merge would still be one step. |
+| One tree for each range of groups | Bounded steps, but a commit must be atomic across them. Not built. |
+| Keep the table format and cache, and replace the tree | Chosen. About 400 more lines. |
+
+- **A merge advances one table at a time.** Its output holds the keys before a cursor and its inputs the rest, and both are in
+  the manifest. So a step is bounded, an input file is deleted once the cursor has passed it, and a restart continues.
+- **The newest merge goes first.** A small merge overtakes a large one between two steps, on one thread.
+- **Commits never wait for that thread.** If a lookup would consult 40 tables, a commit advances a merge that no thread has
+  claimed, by eight times its own size.
+- **Size-tiered, with a limit on space.** Five similar runs merge into one. All runs merge when the newer ones reach a quarter
+  of the oldest, counting a tombstone as a whole row. Other widths and ratios were not measured.
+- **Erasure is that full merge, requested by a timer.** It needs no code of its own beyond a flag in the manifest.
+- **Merges read through their own table handles, without a cache,** so that they do not evict filters.
+
+The cursor hides input rows before it. Without that, dropping a tombstone from the output would revive the row that is still
+in an input table.

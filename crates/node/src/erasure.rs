@@ -22,15 +22,16 @@ pub(crate) async fn erase_superseded_files(node: &Node, shared: &Shared) -> Resu
     let phase_ms = period_ms / 64 * u64::from(node.config.node_id.0 % 64);
     loop {
         sleep(Duration::from_millis(period_ms - (node.get_wall_time() + phase_ms) % period_ms)).await;
+        // The checkpoint below wakes the compaction task.
+        let rows = node.environment.rows.clone();
+        let result = executor.run(Priority::Compaction, move || rows.request_erasure()).await;
+        result.map_err(NodeError::during("request erasure in the row store"))?;
+
         let queue = shared.wal.queue.clone();
         let result = executor.run(Priority::Foreground, move || queue.retire_files()).await;
         result.map_err(NodeError::during("replace the WAL files"))?;
         // The newest file is never released, and only a checkpoint releases the others.
         shared.wal.queue.submit(&encode_empty_batch());
         shared.checkpoints.force_checkpoint();
-
-        let rows = node.environment.rows.clone();
-        let result = executor.run(Priority::Compaction, move || rows.drop_superseded_values()).await;
-        result.map_err(NodeError::during("compact the row store"))?;
     }
 }

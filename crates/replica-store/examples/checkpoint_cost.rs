@@ -100,7 +100,10 @@ impl Workload {
 
 fn open_store(directory: &Path) -> Result<(Arc<ReplicaStore>, Arc<LsmRowStore>)> {
     let disk = Arc::new(LocalDisk::open(directory)?);
-    let rows = Arc::new(LsmRowStore::open(directory.join("rows"), LsmConfig { cache_bytes: 32 << 20 })?);
+    let rows = Arc::new(LsmRowStore::open(
+        directory.join("rows"),
+        LsmConfig { cache_bytes: 32 << 20, ..LsmConfig::default() },
+    )?);
     let mut config = StoreConfig { hot_retention: Duration::ZERO, ..StoreConfig::default() };
     if let Ok(level) = std::env::var("COMPRESSION_LEVEL") {
         config.compression_level = level.parse()?;

@@ -25,7 +25,10 @@ const VALUE_BYTES: usize = 150;
 
 fn open_store(directory: &Path) -> Result<Arc<ReplicaStore>> {
     let disk = Arc::new(LocalDisk::open(directory)?);
-    let rows = Arc::new(LsmRowStore::open(directory.join("rows"), LsmConfig { cache_bytes: 32 << 20 })?);
+    let rows = Arc::new(LsmRowStore::open(
+        directory.join("rows"),
+        LsmConfig { cache_bytes: 32 << 20, ..LsmConfig::default() },
+    )?);
     Ok(ReplicaStore::open(disk, rows, StoreConfig::default())?.0)
 }
 

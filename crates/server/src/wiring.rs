@@ -48,7 +48,8 @@ pub(crate) fn open_node(
         },
     };
     let root = disk.get_root();
-    let row_config = LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64 };
+    let row_config =
+        LsmConfig { cache_bytes: config.get_budgets().block_cache_bytes as u64, ..LsmConfig::default() };
     let environment = Environment {
         rows: Arc::new(
             LsmRowStore::open(root.join("rows"), row_config).context("cannot open the row store")?,

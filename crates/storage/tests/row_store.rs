@@ -1,6 +1,6 @@
 //! `LsmRowStore` against its in-memory model, under process crashes and file damage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::fs;
 use std::io::{self, BufRead, BufReader};
 use std::path::{Path, PathBuf};
@@ -16,11 +16,17 @@ use tailwater_storage::{
 };
 
 const KEY_COUNT: u32 = 20_000;
+const SMALL_TABLE_BYTES: u64 = 24 << 10;
 const COMMIT_COUNT_KEY: &[u8] = b"~commit_count";
 const CHILD_DIRECTORY_VARIABLE: &str = "TAILWATER_TEST_ROW_DIRECTORY";
 
 fn open_store(directory: &Path) -> io::Result<LsmRowStore> {
-    LsmRowStore::open(directory, LsmConfig { cache_bytes: 1 << 20 })
+    LsmRowStore::open(directory, LsmConfig { cache_bytes: 1 << 20, ..LsmConfig::default() })
+}
+
+/// Merges in this store take many steps.
+fn open_store_with_small_tables(directory: &Path) -> LsmRowStore {
+    LsmRowStore::open(directory, LsmConfig { cache_bytes: 1 << 20, table_bytes: SMALL_TABLE_BYTES }).unwrap()
 }
 
 fn build_key(index: u32) -> Bytes {
@@ -94,6 +100,80 @@ fn bound_table_count_without_background_compaction() {
     assert!(list_files(directory.path()).len() < 64);
 }
 
+#[test]
+fn match_model_during_interleaved_merge_steps() {
+    let directory = tempfile::tempdir().unwrap();
+    let model = MemoryRowStore::new();
+    let mut store = open_store_with_small_tables(directory.path());
+    let mut random = StdRng::seed_from_u64(1);
+    for seed in 0..250 {
+        let previous_snapshots = (store.snapshot(), model.snapshot());
+        match random.random_range(0..20) {
+            0 => store.request_erasure().unwrap(),
+            1 => {
+                drop((previous_snapshots, store));
+                store = open_store_with_small_tables(directory.path());
+                continue;
+            }
+            2..7 => {
+                store.commit(build_changes(seed)).unwrap();
+                model.commit(build_changes(seed)).unwrap();
+            }
+            _ => drop(store.compact().unwrap()),
+        }
+        compare_snapshots(&*store.snapshot(), &*model.snapshot(), seed).unwrap();
+        if seed % 10 == 0 {
+            compare_snapshots(&*previous_snapshots.0, &*previous_snapshots.1, seed).unwrap();
+        }
+    }
+}
+
+fn count_file_bytes(directory: &Path) -> u64 {
+    list_files(directory).iter().map(|path| path.metadata().unwrap().len()).sum()
+}
+
+/// Returns how many of `names` occur in a file. Each name must have 32 bytes.
+fn count_stored_names(directory: &Path, names: &[Bytes]) -> usize {
+    let contents: Vec<_> = list_files(directory).iter().map(|path| fs::read(path).unwrap()).collect();
+    // Compression can replace the first and last bytes of a key.
+    let substrings: HashSet<&[u8]> = contents.iter().flat_map(|content| content.windows(12)).collect();
+    names.iter().filter(|name| substrings.contains(&name[8..20])).count()
+}
+
+#[test]
+fn erase_deleted_keys_in_bounded_steps_across_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    let mut names: Vec<_> = (0..10_000).map(|_| Bytes::from(random.random::<[u8; 32]>().to_vec())).collect();
+    names.sort();
+    let deleted_names: Vec<_> = names.iter().step_by(100).cloned().collect();
+    let mut store = open_store_with_small_tables(directory.path());
+    store.commit(names.iter().map(|name| (name.clone(), Some("value".into()))).collect()).unwrap();
+    store.commit(deleted_names.iter().map(|name| (name.clone(), None)).collect()).unwrap();
+    assert!(!store.compact().unwrap(), "ordinary compaction must not be due");
+    assert_eq!(count_stored_names(directory.path(), &deleted_names), deleted_names.len());
+
+    store.request_erasure().unwrap();
+    let initial_bytes = count_file_bytes(directory.path());
+    let mut step_count = 0;
+    loop {
+        if step_count % 4 == 0 {
+            drop(store);
+            store = open_store_with_small_tables(directory.path());
+        }
+        if !store.compact().unwrap() {
+            break;
+        }
+        step_count += 1;
+        assert!(count_file_bytes(directory.path()) < initial_bytes + 2 * SMALL_TABLE_BYTES);
+        assert!(deleted_names.iter().all(|name| store.snapshot().get(name).unwrap().is_none()));
+    }
+    // The rows have 370,000 bytes, and no step may be repeated after a restart.
+    assert!((15..=16).contains(&step_count), "step_count is {step_count}");
+    assert_eq!(count_stored_names(directory.path(), &deleted_names), 0);
+    assert_eq!(count_stored_names(directory.path(), &names), names.len() - deleted_names.len());
+}
+
 /// The child process of `retain_acknowledged_commits_when_killed`.
 #[test]
 #[ignore = "runs only as a child process"]
@@ -101,7 +181,7 @@ fn commit_until_killed() {
     let Some(directory) = std::env::var_os(CHILD_DIRECTORY_VARIABLE) else {
         return;
     };
-    let store = Arc::new(open_store(directory.as_ref()).unwrap());
+    let store = Arc::new(open_store_with_small_tables(directory.as_ref()));
     let compacted_store = Arc::clone(&store);
     std::thread::spawn(move || {
         loop {
@@ -176,8 +256,6 @@ fn report_damage_as_corruption() {
         open_store(directory.path()).unwrap().commit(build_changes(commit_index)).unwrap();
         model.commit(build_changes(commit_index)).unwrap();
     }
-    // Opening removes superseded manifests.
-    open_store(directory.path()).unwrap();
     for path in list_files(directory.path()) {
         let original = fs::read(&path).unwrap();
         let mut error_count = 0;

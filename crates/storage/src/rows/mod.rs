@@ -1,8 +1,6 @@
 //! An ordered key-value store with atomic, durable commits and snapshots.
 
 mod lsm;
-mod lsm_recovery;
-mod lsm_snapshot;
 mod memory;
 
 use std::io;
@@ -33,8 +31,9 @@ pub trait RowStore: Send + Sync {
     /// Runs one compaction step, concurrently with commits. Returns whether it did any work.
     fn compact(&self) -> io::Result<bool>;
 
-    /// Removes overwritten and deleted values from the disk, if the store is small enough to rewrite.
-    fn drop_superseded_values(&self) -> io::Result<()> {
+    /// Makes later calls of [`Self::compact`] remove all overwritten and deleted rows from the disk.
+    /// The request and its progress survive a restart.
+    fn request_erasure(&self) -> io::Result<()> {
         Ok(())
     }
 

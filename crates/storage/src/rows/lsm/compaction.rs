@@ -1,0 +1,144 @@
+//! Size-tiered compaction in steps of one table. See journal/row-store.md.
+
+use std::io;
+use std::sync::Arc;
+
+use lsm_tree::Slice;
+
+use super::manifest::Manifest;
+use super::run::{PendingMerge, Run};
+use super::table::{TableDirectory, get_row_bytes, merge_rows, skip_tables_before};
+
+/// The number of runs of equal size that are merged into one.
+const MERGE_WIDTH: usize = 5;
+/// All runs are merged once the oldest is at most this many times as large as the others together.
+/// Superseded rows therefore add at most the reciprocal to the store's size.
+const OLDEST_RUN_RATIO: u64 = 4;
+
+/// Replaces the newest runs with a pending merge of them, if one is due.
+pub fn start_due_merge(manifest: &mut Manifest) {
+    let complete_runs = manifest.runs.iter().take_while(|run| run.merge.is_none());
+    let sizes: Vec<_> = complete_runs.map(|run| RunSize::measure_run(run)).collect();
+    let has_all_runs = sizes.len() == manifest.runs.len();
+    let input_count = if has_all_runs && std::mem::take(&mut manifest.is_erasure_requested) {
+        let has_superseded_rows = sizes.len() > 1 || sizes.iter().any(|size| size.tombstone_count > 0);
+        has_superseded_rows.then_some(sizes.len())
+    } else if has_all_runs && is_full_merge_due(&sizes) {
+        Some(sizes.len())
+    } else {
+        select_newest_runs(&sizes)
+    };
+    if let Some(input_count) = input_count {
+        let inputs = manifest.runs.drain(..input_count).map(|run| run.tables.clone()).collect();
+        let merge = Some(PendingMerge { next_key: Vec::new(), inputs });
+        let id = manifest.allocate_run_id();
+        manifest.runs.insert(0, Arc::new(Run { id, tables: Vec::new(), merge }));
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct RunSize {
+    byte_count: u64,
+    row_count: u64,
+    tombstone_count: u64,
+}
+
+impl RunSize {
+    fn measure_run(run: &Run) -> Self {
+        run.tables.iter().map(|file| &file.table.metadata).fold(Self::default(), |size, table| Self {
+            byte_count: size.byte_count + table.file_size,
+            row_count: size.row_count + table.item_count,
+            tombstone_count: size.tombstone_count + table.tombstone_count,
+        })
+    }
+}
+
+fn is_full_merge_due(sizes: &[RunSize]) -> bool {
+    let Some((oldest, newer)) = sizes.split_last().filter(|_| sizes.len() >= MERGE_WIDTH) else {
+        return false;
+    };
+    // A tombstone is small, but it supersedes a whole row.
+    let row_bytes = oldest.byte_count / oldest.row_count.max(1);
+    let newer_bytes: u64 = newer.iter().map(|size| size.byte_count + size.tombstone_count * row_bytes).sum();
+    newer_bytes * OLDEST_RUN_RATIO >= oldest.byte_count
+}
+
+/// Returns the most runs whose oldest is at most `1 / MERGE_WIDTH` of their size, with a margin of
+/// 10% for runs of almost equal size.
+fn select_newest_runs(sizes: &[RunSize]) -> Option<usize> {
+    let mut total_bytes = 0;
+    let mut input_count = None;
+    for (size, run_count) in sizes.iter().zip(1..) {
+        total_bytes += size.byte_count;
+        if run_count >= MERGE_WIDTH && total_bytes + total_bytes / 10 >= size.byte_count * MERGE_WIDTH as u64
+        {
+            input_count = Some(run_count);
+        }
+    }
+    input_count
+}
+
+/// Returns `run` after moving about `step_bytes` of rows from its merge's inputs into one new table.
+///
+/// `is_oldest` means that no other run has older rows, so that tombstones can be dropped.
+pub fn advance_merge(
+    run: &Run,
+    is_oldest: bool,
+    directory: &TableDirectory,
+    step_bytes: u64,
+) -> io::Result<Run> {
+    let merge = run.merge.as_ref().expect("only a run with a pending merge is advanced");
+    let sources = merge.inputs.iter().map(|tables| {
+        tables.iter().flat_map(|file| {
+            let start_key = Slice::from(merge.next_key.as_slice());
+            let (rows, error) = match file.open_uncached() {
+                Ok(table) => (Some(table.range(start_key..)), None),
+                Err(error) => (None, Some(Err(error))),
+            };
+            rows.into_iter().flatten().chain(error)
+        })
+    });
+    let (mut merged_bytes, mut next_key) = (0, None);
+    let rows = merge_rows(sources).take_while(|row| {
+        let Ok(row) = row else { return true };
+        if merged_bytes >= step_bytes {
+            next_key = Some(row.key.user_key.to_vec());
+        }
+        merged_bytes += get_row_bytes(row);
+        next_key.is_none()
+    });
+    let rows = rows.filter(|row| !(is_oldest && row.as_ref().is_ok_and(|row| row.is_tombstone())));
+    let table = directory.write_table(rows)?;
+    let merge = next_key.map(|next_key| {
+        let inputs = merge.inputs.iter().map(|tables| skip_tables_before(tables, &next_key).to_vec());
+        PendingMerge { inputs: inputs.filter(|tables| !tables.is_empty()).collect(), next_key }
+    });
+    Ok(Run { id: run.id, tables: run.tables.iter().cloned().chain(table).collect(), merge })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_run_count_and_write_amplification_logarithmic() {
+        const COMMIT_COUNT: u64 = 500_000;
+        let mut sizes: Vec<RunSize> = Vec::new();
+        let (mut max_run_count, mut committed_bytes, mut merged_bytes) = (0, 0, 0);
+        for commit_index in 0..COMMIT_COUNT {
+            let byte_count = 900 + commit_index * 7919 % 200;
+            committed_bytes += byte_count;
+            sizes.insert(0, RunSize { byte_count, ..RunSize::default() });
+            max_run_count = max_run_count.max(sizes.len());
+            while let Some(input_count) =
+                is_full_merge_due(&sizes).then_some(sizes.len()).or_else(|| select_newest_runs(&sizes))
+            {
+                let byte_count = sizes.drain(..input_count).map(|size| size.byte_count).sum();
+                merged_bytes += byte_count;
+                sizes.insert(0, RunSize { byte_count, ..RunSize::default() });
+            }
+        }
+        assert!(max_run_count < 32, "max_run_count is {max_run_count}");
+        assert!(merged_bytes < 12 * committed_bytes, "merged {merged_bytes} of {committed_bytes} bytes");
+    }
+}

@@ -1,0 +1,98 @@
+//! The file that lists a row store's runs. Replacing it commits a change.
+
+use std::collections::HashSet;
+use std::convert::Infallible;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+use std::sync::Arc;
+
+use lsm_tree::TableId;
+use serde::{Deserialize, Serialize};
+use tailwater_types::codec;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::run::Run;
+use super::table::TableFile;
+use crate::CorruptionError;
+use crate::error::build_version_error;
+
+pub const TABLES_DIRECTORY: &str = "tables";
+const MANIFEST_FILE: &str = "manifest";
+const TEMPORARY_FILE: &str = "manifest.tmp";
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Manifest<T = Arc<TableFile>> {
+    /// Newest first.
+    pub runs: Vec<Arc<Run<T>>>,
+    pub next_run_id: u64,
+    /// All runs must be merged as soon as no merge is pending.
+    pub is_erasure_requested: bool,
+}
+
+impl<T> Manifest<T> {
+    pub fn list_tables(&self) -> impl Iterator<Item = &T> {
+        self.runs.iter().flat_map(|run| run.list_tables())
+    }
+
+    pub fn allocate_run_id(&mut self) -> u64 {
+        self.next_run_id += 1;
+        self.next_run_id - 1
+    }
+
+    pub fn convert_tables<U, E>(&self, convert: impl Fn(&T) -> Result<U, E>) -> Result<Manifest<U>, E> {
+        let runs = self.runs.iter().map(|run| run.convert_tables(&convert).map(Arc::new));
+        let Self { next_run_id, is_erasure_requested, .. } = *self;
+        Ok(Manifest { runs: runs.collect::<Result<_, _>>()?, next_run_id, is_erasure_requested })
+    }
+}
+
+/// Replaces the manifest in `directory` atomically and durably.
+pub fn write_manifest(directory: &Path, manifest: &Manifest) -> io::Result<()> {
+    let Ok(manifest) = manifest.convert_tables(|file| Ok::<_, Infallible>(file.table.id()));
+    let mut content = codec::encode(&(FORMAT_VERSION, manifest));
+    content.extend(xxh3_128(&content).to_le_bytes());
+    let mut file = File::create(directory.join(TEMPORARY_FILE))?;
+    file.write_all(&content)?;
+    file.sync_all()?;
+    fs::rename(directory.join(TEMPORARY_FILE), directory.join(MANIFEST_FILE))?;
+    File::open(directory)?.sync_all()
+}
+
+/// Creates the store or reads its manifest, makes that durable, and removes the files that it does not list.
+pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
+    let tables_directory = directory.join(TABLES_DIRECTORY);
+    fs::create_dir_all(&tables_directory)?;
+    let entries = fs::read_dir(&tables_directory)?.collect::<io::Result<Vec<_>>>()?;
+    let path = directory.join(MANIFEST_FILE);
+    if entries.is_empty() && !path.try_exists()? {
+        write_manifest(directory, &Manifest { runs: vec![], next_run_id: 0, is_erasure_requested: false })?;
+    }
+    let manifest = read_manifest(&path)?;
+    File::open(directory)?.sync_all()?;
+    File::open(directory.join(".."))?.sync_all()?;
+    let names: HashSet<_> = manifest.list_tables().map(TableId::to_string).collect();
+    for entry in entries {
+        if !names.contains(&*entry.file_name().to_string_lossy()) {
+            fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(manifest)
+}
+
+fn read_manifest(path: &Path) -> io::Result<Manifest<TableId>> {
+    let build_error = |cause: &str| CorruptionError::build_io_error(format!("{} {cause}", path.display()));
+    let content = fs::read(path).map_err(|error| match error.kind() {
+        ErrorKind::NotFound => build_error("is missing, but table files exist"),
+        _ => error,
+    })?;
+    let (mut body, _) = content
+        .split_last_chunk()
+        .filter(|(body, checksum)| xxh3_128(body) == u128::from_le_bytes(**checksum))
+        .ok_or_else(|| build_error("does not match its checksum"))?;
+    match codec::decode_next(&mut body).map_err(|_| build_error("has no version"))? {
+        FORMAT_VERSION => codec::decode(body).map_err(|_| build_error("cannot be decoded")),
+        version => Err(build_version_error("row store", version.into(), FORMAT_VERSION.into())),
+    }
+}

@@ -1,0 +1,54 @@
+//! A sorted run of tables, which may be the partial output of a merge.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::table::TableFile;
+
+/// Rows in ascending, disjoint tables. The manifest stores table IDs as `T`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Run<T = Arc<TableFile>> {
+    /// Unique within a store.
+    pub id: u64,
+    pub tables: Vec<T>,
+    /// If present, `tables` has only the rows before `next_key`.
+    pub merge: Option<PendingMerge<T>>,
+}
+
+/// The part of a run that is still in the inputs of its merge.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PendingMerge<T = Arc<TableFile>> {
+    /// Input rows before this key must be ignored: the tombstones that hid them may be gone.
+    pub next_key: Vec<u8>,
+    /// The remaining tables of each input run, newest run first.
+    pub inputs: Vec<Vec<T>>,
+}
+
+impl<T> Run<T> {
+    /// Returns the table lists, newest first, each with the lowest key that counts in it.
+    pub fn list_sources(&self) -> impl Iterator<Item = (&[T], &[u8])> {
+        let inputs = self.merge.iter().flat_map(|merge| {
+            merge.inputs.iter().map(|tables| (tables.as_slice(), merge.next_key.as_slice()))
+        });
+        [(self.tables.as_slice(), [].as_slice())].into_iter().chain(inputs)
+    }
+
+    pub fn list_tables(&self) -> impl Iterator<Item = &T> {
+        self.list_sources().flat_map(|(tables, _)| tables)
+    }
+
+    /// Returns the most tables that one lookup consults.
+    pub fn get_lookup_depth(&self) -> usize {
+        self.merge.as_ref().map_or(1, |merge| merge.inputs.len().max(1))
+    }
+
+    pub fn convert_tables<U, E>(&self, convert: impl Fn(&T) -> Result<U, E>) -> Result<Run<U>, E> {
+        let convert_all = |tables: &Vec<T>| tables.iter().map(&convert).collect::<Result<Vec<_>, _>>();
+        let merge = self.merge.as_ref().map(|merge| {
+            let inputs = merge.inputs.iter().map(convert_all).collect::<Result<_, _>>()?;
+            Ok(PendingMerge { next_key: merge.next_key.clone(), inputs })
+        });
+        Ok(Run { id: self.id, tables: convert_all(&self.tables)?, merge: merge.transpose()? })
+    }
+}

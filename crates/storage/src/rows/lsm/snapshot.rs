@@ -1,0 +1,67 @@
+//! Reads from a fixed set of runs.
+
+use std::io;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
+use lsm_tree::{SeqNo, Slice};
+
+use super::run::Run;
+use super::table::{convert_error, merge_rows, skip_tables_before};
+use crate::RowSnapshot;
+
+/// Holding a run keeps its files on disk after compaction has replaced them.
+pub struct LsmSnapshot {
+    /// Newest first.
+    pub runs: Vec<Arc<Run>>,
+    /// The first damage that a read has found. All snapshots of a store share it.
+    pub damage: Arc<OnceLock<String>>,
+}
+
+impl LsmSnapshot {
+    fn record_error(&self, error: io::Error) -> io::Error {
+        if crate::is_corruption(&error) {
+            self.damage.get_or_init(|| error.to_string());
+        }
+        error
+    }
+}
+
+impl RowSnapshot for LsmSnapshot {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
+        let key_hash = BloomBuilder::get_hash(key);
+        let sources = self.runs.iter().flat_map(|run| run.list_sources());
+        let files = sources
+            .filter(|(_, start_key)| *start_key <= key)
+            .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
+        for file in files.filter(|file| file.get_first_key() <= key) {
+            let result = file.table.get(key, SeqNo::MAX, key_hash);
+            if let Some(row) = result.map_err(|error| self.record_error(convert_error(error)))? {
+                // Copying prevents a cached row from retaining its whole block.
+                return Ok((!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
+        let sources = self.runs.iter().flat_map(|run| run.list_sources());
+        let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
+        let readers = sources.filter(|(_, start_key)| *start_key < range.end).map(|(tables, start_key)| {
+            let tables = skip_tables_before(tables, start_key);
+            let table_count = tables.partition_point(|file| file.get_first_key() < range.end);
+            let bounds = Slice::from(start_key)..Slice::from(range.end);
+            tables[..table_count].iter().flat_map(move |file| file.table.range(bounds.clone()))
+        });
+        merge_rows(readers)
+            .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))
+            .take(limit)
+            .map(|row| {
+                let row = row.map_err(|error| self.record_error(error))?;
+                Ok((Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value)))
+            })
+            .collect()
+    }
+}

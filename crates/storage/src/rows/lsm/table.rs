@@ -1,0 +1,173 @@
+//! Sorted, immutable table files in the format of `lsm-tree`.
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use lsm_tree::config::BloomConstructionPolicy;
+use lsm_tree::table::Writer;
+use lsm_tree::{
+    Cache, Checksum, CompressionType, DescriptorTable, GlobalTableId, InternalValue, Slice, Table, TableId,
+};
+
+use crate::CorruptionError;
+
+const BLOOM_BITS_PER_KEY: f32 = 12.0;
+const MAX_OPEN_TABLE_FILES: usize = 256;
+/// Each store has its own caches, so all can use the same ID.
+const TREE_ID: u64 = 0;
+
+/// An open table. Once it is obsolete, its last reference removes the file.
+pub struct TableFile {
+    pub table: Table,
+    path: PathBuf,
+    descriptors: Arc<DescriptorTable>,
+    is_obsolete: AtomicBool,
+}
+
+impl TableFile {
+    pub fn get_first_key(&self) -> &[u8] {
+        self.table.metadata.key_range.min()
+    }
+
+    pub fn get_last_key(&self) -> &[u8] {
+        self.table.metadata.key_range.max()
+    }
+
+    /// Call only after a manifest without this table is durable.
+    pub fn mark_obsolete(&self) {
+        self.is_obsolete.store(true, Ordering::Relaxed);
+    }
+
+    /// Opens the file again, for a merge whose blocks must not evict those of lookups.
+    pub fn open_uncached(&self) -> lsm_tree::Result<Table> {
+        open_table(self.path.clone(), Arc::new(Cache::with_capacity_bytes(0)), self.descriptors.clone())
+    }
+}
+
+impl Drop for TableFile {
+    fn drop(&mut self) {
+        if *self.is_obsolete.get_mut() {
+            self.descriptors.remove_for_table(&GlobalTableId::from((TREE_ID, self.table.id())));
+            // If this fails, the next start removes the file.
+            fs::remove_file(&self.path).ok();
+        }
+    }
+}
+
+/// Creates and opens the tables of one store.
+pub struct TableDirectory {
+    path: PathBuf,
+    cache: Arc<Cache>,
+    descriptors: Arc<DescriptorTable>,
+    next_id: AtomicU64,
+}
+
+impl TableDirectory {
+    pub fn new(path: PathBuf, cache_bytes: u64, next_id: TableId) -> Self {
+        Self {
+            path,
+            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes)),
+            descriptors: Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_FILES)),
+            next_id: next_id.into(),
+        }
+    }
+
+    pub fn open_table(&self, id: TableId) -> io::Result<Arc<TableFile>> {
+        let path = self.path.join(id.to_string());
+        let table =
+            open_table(path.clone(), self.cache.clone(), self.descriptors.clone()).map_err(convert_error)?;
+        if table.id() != id {
+            let description = format!("row store: {} contains table {}", path.display(), table.id());
+            return Err(CorruptionError::build_io_error(description));
+        }
+        let descriptors = self.descriptors.clone();
+        Ok(Arc::new(TableFile { table, path, descriptors, is_obsolete: false.into() }))
+    }
+
+    /// Writes and syncs a table of `rows`, which must be ascending. Returns `None` if there are none.
+    pub fn write_table(
+        &self,
+        rows: impl Iterator<Item = io::Result<InternalValue>>,
+    ) -> io::Result<Option<Arc<TableFile>>> {
+        let id = self.next_id.fetch_add(1, Ordering::Relaxed);
+        let path = self.path.join(id.to_string());
+        let write_rows = || {
+            // Partitioned blocks are charged to the cache, and a cache miss reads 4 KiB.
+            let mut writer = Writer::new(path.clone(), id, 0)
+                .map_err(convert_error)?
+                .use_partitioned_index()
+                .use_partitioned_filter()
+                .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(BLOOM_BITS_PER_KEY))
+                .use_data_block_compression(CompressionType::Lz4);
+            for row in rows {
+                let mut row = row?;
+                // The order of the runs decides which version of a row is the latest.
+                row.key.seqno = 0;
+                writer.write(row).map_err(convert_error)?;
+            }
+            writer.finish().map_err(convert_error)?.map(|_| self.open_table(id)).transpose()
+        };
+        write_rows().inspect_err(|_| drop(fs::remove_file(&path)))
+    }
+}
+
+fn open_table(
+    path: PathBuf,
+    cache: Arc<Cache>,
+    descriptors: Arc<DescriptorTable>,
+) -> lsm_tree::Result<Table> {
+    // The library only stores the file's checksum. It verifies each block against the block's own.
+    let checksum = Checksum::from_raw(0);
+    Table::recover(path, checksum, 0, TREE_ID, cache, Some(descriptors), false, false)
+}
+
+/// Returns the tables of a run that do not end before `key`.
+pub fn skip_tables_before<'a>(tables: &'a [Arc<TableFile>], key: &[u8]) -> &'a [Arc<TableFile>] {
+    &tables[tables.partition_point(|table| table.get_last_key() < key)..]
+}
+
+/// Merges ascending `sources`, given newest first, into the latest version of each row, deletions included.
+pub fn merge_rows(
+    sources: impl Iterator<Item = impl DoubleEndedIterator<Item = lsm_tree::Result<InternalValue>>>,
+) -> impl Iterator<Item = io::Result<InternalValue>> {
+    let ranked_sources = sources.zip(0..).map(|(source, index)| {
+        source.map(move |row| {
+            let mut row = row?;
+            row.key.seqno = u64::MAX - index;
+            Ok(row)
+        })
+    });
+    lsm_tree::mvcc_stream::MvccStream::new(lsm_tree::merge::Merger::new(ranked_sources.collect()))
+        .map(|row| row.map_err(convert_error))
+}
+
+/// Returns the uncompressed size of `row`.
+pub fn get_row_bytes(row: &InternalValue) -> u64 {
+    (row.key.user_key.len() + row.value.len()) as u64
+}
+
+/// Converts a change of a commit to a row or a tombstone.
+pub fn build_row((key, value): crate::RowChange) -> InternalValue {
+    match value {
+        Some(value) => InternalValue::from_components(key, value, 0, lsm_tree::ValueType::Value),
+        None => InternalValue::new_tombstone(Slice::from(key), 0),
+    }
+}
+
+/// Reports failed verification and missing or truncated files as corruption.
+pub fn convert_error(error: lsm_tree::Error) -> io::Error {
+    match error {
+        lsm_tree::Error::Io(error) => match error.kind() {
+            // `InvalidInput` results from seeking before the start of a truncated file.
+            ErrorKind::NotFound
+            | ErrorKind::UnexpectedEof
+            | ErrorKind::InvalidData
+            | ErrorKind::InvalidInput => CorruptionError::build_io_error(format!("row store: {error}")),
+            kind => io::Error::new(kind, format!("row store: {error}")),
+        },
+        error => CorruptionError::build_io_error(format!("row store: {error:?}")),
+    }
+}
