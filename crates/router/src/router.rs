@@ -33,12 +33,20 @@ pub(crate) struct Router {
     pub node_waker: Option<Waker>,
     /// Whether `node_waker` has been woken since the last flush.
     pub is_flush_requested: bool,
+    /// The tasks that wait for the next tick.
+    pub tick_wakers: Vec<Waker>,
     last_input_time: Millis,
 }
 
 impl Router {
     pub fn new(config: RouterConfig) -> Self {
-        Self { tails: Tails::new(config), node_waker: None, is_flush_requested: false, last_input_time: 0 }
+        Self {
+            tails: Tails::new(config),
+            node_waker: None,
+            is_flush_requested: false,
+            tick_wakers: Vec::new(),
+            last_input_time: 0,
+        }
     }
 
     fn advance_clock(&mut self, now: Duration) {
@@ -94,6 +102,7 @@ impl Router {
         self.tails.requests.advance_timers();
         self.tails.process_completions();
         self.tails.advance_timers();
+        self.tick_wakers.drain(..).for_each(Waker::wake);
     }
 
     pub fn flush(&mut self, outbox: &mut impl Outbox) {

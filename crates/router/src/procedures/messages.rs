@@ -88,9 +88,10 @@ impl RouterHandle {
             renews_ttl: is_copying,
             subscribes: false,
         };
-        let reply = self.read(request);
+        let (router, mut first_reply) = (self.clone(), Some(self.read(request.clone())));
         async move {
-            let page = reply.await??;
+            let submit = || first_reply.take().unwrap_or_else(|| router.read(request.clone()));
+            let page = router.retry_while_overloaded(submit).await??;
             if page.data.is_empty() {
                 return Err(Rejection::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into());
             }

@@ -4,6 +4,7 @@ mod duties;
 mod fork;
 mod listing;
 mod messages;
+mod overload;
 mod removal;
 
 use tailwater_types::{
@@ -55,9 +56,12 @@ impl RouterHandle {
         Ok(self.query(group, query).await?)
     }
 
-    /// Like [`Self::write`], but a rejection is an error.
+    /// Like [`Self::write`], but a rejection is an error, and overload delays the operation.
     async fn execute_operation(&self, name: &StreamName, operation: Operation) -> Result<Outcome> {
-        match self.write(name.clone(), operation).await? {
+        // Only the start of a fork is new load. Any other step continues work that was admitted.
+        let is_new_load = matches!(&operation, Operation::Fork(step) if matches!(**step, ForkStep::Begin(_)));
+        let submit = || self.write(name.clone(), operation.clone());
+        match if is_new_load { submit().await } else { self.retry_while_overloaded(submit).await }? {
             Outcome::Rejected(rejection) => Err(rejection.into()),
             outcome => Ok(outcome),
         }

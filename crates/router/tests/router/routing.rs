@@ -251,3 +251,35 @@ fn keep_memory_for_other_groups_when_one_fills_budget() {
     }
     assert!(!router.sheds_write(&build_name("quiet"), false, 0));
 }
+
+#[test]
+fn repeat_procedure_step_while_leader_is_overloaded() {
+    let mut harness = Harness::new();
+    let router = harness.router.clone();
+    let build_incarnation = |name| Incarnation { name: build_name(name), stream_id: StreamId(1) };
+    let release = PinRelease {
+        source: build_incarnation("source"),
+        fork: build_incarnation("fork"),
+        raises_fence: false,
+    };
+    let overloaded = RouteError::Unavailable(UnavailableCause::Overloaded);
+    for (refusal_count, expected) in [(3, Ok(())), (51, Err(overloaded.into()))] {
+        let mut procedure = Task::new(Box::pin(router.release_pin(release.clone())));
+        assert_eq!(procedure.poll_output(), None);
+        let mut result = None;
+        for _ in 0..refusal_count {
+            let request = harness.take_request();
+            harness.send_reply(&request, Reply::Refused(Refusal::Overloaded));
+            result = procedure.poll_output();
+            assert!(harness.take_requests().is_empty());
+            harness.advance_time(100);
+            result = result.or_else(|| procedure.poll_output());
+        }
+        for request in harness.take_requests() {
+            harness
+                .send_reply(&request, Reply::Applied { outcome: Outcome::Fork(ForkOutcome::Done), index: 1 });
+            result = procedure.poll_output();
+        }
+        assert_eq!(result, Some(expected));
+    }
+}
