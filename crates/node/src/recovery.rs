@@ -7,7 +7,7 @@ use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SavedGroup, StoreConfig,
 };
 use tailwater_replication::{
-    FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_founder_state,
+    FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_empty_batch, encode_founder_state,
 };
 use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
 use tailwater_types::Trust;
@@ -132,10 +132,15 @@ impl Node {
             "recovered the WAL"
         );
         // Syncing this batch also updates the freshness marker, so a founder needs it too.
-        if outcome.trust != Trust::Verified {
-            let batch = encode_distrust_batch(trust);
+        // It also moves the end of the log out of a damaged file, before the node counts as repaired.
+        if outcome.trust != Trust::Verified || queue.has_found_damage() {
+            let is_verified = outcome.trust == Trust::Verified;
+            let batch = if is_verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
             recovery.replay_batch(queue.submit(&batch), &batch)?;
             writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?;
+        }
+        if queue.has_found_damage() {
+            queue.maintain_files().map_err(NodeError::during("remove damaged WAL files"))?;
         }
         let groups: Vec<_> = recovery.finish().collect();
         // A restart during a rejoin finds a verified WAL, but the cached map may still be outdated.

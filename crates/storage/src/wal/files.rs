@@ -60,6 +60,8 @@ pub struct FileSets {
     /// Files with lower numbers are removed instead of recycled.
     pub first_reusable_number: u64,
     pub next_number: u64,
+    /// Whether recovery has found a damaged file.
+    pub has_found_damage: bool,
 }
 
 #[derive(Default)]
@@ -155,6 +157,10 @@ impl FilePool {
         let state = &mut *self.state.lock();
         state.files.first_reusable_number = state.files.next_number;
         state.files.quarantined.append(&mut state.files.spare);
+    }
+
+    pub fn has_found_damage(&self) -> bool {
+        self.state.lock().files.has_found_damage
     }
 
     pub fn get_live_bytes(&self) -> u64 {

@@ -83,6 +83,12 @@ impl WalQueue {
         self.shared.files.get_live_bytes()
     }
 
+    /// Returns whether recovery has found a damaged file. A recovery without the marker can take that
+    /// for a lost frame, until a new batch is durable and [`Self::maintain_files`] has run.
+    pub fn has_found_damage(&self) -> bool {
+        self.shared.files.has_found_damage()
+    }
+
     /// Allows overwriting the batches before `sequence`, which a durable checkpoint must cover.
     /// Performs no I/O.
     pub fn release_before(&self, sequence: u64) {

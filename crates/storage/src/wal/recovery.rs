@@ -130,7 +130,7 @@ fn find_loss_reason(
 }
 
 fn assign_file_roles(names: &[FileName], scan: &Scan, chain: &[StoredFrame], trust: Trust) -> FileSets {
-    let mut files = FileSets::default();
+    let mut files = FileSets { has_found_damage: !scan.damaged_files.is_empty(), ..FileSets::default() };
     for frame in chain {
         files.live.pop_back_if(|(name, _)| *name == frame.file);
         files.live.push_back((frame.file, frame.header.last_sequence));
