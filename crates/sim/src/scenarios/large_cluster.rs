@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use tailwater_node::MemberChange;
 use tailwater_placement::MemberState;
-use tailwater_types::{Expiry, NodeId};
+use tailwater_types::NodeId;
 use tokio::time::sleep;
 
-use crate::client::Client;
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::faults::{find_member_state, request_change};
 use crate::random::draw_option;
 use crate::run_state::{add_path_count, verify};
 use crate::settings::Settings;
 use crate::signal::wait_until;
-use crate::workloads::{run_appender, run_producer, run_reader, run_tail_reader};
+use crate::workloads::start_steady_workloads;
 
 const CLIENTS_PER_WORKLOAD: usize = 20;
 const ADDED_MACHINE_COUNT: u32 = 3;
@@ -39,14 +38,7 @@ pub(super) async fn run_large_cluster(node_count: u32) {
     sleep(Duration::from_secs(10)).await;
     verify_idle_links(&cluster);
 
-    (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
-    for _ in 0..CLIENTS_PER_WORKLOAD {
-        let client = Client::new(&cluster);
-        cluster.spawn_client(run_appender(client.clone()));
-        cluster.spawn_client(run_producer(client.clone()));
-        cluster.spawn_client(run_reader(client.clone()));
-        cluster.spawn_client(run_tail_reader(client));
-    }
+    start_steady_workloads(&cluster, CLIENTS_PER_WORKLOAD);
     (0..ADDED_MACHINE_COUNT).for_each(|_| drop(cluster.add_machine()));
     cluster.wait_for_processes("join", |process| process.is_serving()).await;
     lose_nodes(&cluster).await;

@@ -3,10 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tailwater_types::Expiry;
 use tokio::time::sleep;
 
-use crate::client::Client;
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::environment::StoreFaults;
 use crate::faults::{pause_process, set_store_faults};
@@ -14,7 +12,7 @@ use crate::random::{draw_element, draw_range};
 use crate::run_state::{count_path, get_path_count, verify};
 use crate::settings::Settings;
 use crate::signal::wait_until;
-use crate::workloads::{run_appender, run_producer, run_reader, run_tail_reader};
+use crate::workloads::start_steady_workloads;
 
 const CLIENTS_PER_WORKLOAD: usize = 30;
 const OUTAGE_DURATION: Duration = Duration::from_secs(3);
@@ -30,14 +28,7 @@ pub(super) async fn run_leader_change() {
     (lifecycle.compaction_interval, lifecycle.gc_interval) = (Duration::from_secs(8), Duration::from_secs(4));
     lifecycle.gc_grace = Duration::ZERO;
     let cluster = Cluster::found(settings).await;
-    (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
-    for _ in 0..CLIENTS_PER_WORKLOAD {
-        let client = Client::new(&cluster);
-        cluster.spawn_client(run_appender(client.clone()));
-        cluster.spawn_client(run_producer(client.clone()));
-        cluster.spawn_client(run_reader(client.clone()));
-        cluster.spawn_client(run_tail_reader(client));
-    }
+    start_steady_workloads(&cluster, CLIENTS_PER_WORKLOAD);
     // A twentieth of the requests waits for up to 2.5 s, so one in a hundred takes over 2 s.
     let faults = StoreFaults {
         slow_probability: 0.05,

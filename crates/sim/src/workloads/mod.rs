@@ -77,3 +77,15 @@ pub(crate) fn start_random_workloads(cluster: &Rc<Cluster>) {
         }
     }
 }
+
+/// Adds streams that are never removed, and starts `client_count` clients of each workload that writes or reads.
+pub(crate) fn start_steady_workloads(cluster: &Rc<Cluster>, client_count: usize) {
+    (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
+    for _ in 0..client_count {
+        let client = Client::new(cluster);
+        cluster.spawn_client(run_appender(client.clone()));
+        cluster.spawn_client(run_producer(client.clone()));
+        cluster.spawn_client(run_reader(client.clone()));
+        cluster.spawn_client(run_tail_reader(client));
+    }
+}
