@@ -56,6 +56,8 @@ pub struct Tuning {
     pub snapshots: SnapshotConfig,
     /// The planner's limits, which apply while this node leads the metadata group.
     pub planner: PlannerConfig,
+    /// Replaces the size up to which a Raft append holds more than one entry.
+    pub max_raft_append_bytes: Option<usize>,
 }
 
 /// Everything through which a node observes or changes the outside world, apart from peer messages

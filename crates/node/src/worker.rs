@@ -113,6 +113,7 @@ impl Worker {
             log_cache_bytes: budgets.log_bytes,
             unsaved_budget_bytes: budgets.unsaved_bytes,
             read_budget_bytes: budgets.stored_read_bytes,
+            max_raft_append_bytes: node.config.tuning.max_raft_append_bytes,
         };
         let shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
         let router = RouterHandle::new(RouterConfig {

@@ -9,8 +9,6 @@ use crate::replica::Role;
 use crate::verification::{Condition, Verification};
 use crate::{Environment, Replica, get_members, has_quorum};
 
-/// An append holds one entry, or several up to this size.
-const MAX_APPEND_MESSAGE_BYTES: usize = 256 << 10;
 /// Sending to a follower pauses while this many entries are unacknowledged.
 const MAX_UNACKNOWLEDGED_ENTRY_COUNT: u64 = 16_384;
 
@@ -178,7 +176,8 @@ impl Replica {
             let mut must_send = std::mem::take(&mut follower.is_heartbeat_requested) | is_new_round;
             loop {
                 let index = follower.next_index - 1;
-                let (mut entry_count, byte_count) = follower.measure_next_append(log);
+                let (mut entry_count, byte_count) =
+                    follower.measure_next_append(log, environment.get_max_append_bytes());
                 let is_catch_up = index < leader.offered_index;
                 if entry_count > 0 && !environment.reserve_send_bytes(follower.node, byte_count, is_catch_up)
                 {
@@ -362,7 +361,7 @@ impl Follower {
     }
 
     /// Returns the number and the size of the entries that the next append may carry.
-    fn measure_next_append(&self, log: &crate::Log) -> (usize, usize) {
+    fn measure_next_append(&self, log: &crate::Log, max_bytes: usize) -> (usize, usize) {
         let is_window_full = self.match_index > 0
             && self.next_index.saturating_sub(self.match_index) > MAX_UNACKNOWLEDGED_ENTRY_COUNT;
         let (mut entry_count, mut byte_count) = (0, 0);
@@ -370,7 +369,7 @@ impl Follower {
             return (entry_count, byte_count);
         }
         for entry_bytes in log.iter_from(self.next_index).map(get_entry_bytes) {
-            if entry_count > 0 && byte_count + entry_bytes > MAX_APPEND_MESSAGE_BYTES {
+            if entry_count > 0 && byte_count + entry_bytes > max_bytes {
                 break;
             }
             (entry_count, byte_count) = (entry_count + 1, byte_count + entry_bytes);

@@ -39,5 +39,5 @@ pub use forced::{EpochCheck, get_epoch};
 pub use leader::FollowerStatus;
 pub use log::Log;
 pub use quorum::{can_elect_unanimously, get_members, has_quorum, is_member, is_voter};
-pub use replica::{Environment, Replica, Unsaved, requires_saved_state};
+pub use replica::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, Unsaved, requires_saved_state};
 pub use saved::{HardState, SavedReplica};

@@ -8,6 +8,9 @@ use crate::election::Election;
 use crate::leader::Leader;
 use crate::{HardState, Log, SavedReplica};
 
+/// The default of [`Environment::get_max_append_bytes`].
+pub const DEFAULT_MAX_APPEND_BYTES: usize = 256 << 10;
+
 /// What a replica needs from its owner during a call.
 pub trait Environment {
     /// Queues a message. See [`requires_saved_state`].
@@ -19,6 +22,11 @@ pub trait Environment {
     /// Returns whether `byte_count` bytes of entries may be sent to `node` now. `is_catch_up` is
     /// true for entries that earlier calls could not send.
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool;
+
+    /// Returns the size up to which an append holds more than one entry.
+    fn get_max_append_bytes(&self) -> usize {
+        DEFAULT_MAX_APPEND_BYTES
+    }
 }
 
 /// Returns whether `message` may be sent only after the replica's earlier changes are durable.

@@ -50,6 +50,8 @@ pub struct ShardConfig {
     pub unsaved_budget_bytes: usize,
     /// Memory for reads from disk or object storage that are in progress.
     pub read_budget_bytes: usize,
+    /// Replaces [`tailwater_raft::DEFAULT_MAX_APPEND_BYTES`].
+    pub max_raft_append_bytes: Option<usize>,
 }
 
 /// The state of the node around a shard.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use tailwater_raft::{Environment, Replica};
+use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
     GroupId, LogIndex, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
@@ -101,6 +101,10 @@ impl Environment for ReplicaEnvironment<'_> {
 
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool {
         self.context.peers.reserve_send_bytes(node, byte_count, is_catch_up)
+    }
+
+    fn get_max_append_bytes(&self) -> usize {
+        self.context.config.max_raft_append_bytes.unwrap_or(DEFAULT_MAX_APPEND_BYTES)
     }
 }
 

@@ -151,6 +151,8 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     snapshots.page_bytes = draw_limit(snapshots.page_bytes, record_bytes, 8 * record_bytes);
     snapshots.max_fetch_count = draw_limit(snapshots.max_fetch_count, 1, 3);
     snapshots.max_session_count = draw_limit(snapshots.max_session_count, 2, 4);
+    node.tuning.max_raft_append_bytes =
+        draw_chance(0.5).then(|| draw_magnitude(1, 4 * record_bytes) as usize);
     node.tuning.budgets = Some(Budgets {
         delta_bytes: draw_limit(budgets.delta_bytes, 1, 16 << 10),
         upload_bytes: draw_limit(budgets.upload_bytes, 8 * record_bytes, 200 * record_bytes),
