@@ -144,7 +144,9 @@ impl Node {
         }
         let groups: Vec<_> = recovery.finish().collect();
         // A restart during a rejoin finds a verified WAL, but the cached map may still be outdated.
-        let may_be_rejoining = !outcome.is_new && !groups.iter().any(RecoveredGroup::is_verified);
+        let mut trusts = groups.iter().filter_map(RecoveredGroup::get_trust).peekable();
+        let has_rejoined = trusts.peek().is_some() && trusts.all(|trust| trust == Trust::Verified);
+        let may_be_rejoining = !outcome.is_new && !has_rejoined;
         if trust != Trust::Verified || may_be_rejoining {
             *self.cluster.rejoin_progress.lock() = RejoinProgress::AwaitingCoordinator;
         }

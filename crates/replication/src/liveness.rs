@@ -159,6 +159,9 @@ impl Shard {
             && !self.liveness.replication_peers.contains(&from)
             && let Some(wall_time) = self.liveness.wall_time
         {
+            // After a pause, messages are handled before the next tick.
+            let age = self.context.now.saturating_sub(self.liveness.last_tick_at);
+            let wall_time = wall_time.saturating_add(age.as_millis() as u64);
             let reply = Heartbeat { needs_clock: false, ..self.context.build_heartbeat(wall_time) };
             self.context.messages.push((from, Message::Heartbeat(reply)));
         }

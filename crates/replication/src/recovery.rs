@@ -138,9 +138,10 @@ impl Recovery {
 }
 
 impl RecoveredGroup {
-    /// Returns whether the replica counts toward a quorum.
-    pub fn is_verified(&self) -> bool {
-        self.state.replica.hard_state.trust == Trust::Verified
+    /// Returns the replica's trust, or `None` if it was removed from its group.
+    pub fn get_trust(&self) -> Option<Trust> {
+        let hard_state = &self.state.replica.hard_state;
+        hard_state.removed_at.is_none().then_some(hard_state.trust)
     }
 
     pub(crate) fn create_empty(group: GroupId) -> Self {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_node::NodeError;
 use tailwater_router::{RouteError, UnavailableCause};
-use tailwater_storage::{Disk, DiskOperation};
+use tailwater_storage::{Disk, DiskOperation, FreshnessMarker};
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -213,5 +213,31 @@ fn skip_ahead_on_full_follower_while_appends_continue() {
         sleep(Duration::from_millis(300)).await;
         create_streams(&processes[0], 2 * STREAM_COUNT..3 * STREAM_COUNT).await;
         check_streams(&processes[0], 3 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn keep_log_after_power_loss_if_marker_has_shown_damage_to_be_harmless() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        drop(processes);
+        let position = machines[0].marker.load_position().unwrap();
+        let mut recover_node =
+            |machine: &Machine| launcher.start_node(1, machine).unwrap().node.recover().unwrap().trust;
+        let mut harmless_count = 0;
+        for path in list_paths(&machines[0], "wal") {
+            let bit_count = 8 * machines[0].disk.open_file(&path).unwrap().get_length().unwrap();
+            for bit_index in (100..bit_count).step_by(8 * 4096) {
+                let machine = Machine { marker: Default::default(), ..machines[0].copy_disk() };
+                machine.marker.store_position(position);
+                machine.disk.flip_bit(&path, bit_index).unwrap();
+                if recover_node(&machine) == Trust::Verified {
+                    harmless_count += 1;
+                    machine.marker.clear_position();
+                    assert_eq!(recover_node(&machine), Trust::Unverified, "bit {bit_index} of {path}");
+                }
+            }
+        }
+        assert!(harmless_count > 0);
     });
 }
