@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
-use tailwater_types::{
-    Bytes, GroupId, LogIndex, Message, ReadPage, ReadRequest, Refusal, Reply, StreamId, TailEvent, WorkerSet,
-};
+use tailwater_types::{Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Refusal, Reply, StreamId, TailEvent};
 
 use crate::group::{Context, Group, Requester};
 use crate::writes::Proposer;
@@ -45,10 +43,8 @@ impl Context {
 
     /// Sends an empty push. A router that does not know the subscription answers it by unsubscribing.
     fn probe_subscription(&mut self, requester: Requester, group: GroupId, stream_id: StreamId) {
-        let mut workers = WorkerSet::default();
-        workers.insert(requester.worker);
         let event = TailEvent::Appended { offset: 0, data: Bytes::new(), close_reason: None };
-        self.messages.push((requester.node, Message::Push { workers, group, stream_id, event }));
+        self.push_to_worker(requester.node, requester.worker, group, stream_id, event);
     }
 }
 

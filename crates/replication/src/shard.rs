@@ -131,7 +131,7 @@ impl Shard {
             }
             Message::Unsubscribe { group, worker, stream_id } => {
                 if let Some(group) = self.groups.get_mut(group) {
-                    group.subscriptions.remove(stream_id, from, worker, &mut self.context);
+                    group.subscriptions.remove(group.id, stream_id, from, worker, &mut self.context);
                 }
             }
             Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, heartbeat),

@@ -35,6 +35,21 @@ impl SubscriberCounts {
     }
 }
 
+impl Context {
+    pub(crate) fn push_to_worker(
+        &mut self,
+        node: NodeId,
+        worker: WorkerIndex,
+        group: GroupId,
+        stream_id: StreamId,
+        event: TailEvent,
+    ) {
+        let mut workers = WorkerSet::default();
+        workers.insert(worker);
+        self.messages.push((node, Message::Push { workers, group, stream_id, event }));
+    }
+}
+
 /// The subscribers of one group's streams. No list or worker set is empty.
 #[derive(Debug, Default)]
 pub(crate) struct Subscriptions(FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>);
@@ -56,8 +71,10 @@ impl Subscriptions {
         subscribers[index].1.insert(worker);
     }
 
+    /// Ends one worker's subscription, if it has one, and tells that worker.
     pub(crate) fn remove(
         &mut self,
+        group: GroupId,
         stream_id: StreamId,
         node: NodeId,
         worker: WorkerIndex,
@@ -65,8 +82,9 @@ impl Subscriptions {
     ) {
         let Entry::Occupied(mut entry) = self.0.entry(stream_id) else { return };
         entry.get_mut().retain(|(subscriber, workers)| {
-            if *subscriber == node {
+            if *subscriber == node && workers.iter().any(|subscribed| subscribed == worker) {
                 workers.remove(worker);
+                context.push_to_worker(node, worker, group, stream_id, TailEvent::Unsubscribed);
             }
             if workers.is_empty() {
                 context.subscriber_counts.decrement(*subscriber);

@@ -49,7 +49,7 @@ pub struct ReadPage {
 /// The answer to a [`ReadRequest`].
 pub type ReadResult = Result<ReadPage, Rejection>;
 
-/// A committed change to a subscribed stream.
+/// A committed change to a subscribed stream, or the end of the subscription.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TailEvent {
     /// Bytes were appended, the stream was closed, or both.
@@ -63,4 +63,7 @@ pub enum TailEvent {
     },
     /// The stream was deleted or has expired. This ends the subscription.
     Deleted,
+    /// An [`crate::Message::Unsubscribe`] has ended the subscription. After a change of path, that message
+    /// can arrive later than a newer subscribing read.
+    Unsubscribed,
 }

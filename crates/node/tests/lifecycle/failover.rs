@@ -4,9 +4,10 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join_all, poll_fn};
+use tailwater_node::Dispatcher;
 use tailwater_router::{RouteError, RouterHandle, TailItem};
 use tailwater_types::*;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::{Faults, run_test};
 use crate::{build_name, create_streams};
@@ -134,5 +135,25 @@ fn refuse_requests_in_bounded_time_without_quorum() {
         }
         // The router checks its 20 s request timeout every 100 ms.
         assert!(start_time.elapsed() <= Duration::from_millis(20_100), "{:?}", start_time.elapsed());
+    });
+}
+
+#[test]
+fn continue_tail_after_late_unsubscribe() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let (router, name) = (processes[0].wait_for_router().await, build_name(0));
+        let mut tail = router.open_tail(name.clone(), ReadStart::Tail).await.unwrap().unwrap();
+        let group = name.get_group(router.get_group_count());
+        let unsubscribe = Message::Unsubscribe { group, worker: 0, stream_id: tail.get_info().stream_id };
+        for process in &processes {
+            let mut dispatcher = Dispatcher::new(process.node.get_mailboxes().clone(), 0);
+            dispatcher.dispatch(NodeId(1), unsubscribe.clone(), 0);
+            dispatcher.flush();
+        }
+        router.write(name, build_append("new")).await.unwrap();
+        let item = timeout(Duration::from_secs(1), poll_fn(|context| tail.poll_next(context))).await;
+        assert!(matches!(&item, Ok(TailItem::Chunk(chunk)) if chunk.data == "new"), "{item:?}");
     });
 }

@@ -2,7 +2,8 @@
 //!
 //! The reply to a subscribing read does not prove that the leader still pushes: an `Unsubscribe`, a
 //! deletion or a `SubscriptionsLost` can fall between the read and its reply. Each of these records
-//! the latest attempt number, and only a later attempt attaches a subscription.
+//! the latest attempt number, and only a later attempt attaches a subscription. An `Unsubscribe` can even
+//! take effect after a later attempt, if the path has changed, so the leader reports each one that does.
 
 use std::collections::{BTreeMap, VecDeque};
 

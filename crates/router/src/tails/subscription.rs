@@ -142,7 +142,12 @@ impl Tails {
             }
             (Some(slot), TailEvent::Deleted) => self.mark_deleted(slot),
             (None, TailEvent::Appended { .. }) => self.send_unsubscribe(sender, stream),
-            (None, TailEvent::Deleted) => self.record_ending(stream),
+            (Some(slot), TailEvent::Unsubscribed) => {
+                self.record_ending(stream);
+                self.detach_subscription(slot);
+                self.request_refresh(slot);
+            }
+            (None, TailEvent::Deleted | TailEvent::Unsubscribed) => self.record_ending(stream),
         }
     }
 

@@ -272,3 +272,21 @@ fn end_tails_when_draining() {
     harness.flush_router();
     assert!(matches!(tail.poll_item(), Some(TailItem::Draining)));
 }
+
+#[test]
+fn resubscribe_when_late_unsubscribe_ends_newer_subscription() {
+    let mut harness = Harness::new();
+    drop(open_tail(&mut harness));
+    harness.advance_time(2_100);
+    assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
+    let mut tail = open_tail(&mut harness);
+
+    harness.deliver_message(NODES[0], build_push(GROUP, 1, TailEvent::Unsubscribed));
+    let refresh = harness.take_request();
+    assert!(refresh.get_read().subscribes);
+    harness.send_reply(&refresh, build_page(build_info(1, 0), 0, ""));
+    assert!(harness.take_messages().is_empty());
+    push_bytes(&harness, 0, "abc");
+    harness.flush_router();
+    assert_eq!(take_chunk(&mut tail).data, "abc");
+}
