@@ -256,7 +256,12 @@ impl Replica {
         }
         let mut requires_snapshot = false;
         match rejected_index {
-            None => follower.accept_through(index),
+            None => {
+                follower.accept_through(index);
+                // The log has moved past the follower's snapshot. The rejection of a probe starts the next one.
+                follower.is_heartbeat_requested |=
+                    follower.next_index <= base_index || follower.is_probing && index < base_index;
+            }
             Some(rejected_index) if follower.is_probing && rejected_index != follower.next_index - 1 => {}
             Some(rejected_index) => {
                 follower.match_index = follower.match_index.min(index);

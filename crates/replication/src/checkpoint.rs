@@ -150,6 +150,9 @@ impl Shard {
                     replica.acknowledge_commit_index(environment)
                 });
                 self.groups.get_ready(captured.group);
+            } else if group.has_due_snapshot_offer() {
+                group.replica.request_heartbeat();
+                self.groups.get_ready(captured.group);
             }
         }
     }

@@ -10,6 +10,7 @@ use tailwater_types::{
     GroupId, LogIndex, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
 };
 
+use crate::catch_up::{CatchUp, ReservationSlot};
 use crate::checkpoint::Replacement;
 use crate::leadership::Timers;
 use crate::peers::PeerTable;
@@ -59,6 +60,7 @@ pub(crate) struct Context {
     pub(crate) encode_buffer: Vec<u8>,
     pub(crate) is_checkpoint_requested: bool,
     pub(crate) stored_read_bytes: usize,
+    pub(crate) reservation_slot: ReservationSlot,
     /// Link resets since the start, of all nodes.
     pub(crate) link_reset_count: u64,
     /// Leadership transfers toward the preferred leader that may still start in this tick.
@@ -76,6 +78,10 @@ impl Context {
         if !std::mem::replace(&mut self.is_checkpoint_requested, true) {
             self.jobs.push(Job::RequestCheckpoint);
         }
+    }
+
+    pub(crate) fn get_log_budget_bytes(&self) -> usize {
+        self.condition.limit_budget(self.config.log_cache_bytes)
     }
 
     pub(crate) fn declines_leadership(&self) -> bool {
@@ -144,6 +150,7 @@ pub(crate) struct Group {
     pub(crate) accounted_membership_index: LogIndex,
     /// The source of the snapshot fetch in progress.
     pub(crate) snapshot_source: Option<NodeId>,
+    pub(crate) catch_up: Option<Box<CatchUp>>,
     pub(crate) repair: Option<Box<Repair>>,
     /// Whether the group is in the shard's list for the next flush.
     pub(crate) is_ready: bool,
@@ -180,6 +187,7 @@ impl Group {
             accounted_log_bytes: 0,
             accounted_membership_index: 0,
             snapshot_source: None,
+            catch_up: None,
             repair: None,
             is_ready: false,
             is_receiving_entries: false,

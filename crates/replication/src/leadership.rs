@@ -113,6 +113,12 @@ impl Group {
             RaftBody::SnapshotRequired { index } if is_current => {
                 return self.fetch_snapshot(from, *index, context);
             }
+            RaftBody::AppendResponse { index, rejected_index: Some(rejected_index), .. }
+                if self.led_term == Some(message.term)
+                    && *rejected_index <= self.replica.get_log().get_base().index =>
+            {
+                self.note_lagging_follower(from, *index, context);
+            }
             RaftBody::Resign if is_current => self.timers.set_deadline(now, true),
             RaftBody::Campaign if context.declines_leadership() || context.time.is_none() => return,
             // A candidate with an older log cannot win, so this replica need not wait for its turn.
@@ -169,6 +175,7 @@ impl Group {
     /// Runs when the replica has gained or lost leadership.
     pub(crate) fn handle_role_change(&mut self, context: &mut Context) {
         self.timers = Timers::new(context.now);
+        self.catch_up = None;
         if self.replica.is_leader() {
             context.stats.won_election_count += 1;
             let delay = context.random.random_range(Duration::ZERO..GROUP_HEARTBEAT_INTERVAL);
@@ -288,6 +295,7 @@ impl Group {
             self.call_replica(context, |replica, environment| replica.check_quorum(environment));
         }
         self.replica.request_heartbeat();
+        self.prune_lagging_followers();
         self.advance_membership();
         if self.replica.accepts_proposals()
             && let Some(successor) = self.choose_successor(context)

@@ -12,6 +12,7 @@
 //! last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
 
 mod apply;
+mod catch_up;
 mod checkpoint;
 mod config;
 mod forced;

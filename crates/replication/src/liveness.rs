@@ -122,6 +122,7 @@ impl Shard {
             self.liveness.next_heartbeat_at = now;
             self.expedite_leader_duties();
         }
+        self.check_reservation();
         if now >= self.liveness.next_heartbeat_at {
             self.send_heartbeats(wall_time);
             self.relieve_log_pressure();

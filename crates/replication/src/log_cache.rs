@@ -17,8 +17,10 @@ pub(crate) enum LogPressure {
     Moderate,
     /// Keep for live followers only what a snapshot in transit would not cover.
     High,
-    /// Keep only unapplied entries.
+    /// Keep only unapplied entries, and those of the shard's reservation.
     Exhausted,
+    /// Keep only unapplied entries.
+    OverBudget,
 }
 
 impl LogPressure {
@@ -27,7 +29,8 @@ impl LogPressure {
             0..4 => Self::None,
             4..6 => Self::Moderate,
             6..7 => Self::High,
-            _ => Self::Exhausted,
+            _ if byte_count <= budget_bytes => Self::Exhausted,
+            _ => Self::OverBudget,
         }
     }
 }
@@ -38,16 +41,29 @@ impl Group {
         if pressure < LogPressure::High && self.is_damaged(context.now) {
             return;
         }
-        let get_live_match_index = || {
+        let reservation = context.reservation_slot.get_reservation(self.id);
+        // The index after which a live follower needs the log, and whether those entries are reserved.
+        let iter_needs = || {
             let live_followers =
                 self.replica.iter_followers().filter(|follower| context.peers.is_up(follower.node));
-            live_followers.map(|follower| follower.match_index).min().unwrap_or(LogIndex::MAX)
+            live_followers.map(|follower| {
+                match reservation.filter(|reservation| reservation.node == follower.node) {
+                    Some(reservation) => (follower.match_index.max(reservation.index), true),
+                    None => (follower.match_index, false),
+                }
+            })
         };
+        let get_live_index = || iter_needs().map(|(index, _)| index).min().unwrap_or(LogIndex::MAX);
+        let get_reserved_index =
+            || iter_needs().find(|(_, is_reserved)| *is_reserved).map_or(LogIndex::MAX, |(index, _)| index);
         let index = match pressure {
             LogPressure::None => self.replica.get_replicated_index(),
-            LogPressure::Moderate => get_live_match_index(),
-            LogPressure::High => get_live_match_index().max(self.previous_checkpointed_index),
-            LogPressure::Exhausted => LogIndex::MAX,
+            LogPressure::Moderate => get_live_index(),
+            LogPressure::High => {
+                get_live_index().max(self.previous_checkpointed_index).min(get_reserved_index())
+            }
+            LogPressure::Exhausted => get_reserved_index(),
+            LogPressure::OverBudget => LogIndex::MAX,
         };
         self.replica.compact_through(index.min(self.applied_index));
     }
@@ -62,8 +78,10 @@ impl Group {
 
 impl Shard {
     pub(crate) fn relieve_log_pressure(&mut self) {
-        let budget_bytes = self.context.condition.limit_budget(self.context.config.log_cache_bytes);
-        for pressure in [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted] {
+        let budget_bytes = self.context.get_log_budget_bytes();
+        for pressure in
+            [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted, LogPressure::OverBudget]
+        {
             if LogPressure::measure(self.log_bytes, budget_bytes) < pressure {
                 return;
             }

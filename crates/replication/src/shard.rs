@@ -87,6 +87,7 @@ impl Shard {
                 encode_buffer: Vec::new(),
                 is_checkpoint_requested: false,
                 stored_read_bytes: 0,
+                reservation_slot: Default::default(),
                 link_reset_count: 0,
                 transfer_allowance: 0,
                 stats: Default::default(),
@@ -243,14 +244,15 @@ impl Shard {
 
     fn release_raft_messages(&mut self, outbox: &mut impl Outbox) {
         let mut raft_messages = std::mem::take(&mut self.context.raft_messages);
-        for (id, destination, message) in raft_messages.drain(..) {
+        for (id, destination, mut message) in raft_messages.drain(..) {
             if requires_saved_state(&message) || matches!(message.body, RaftBody::SnapshotRequired { .. }) {
                 let group = self.groups.get_mut(id).expect("groups are never dropped");
                 // A snapshot comes from the last checkpoint, so that must reach the log.
-                if matches!(message.body, RaftBody::SnapshotRequired { index } if index > group.checkpointed_index)
-                {
-                    self.context.request_checkpoint();
-                    continue;
+                if let RaftBody::SnapshotRequired { index } = &mut message.body {
+                    let Some(offered_index) = group.prepare_snapshot_offer(*index, &mut self.context) else {
+                        continue;
+                    };
+                    *index = offered_index;
                 }
                 if !self.wal.is_durable(group.wal_batch) {
                     self.wal.defer(AfterSync::Send { group: id, destination, message });
@@ -291,7 +293,7 @@ impl Shard {
 
     fn check_memory(&mut self) {
         let Context { config, condition, .. } = &self.context;
-        let log_budget_bytes = condition.limit_budget(config.log_cache_bytes);
+        let log_budget_bytes = self.context.get_log_budget_bytes();
         let unsaved_budget_bytes = condition.limit_budget(config.unsaved_budget_bytes);
         // Entries that only a lagging follower needs must go before any write is refused.
         if self.log_bytes > log_budget_bytes && !self.context.is_overloaded {

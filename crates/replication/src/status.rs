@@ -26,6 +26,8 @@ pub struct ShardStats {
     pub transfer_count: u64,
     /// Snapshots accepted.
     pub installed_snapshot_count: u64,
+    /// Reservations of log memory for a follower that snapshots alone did not bring up to date.
+    pub log_reservation_count: u64,
     /// Current replicas, without tombstones.
     pub replica_count: usize,
     /// Current replicas that are voters and verified.

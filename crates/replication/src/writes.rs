@@ -69,7 +69,7 @@ impl Group {
     }
 
     /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
-    fn check_budgets(&self, operation: &Operation, context: &Context) -> Option<Refusal> {
+    fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Refusal> {
         let adds_data = operation.get_byte_count() > 0 || matches!(operation, Operation::Create(_));
         let has_room = || {
             let membership = self.replica.get_log().get_membership();
@@ -79,7 +79,10 @@ impl Group {
             Some(Refusal::StorageUnavailable)
         } else if adds_data && (context.condition.is_full || !has_room()) {
             Some(Refusal::HotBudgetExhausted)
-        } else if context.is_overloaded || self.pending_bytes > MAX_PENDING_BYTES {
+        } else if context.is_overloaded
+            || self.pending_bytes > MAX_PENDING_BYTES
+            || self.exceeds_reservation(operation.get_byte_count(), context)
+        {
             Some(Refusal::Overloaded)
         } else {
             None

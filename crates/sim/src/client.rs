@@ -57,12 +57,7 @@ impl Client {
     /// Pauses before the next request. Returns false once clients must finish.
     pub async fn wait_for_turn(&self) -> bool {
         let think_time_ms = draw_range(1..=self.cluster.settings.max_think_time.as_millis() as u64);
-        while self.cluster.clients_ended.sleep_unless_raised(Duration::from_millis(think_time_ms)).await {
-            if !self.cluster.are_clients_paused.get() {
-                return true;
-            }
-        }
-        false
+        self.cluster.clients_ended.sleep_unless_raised(Duration::from_millis(think_time_ms)).await
     }
 
     pub fn create_record(&self, stream: &Stream, producer: Option<ProducerTuple>) -> Bytes {

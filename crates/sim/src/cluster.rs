@@ -34,8 +34,6 @@ pub(crate) struct Cluster {
     pub faults_ended: Flag,
     /// Raised when clients must finish.
     pub clients_ended: Flag,
-    /// While this is set, clients start no further request.
-    pub are_clients_paused: Cell<bool>,
     is_founded: Cell<bool>,
     /// Indexed by node ID minus one.
     machines: RefCell<Vec<Rc<Machine>>>,
@@ -64,7 +62,6 @@ impl Cluster {
             streams: RefCell::default(),
             faults_ended: Flag::default(),
             clients_ended: Flag::default(),
-            are_clients_paused: Cell::new(false),
             is_founded: Cell::new(false),
             machines: RefCell::default(),
             fault_tasks: RefCell::default(),

@@ -256,6 +256,7 @@ pub(crate) fn count_product_paths(process: &Process) {
         add_path_count("election won", shard.won_election_count);
         add_path_count("leadership transfer", shard.transfer_count);
         add_path_count("snapshot installed", shard.installed_snapshot_count);
+        add_path_count("log memory reserved", shard.log_reservation_count);
         add_path_count("read planned again", shard.replanned_read_count);
     }
     add_path_count("delta snapshot fetched", sample.stats.snapshots.delta_count);

@@ -110,6 +110,11 @@ fn catch_up_under_load() {
 }
 
 #[test]
+fn catch_up_with_group_that_overwrites_its_log() {
+    assert!(assert_seeds_pass("hot-group-catch-up", 0..1).coverage["log memory reserved"] > 0);
+}
+
+#[test]
 fn expire_streams_and_empty_the_bucket() {
     assert!(assert_seeds_pass("retention", 0..40).coverage["expired_streams"] > 0);
 }

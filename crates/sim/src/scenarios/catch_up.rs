@@ -4,18 +4,21 @@ use std::time::Duration;
 
 use tailwater_node::Budgets;
 use tailwater_types::Expiry;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::client::Client;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::settings::Settings;
+use crate::signal::wait_until;
 use crate::workloads::run_appender;
 
 const CLIENT_COUNT: usize = 50;
+const QUIET_DURATION: Duration = Duration::from_secs(5);
 
-pub(super) async fn run_catch_up() {
+/// With one group, its appends overwrite the log memory during every snapshot transfer.
+pub(super) async fn run_catch_up(group_count: u32) {
     let mut settings = Settings {
-        group_count: 48,
+        group_count,
         stream_count: 200,
         max_worker_count: 1,
         max_network_delay: Duration::from_millis(10),
@@ -32,5 +35,23 @@ pub(super) async fn run_catch_up() {
     machine.replace_drive(Default::default());
     machine.require_distrust();
     cluster.wait_for_rejoin().await;
+    wait_for_followers(&cluster).await;
     cluster.verify_recovery().await;
+}
+
+/// Waits until the nodes have installed no snapshot for [`QUIET_DURATION`], under the same load.
+async fn wait_for_followers(cluster: &Cluster) {
+    let mut last_change = (0, Instant::now());
+    wait_until("catch-up", RECOVERY_TIMEOUT, || {
+        let samples = cluster.list_serving_processes().into_iter().filter_map(|process| process.get_sample());
+        let count = samples
+            .map(|sample| sample.stats.snapshots.full_count + sample.stats.snapshots.delta_count)
+            .sum();
+        if count != last_change.0 {
+            last_change = (count, Instant::now());
+        }
+        let is_quiet = last_change.1.elapsed() >= QUIET_DURATION;
+        is_quiet.then_some(()).ok_or_else(|| format!("followers still fetch snapshots, {count} so far"))
+    })
+    .await;
 }

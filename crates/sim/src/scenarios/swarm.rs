@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_router::{RouteError, UnavailableCause};
-use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::time::sleep;
 
 use crate::client::Client;
@@ -36,11 +35,7 @@ pub(super) async fn run_swarm() {
 /// Checks that every stream accepts appends while a minority stays failed. Random faults end or change
 /// too soon to show a group that cannot make progress under one of them.
 async fn verify_availability(cluster: &Rc<Cluster>) {
-    // A follower cannot catch up with one group that overwrites all log memory during a snapshot transfer.
-    let has_small_log = cluster.settings.node.get_budgets().log_bytes < MAX_APPEND_BYTES;
-    cluster.are_clients_paused.set(has_small_log);
     cluster.wait_for_rejoin().await;
-    cluster.are_clients_paused.set(false);
     let mut healthy_machines = cluster.list_machines();
     let mut outages = Vec::new();
     for _ in 0..cluster.settings.get_minority_size() {

@@ -1,0 +1,211 @@
+//! Lets a follower catch up with a group whose appends overwrite the log memory during each snapshot transfer.
+//!
+//! A follower that installs a snapshot and still needs another is *overtaken*. After that has happened
+//! repeatedly, the leader *reserves* half of the shard's log memory for the entries after the next snapshot,
+//! and refuses the group's writes while that half is full. The memory budget always takes precedence. Only
+//! one group of a shard has a reservation, which is short, and a slow follower gets none.
+//! See `journal/catch-up.md`.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tailwater_types::{GroupId, LogIndex, NodeId};
+
+use crate::Shard;
+use crate::group::{Context, Group};
+use crate::log_cache::LogPressure;
+
+/// Each delta is smaller than the one before, so a follower often succeeds without a reservation.
+const MIN_OVERTAKEN_COUNT: u32 = 2;
+const MAX_RESERVATION_DURATION: Duration = Duration::from_secs(10);
+/// A reservation lasts for two of the follower's transfers plus this.
+const RESERVATION_SLACK: Duration = Duration::from_secs(1);
+/// After a reservation has refused writes, the next one waits this many times as long.
+const COOLDOWN_FACTOR: u32 = 4;
+
+/// A follower that needs a snapshot.
+#[derive(Debug)]
+struct LaggingFollower {
+    node: NodeId,
+    /// The follower's last index, and when it first reported that.
+    index: LogIndex,
+    reported_at: Duration,
+    overtaken_count: u32,
+}
+
+/// A leader's state for followers that need snapshots. Allocated for the first one.
+#[derive(Debug, Default)]
+pub(crate) struct CatchUp {
+    followers: SmallVec<[LaggingFollower; 1]>,
+    /// Offers of a snapshot wait until a checkpoint includes this index.
+    awaited_index: Option<LogIndex>,
+}
+
+/// The log that a shard keeps for one follower.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Reservation {
+    group: GroupId,
+    pub(crate) node: NodeId,
+    /// The follower's next snapshot includes this index.
+    pub(crate) index: LogIndex,
+    deadline: Duration,
+    first_refusal_at: Option<Duration>,
+}
+
+/// A shard's only reservation.
+#[derive(Debug, Default)]
+pub(crate) struct ReservationSlot {
+    reservation: Option<Reservation>,
+    available_at: Duration,
+}
+
+impl ReservationSlot {
+    pub(crate) fn get_reservation(&self, group: GroupId) -> Option<Reservation> {
+        self.reservation.filter(|reservation| reservation.group == group)
+    }
+
+    /// Returns false if the slot is in use, or the follower's `transfer_time` is too long.
+    fn reserve(
+        &mut self,
+        group: GroupId,
+        node: NodeId,
+        index: LogIndex,
+        transfer_time: Duration,
+        now: Duration,
+    ) -> bool {
+        let duration = 2 * transfer_time + RESERVATION_SLACK;
+        let is_granted =
+            self.reservation.is_none() && now >= self.available_at && duration <= MAX_RESERVATION_DURATION;
+        if is_granted {
+            self.reservation =
+                Some(Reservation { group, node, index, deadline: now + duration, first_refusal_at: None });
+        }
+        is_granted
+    }
+
+    /// Returns whether to refuse a write that does not fit into the log memory of a reservation of `group`.
+    fn refuse_write(&mut self, group: GroupId, now: Duration) -> bool {
+        let reservation = self.reservation.as_mut().filter(|reservation| reservation.group == group);
+        reservation.map(|reservation| reservation.first_refusal_at.get_or_insert(now)).is_some()
+    }
+
+    fn release(&mut self, now: Duration) {
+        if let Some(refused_at) = self.reservation.take().and_then(|reservation| reservation.first_refusal_at)
+        {
+            self.available_at = now + COOLDOWN_FACTOR * (now - refused_at).min(MAX_RESERVATION_DURATION);
+        }
+    }
+}
+
+impl Group {
+    /// Handles the rejection of an append at or before the log's base, by a follower whose log ends at `index`.
+    pub(crate) fn note_lagging_follower(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
+        let (followers, now) = (&mut self.catch_up.get_or_insert_default().followers, context.now);
+        let Some(follower) = followers.iter_mut().find(|follower| follower.node == node) else {
+            return followers.push(LaggingFollower { node, index, reported_at: now, overtaken_count: 0 });
+        };
+        if std::mem::replace(&mut follower.index, index) == index {
+            return;
+        }
+        let transfer_time = now - std::mem::replace(&mut follower.reported_at, now);
+        follower.overtaken_count = follower.overtaken_count.saturating_add(1);
+        if follower.overtaken_count >= MIN_OVERTAKEN_COUNT
+            && context.reservation_slot.reserve(self.id, node, self.applied_index, transfer_time, now)
+        {
+            tracing::debug!(group = %self.id, follower = %node, ?transfer_time, "reserving log memory");
+            context.stats.log_reservation_count += 1;
+            self.compact_log(LogPressure::Exhausted, context);
+            self.catch_up.get_or_insert_default().awaited_index = Some(self.applied_index);
+        }
+    }
+
+    /// Forgets the followers that have caught up or left the group.
+    pub(crate) fn prune_lagging_followers(&mut self) {
+        let Some(catch_up) = &mut self.catch_up else { return };
+        let base_index = self.replica.get_log().get_base().index;
+        catch_up.followers.retain(|lagging| {
+            let mut followers = self.replica.iter_followers();
+            followers.any(|follower| follower.node == lagging.node && follower.match_index < base_index)
+        });
+        self.catch_up.take_if(|catch_up| catch_up.followers.is_empty());
+    }
+
+    /// Returns the index to offer to a follower that needs `base_index`, or `None` until the next checkpoint.
+    ///
+    /// An offer waits for only one checkpoint, because the base can move past every one.
+    pub(crate) fn prepare_snapshot_offer(
+        &mut self,
+        base_index: LogIndex,
+        context: &mut Context,
+    ) -> Option<LogIndex> {
+        let awaited_index = &mut self.catch_up.get_or_insert_default().awaited_index;
+        if *awaited_index.get_or_insert(base_index) > self.checkpointed_index {
+            context.request_checkpoint();
+            return None;
+        }
+        *awaited_index = None;
+        Some(base_index.min(self.checkpointed_index))
+    }
+
+    /// Returns whether a checkpoint has just made a snapshot offer possible.
+    pub(crate) fn has_due_snapshot_offer(&self) -> bool {
+        let awaited_index = self.catch_up.as_ref().and_then(|catch_up| catch_up.awaited_index);
+        awaited_index.is_some_and(|index| index <= self.checkpointed_index)
+    }
+
+    /// Returns whether a write of `byte_count` bytes must be refused for a follower that is catching up.
+    #[inline]
+    pub(crate) fn exceeds_reservation(&self, byte_count: usize, context: &mut Context) -> bool {
+        self.catch_up.is_some()
+            && self.replica.get_log().get_byte_count() + byte_count > context.get_log_budget_bytes() / 2
+            && context.reservation_slot.refuse_write(self.id, context.now)
+    }
+}
+
+impl Shard {
+    /// Ends the reservation if it has expired, or its follower has caught up or cannot.
+    pub(crate) fn check_reservation(&mut self) {
+        let context = &mut self.context;
+        let Some(Reservation { group, node, deadline, .. }) = context.reservation_slot.reservation else {
+            return;
+        };
+        let group = self.groups.get_mut(group).expect("groups are never dropped");
+        let is_behind = |follower: tailwater_raft::FollowerStatus| {
+            follower.node == node && follower.match_index < group.applied_index
+        };
+        if context.now >= deadline
+            || !context.peers.is_responsive(node)
+            || !group.replica.iter_followers().any(is_behind)
+        {
+            context.reservation_slot.release(context.now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const GROUP: GroupId = GroupId(0);
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn refuse_reservation_to_slow_follower_and_second_group() {
+        let mut slot = ReservationSlot::default();
+        assert!(!slot.reserve(GROUP, NodeId(2), 7, 5 * SECOND, SECOND));
+        assert!(!slot.refuse_write(GROUP, SECOND));
+        assert!(slot.reserve(GROUP, NodeId(2), 7, 4 * SECOND, SECOND));
+        assert!(!slot.reserve(GroupId(1), NodeId(2), 7, SECOND, SECOND));
+        assert!(!slot.refuse_write(GroupId(1), SECOND));
+    }
+
+    #[test]
+    fn refuse_writes_for_at_most_a_fifth_of_the_time() {
+        let mut slot = ReservationSlot::default();
+        assert!(slot.reserve(GROUP, NodeId(2), 7, SECOND, Duration::ZERO));
+        assert!(slot.refuse_write(GROUP, SECOND));
+        slot.release(3 * SECOND);
+        assert!(!slot.reserve(GROUP, NodeId(2), 8, SECOND, 10 * SECOND));
+        assert!(slot.reserve(GROUP, NodeId(2), 8, SECOND, 11 * SECOND));
+    }
+}
