@@ -14,6 +14,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |
 | [Disk repair](disk-repair.md) | Repairing damaged files from peers |
 | [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |
+| [Catch-up](catch-up.md) | Catching up with a group that overwrites its log during each snapshot |
 | [Forced recovery](forced-recovery.md) | A new quorum that gives no offset two meanings |
 
 ## Local storage

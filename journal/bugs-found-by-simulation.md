@@ -8,7 +8,7 @@ checks that faults must *end* in recovery, and that a majority must stay availab
 |---|---|---|---|
 | 1 | A group took no writes while its leader's disk hung. | A transfer waits until the whole log is committed. Without the leader's own sync that needs both followers, and one needed a snapshot, which the hung disk could not serve. The transfer timed out and restarted forever. | After 2 s of a hung disk the leader steps down, if the verified followers form a quorum. |
 | 2 | The same, with an idle leader. | Only a slow WAL sync counted as a stall. The router's search for the leader is a read; it waited for a row load, so no write was ever sent, and nothing touched the WAL. | Row loads without progress also count as a stall. |
-| 3 | A follower installed snapshots forever and never rejoined. | The leader's log moved past each snapshot. The follower said nothing until the next heartbeat, up to 500 ms later, and log pressure dropped the logs of all groups at once. | The follower acknowledges at once. Logs are kept back to the previous checkpoint, and groups give them up in a fixed order, only as far as necessary. See the limit below. |
+| 3 | A follower installed snapshots forever and never rejoined. | The leader's log moved past each snapshot. The follower said nothing until the next heartbeat, up to 500 ms later, and log pressure dropped the logs of all groups at once. | The follower acknowledges at once. Logs are kept back to the previous checkpoint, and groups give them up in a fixed order, only as far as necessary. See also bug 21. |
 | 4 | Appends were refused as overloaded while one follower's disk hung. | Entries kept only for that follower counted against the log budget, and were freed only every 100 ms. | They are freed before any write is refused. |
 | 5 | A one-replica group never had a leader again after a restart during a move. | A replica campaigns only once it knows another node's clock. Its only peer was a learner without a log, which sends no heartbeats. | A sole voter falls back to its own clock. |
 | 6 | A group was unavailable for 15 s after failover. | The follower that the new leader needed was still fetching a snapshot from the old, silent leader: three timeouts of 5 s. Queued fetches would each have waited 5 s more. | An offer from another source cancels all fetches from a source that is down or stalled. |
@@ -36,20 +36,39 @@ Twenty seeds failed on commit 49ba7d4. All were stalls or leaks. The count is in
 A fix changes a seed's run, so a passing seed alone proves little. Fix 11 was therefore also replayed with its reply
 disabled until the faults had ended; both seeds kept their fault schedule and passed. Fixes 12 and 16 have unit tests.
 
+## A second run of 100,000 seeds
+
+Three seeds failed on commit d52e18e. The first guess, that one of them was slow erasure again, was wrong: that seed erased nothing.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 17 | A majority was known to have lost data. | Bug 12 again, with the damage directly after the last frame. The marker showed that it was harmless, and the node counted as repaired. It lost power before it had written another frame. | After finding damage, recovery writes a frame to a new file and removes the damaged files outside the log, before the node starts. |
+| 18 | A client never finished, while two groups wrote tiny objects forever. | One step of a fork exhausted the shard's unsaved budget, so the next was refused as overloaded. The fork was aborted and began again. A large fork could do the same in production. | A procedure repeats a refused step for up to 5 s. |
+| 19 | A group applied 26 entries a second forever. | The same in the release of pins: a burst of releases overloaded the shard, and the step that removes them from the queue never took effect. | The same. |
+
+The causes of 18 and 19 were inferred from the traffic between nodes and with the bucket, because a node's messages to
+itself are not logged. All three seeds pass with only these fixes, and both fixes have direct tests.
+
+Found by reading:
+
+| # | Problem | Fix |
+|---|---|---|
+| 20 | After a switch to a relay, an `Unsubscribe` on the direct path can arrive after a newer subscribing read. The router then waits for pushes that never come. | The leader reports every `Unsubscribe` that takes effect, and a router that still has readers subscribes again. Storing a request ID with each subscription would avoid that message, but costs memory for every idle tail. |
+| 21 | The limit of bug 3: a follower never caught up with a group that overwrote its log during each transfer. | See [catch-up.md](catch-up.md). |
+| 22 | The fix of bug 13 did not cover a node that restarts with only some replicas verified. | Any unverified replica makes it wait for the coordinator. |
+| 23 | The reply of fix 11 carried the clock of the last tick, which is outdated after a pause. | It adds the time since that tick. |
+
 ## What is not fixed
 
-- **One seed of the 100,000 still fails:** erasure had not finished two minutes after the faults. It progressed
-  throughout, at about three objects a second with a store delay of up to 435 ms, because a group rewrites one object at a
-  time and the seed's compaction budget was 281 bytes. Nothing leaked, and the check is unchanged.
-- **Bug 12 has a remainder,** by reasoning: a power loss before the damaged file is removed still gives `Lost`.
-- **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with some replicas
-  verified trusts its cached map.
+- **Erasure rewrites one object of a group at a time.** One seed of the first run had not finished two minutes after the
+  faults. It progressed throughout, at about three objects a second with a store delay of up to 435 ms and a compaction
+  budget of 281 bytes. Nothing leaked, and the check is unchanged.
+- **Bug 12 has a remainder,** by reasoning: recovery does not scan spare files that are older than the checkpoint. Damage in
+  one is noticed only if the log later ends directly before it, and the node then counts as lost.
+- **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
+  verified, but lacks others, trusts its cached map.
 - **Bug 16 has a remainder,** by reasoning: retention and `Stream-TTL` also start at the upper bound and are not
   corrected, so a clock that is far ahead can delay an expiry.
-- **Bug 3 has a limit.** If one group's own appends during a snapshot transfer exceed about three quarters of the shard's log
-  memory, its follower is overtaken again and again until the load drops. Only refusing appends, or keeping the log on
-  disk, would prevent that, and a slow follower must not stop a leader. The swarm therefore pauses its clients while it
-  waits for a rejoin in seeds with a tiny log budget. That made the test weaker.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
 

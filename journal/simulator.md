@@ -34,7 +34,7 @@ Each bug was switched on alone, and swarm seeds ran from 0 until one failed. "Se
 | A voter votes twice in a term | One vote per term | 10 |
 | An unverified replica votes as verified | Promise 6 | 0 |
 | The freshness marker is not compared with the WAL | Promise 6 | 4 |
-| The leader commits an earlier term's entry by counting | **Not caught** in 400 seeds, even with a direct check | |
+| The leader commits an earlier term's entry by counting | Not caught at first; now the commit rule | 6 |
 | A read skips the quorum round | Promise 4 | 30 |
 | A read does not wait for its index to be applied | Busy loop | 0 |
 | Sealed segments are trimmed before their commit | Recovery: bytes never drain | 0 |
@@ -54,11 +54,12 @@ Each bug was switched on alone, and swarm seeds ran from 0 until one failed. "Se
 Three escaped the first version within a limit of 100 s each, a few hundred seeds at most. Replication hides such bugs from
 clients unless a second fault hits the same milliseconds, so each got a direct check of the rule that it breaks.
 
-One still escapes. The likely reason is that a new leader's first entry travels in the same message as the older ones, so an
-acknowledgement rarely covers only those. A smaller message size, drawn by the swarm, should expose it; it is a constant today.
+A fourth, the commit by counting, escaped 400 seeds of an earlier version even with its direct check. The guess was that a new
+leader's first entry travels in the same message as the older ones, so the swarm now draws the size of an append. The
+guess was wrong, or no longer matters. With the term condition removed from `advance_commit`, the check failed 100 of the
+first 883 seeds with drawn sizes, and 100 of 868 with the production size. Why the first attempt escaped is not known.
 
-Undoing the fix of bug 3 does not fail the `catch-up` scenario (one seed), so that scenario is no regression test for the
-fix, and the fix's effect has not been measured by itself.
+Disabling the reservations of [catch-up.md](catch-up.md) fails all six seeds of `hot-group-catch-up` that were run.
 
 ## Seeds that have passed
 
@@ -68,5 +69,4 @@ seed each of `leader-change`, `store-stall` (ten minutes), `fan-out`, `catch-up`
 Swarm seeds 0 to 99,999 ran on commit 49ba7d4, 400 on each of 250 one-core machines, in under three minutes. 99,980 passed;
 `bugs-found-by-simulation.md` has the other 20 and their fixes. After those fixes, seeds 0 to 4,399 passed.
 
-Seeds 100,000 to 199,999 then ran on d52e18e, in 378 s on 32 cores. Three fail, and have not been examined: 130384 (a shard
-still holds state after 120 s), 138933 (a group stays without a leader) and 159257 (clients did not finish).
+Seeds 100,000 to 199,999 then ran on d52e18e, in 378 s on 32 cores. Three failed: bugs 17 to 19.

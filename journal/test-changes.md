@@ -34,7 +34,6 @@ test's first commit, so only the result could be checked.
 
 | Change | Consequence |
 |---|---|
-| The swarm pauses clients while nodes rejoin, if the log budget is below 8 MiB | It avoids a real, documented limit: a follower cannot catch up with a group that overwrites the whole log memory during a snapshot transfer. The `catch-up` scenario covers rejoining under load that is spread over groups |
 | The placement test allows 8 leaders of deviation for each worker, instead of 10% and at least 5 | Not a fault test. It is tighter above 80 leaders for each worker and looser below. The old bound fails on real imbalance: 8 of 32 leaders with 6 nodes of 16 workers, and 8 of 8 with 24 such nodes. The count for each node must still be exact |
 
 ## The fork check accepts 409 after a close
@@ -44,3 +43,13 @@ cut off. Meanwhile the fork was created through another node and closed, and the
 closed stream, so the check was wrong. It now accepts that answer only after a close that was not refused. A second model
 reviewed the change and asked for that last condition. One gap remains: a close with an unknown outcome excuses the 409 even
 if a later response shows the fork open.
+
+## Stricter simulator checks
+
+These changes only add checks or settings. No second model has compared them yet.
+
+| Change | Before |
+|---|---|
+| The swarm keeps its clients running while nodes rejoin | It paused them if the log budget was below 8 MiB, to avoid the livelock in [catch-up.md](catch-up.md) |
+| `catch-up` requires 5 s without a snapshot, under load. `hot-group-catch-up` is new | Only verification was required, which a follower can reach while it is still overtaken |
+| Half of the swarm's seeds limit Raft appends to between one entry and about four records | The limit was always 256 KiB. The new draw changes every seed's run |

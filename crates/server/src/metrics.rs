@@ -97,6 +97,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("raft_campaigns_total", "Pre-votes started.", sum_shards(|s| s.campaign_count)),
         ("raft_elections_won_total", "Elections won.", sum_shards(|s| s.won_election_count)),
         ("raft_transfers_total", "Leadership transfers started.", sum_shards(|s| s.transfer_count)),
+        (
+            "raft_log_reservations_total",
+            "Reservations of log memory for a follower.",
+            sum_shards(|s| s.log_reservation_count),
+        ),
         ("installed_snapshots_total", "Snapshots installed.", sum_shards(|s| s.installed_snapshot_count)),
         ("fetched_full_snapshots_total", "Snapshots received with all rows.", stats.snapshots.full_count),
         (
