@@ -1,9 +1,12 @@
 //! The memory allocator. In a virtual machine, the first touch of a huge page can take 8 ms.
 
 use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
+use mimalloc::MiMalloc;
+use tailwater_server::CachingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+// SAFETY: This is the only instance.
+static ALLOCATOR: CachingAllocator<MiMalloc> = unsafe { CachingAllocator::new(MiMalloc) };
 
 /// Freed memory returns to the system after this long. It far exceeds the checkpoint interval, so
 /// that each checkpoint reuses the previous one's pages instead of faulting new ones in.

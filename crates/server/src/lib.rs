@@ -11,6 +11,7 @@
 //! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
 mod admin;
+mod allocation_cache;
 mod blocking;
 mod client_tls;
 mod credentials;
@@ -29,6 +30,7 @@ mod transport;
 mod wiring;
 mod worker_thread;
 
+pub use allocation_cache::CachingAllocator;
 pub use memory::ReleaseFreeMemory;
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};

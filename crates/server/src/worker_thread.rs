@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use crate::admin::handle_admin_request;
+use crate::allocation_cache::enable_allocation_cache;
 use crate::client_tls::accept_tls_client;
 use crate::pacing::run_cycles;
 use crate::process::{Phase, Server};
@@ -70,6 +71,7 @@ pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
+        enable_allocation_cache();
         let max_cycle = server.settings.max_batch_delay;
         let run_worker = async move {
             let worker = Worker::new(parts);
