@@ -13,6 +13,8 @@ use tailwater_types::{BlockingExecutor, NodeId, RunId, UnixMillis};
 use crate::ControlTransport;
 
 const MIN_RESERVED_DISK_BYTES: u64 = 128 << 20;
+/// Compressing fragments at this rate takes about a tenth of a core.
+const COMPRESSION_BYTES_PER_WORKER_SECOND: u64 = 12_000_000;
 
 /// The settings of one node. All but `node_id` may change between restarts.
 #[derive(Debug, Clone)]
@@ -118,6 +120,12 @@ pub struct Budgets {
 }
 
 impl NodeConfig {
+    /// Returns the value of [`StoreConfig::max_compression_bytes_per_second`], which tuning can lower.
+    pub(crate) fn get_max_compression_rate(&self) -> u64 {
+        let bytes_per_second = COMPRESSION_BYTES_PER_WORKER_SECOND * self.worker_count as u64;
+        bytes_per_second.min(self.tuning.store.max_compression_bytes_per_second)
+    }
+
     /// Divides the memory budget. The shares are not all full at once; see [`crate::Node::set_memory_low`].
     pub fn get_budgets(&self) -> Budgets {
         if let Some(budgets) = self.tuning.budgets {

@@ -39,6 +39,7 @@ impl Node {
             max_trimmed_age: self.config.lifecycle.limit_wait(self.config.tuning.store.max_trimmed_age),
             change_retention: self.config.lifecycle.limit_wait(self.config.tuning.store.change_retention),
             hot_budget_bytes: self.config.hot_budget_bytes,
+            max_compression_bytes_per_second: self.config.get_max_compression_rate(),
             // Uploaded bytes are trimmed well before appends are refused for lack of space.
             min_available_bytes: 2 * self.config.get_budgets().reserved_disk_bytes,
             ..self.config.tuning.store.clone()

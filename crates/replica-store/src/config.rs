@@ -11,10 +11,12 @@ pub struct StoreConfig {
     pub hot_budget_bytes: u64,
     /// Below this much free disk space, uploaded fragments are trimmed early and snapshots are refused.
     pub min_available_bytes: u64,
-    /// The zstd level of fragments. Level -1000 halves a checkpoint's CPU time on text, but writes and
-    /// stores 2.3 times the bytes on the WAL's disk, so the default is 1. Use it where CPU is scarcer
-    /// than disk bandwidth and space. See journal/checkpoints.md.
+    /// The zstd level of fragments. See journal/checkpoints.md.
     pub compression_level: i32,
+    /// Above this rate of stream bytes, new hot files bypass the page cache, and fragments are not compressed
+    /// unless uploads are behind. On text, that saves CPU time and writes 2.3 times the bytes.
+    /// See journal/cpu-per-append.md.
+    pub max_compression_bytes_per_second: u64,
     /// The size at which the next hot file is started.
     pub hot_file_bytes: u64,
     /// A mostly trimmed hot file is rewritten once nothing in it was trimmed for this long.
@@ -38,6 +40,7 @@ impl Default for StoreConfig {
             hot_budget_bytes: u64::MAX,
             min_available_bytes: 256 << 20,
             compression_level: 1,
+            max_compression_bytes_per_second: u64::MAX,
             hot_file_bytes: 64 << 20,
             straggler_delay: Duration::from_secs(120),
             max_trimmed_age: Duration::from_secs(3600),

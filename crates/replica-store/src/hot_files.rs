@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tailwater_storage::{Disk, DiskFile};
+use tailwater_storage::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
 
 use crate::StoreError;
 use crate::damage::DamagedSegments;
@@ -20,7 +20,7 @@ const WRITE_BYTES: usize = 1 << 20;
 /// Most unsynced bytes in a hot file. It bounds the burst that a WAL sync can queue behind.
 const MAX_UNSYNCED_BYTES: u64 = 8 << 20;
 /// Each commit's appends start on a new page, so that a torn write cannot damage committed bytes.
-const PAGE_BYTES: u64 = 4096;
+const PAGE_BYTES: u64 = DIRECT_IO_ALIGNMENT as u64;
 
 pub(crate) fn get_file_path(file_id: FileId) -> String {
     format!("{HOT_DIRECTORY}/{file_id:016x}{FILE_SUFFIX}")
@@ -99,19 +99,27 @@ pub(crate) struct ActiveFile {
     pub new_fragments: Vec<FragmentId>,
     file: Arc<dyn DiskFile>,
     buffer: Vec<u8>,
+    /// Present if `file` bypasses the page cache.
+    aligned_buffer: Option<AlignedBuffer>,
     written_bytes: u64,
     synced_bytes: u64,
 }
 
 impl ActiveFile {
-    pub(crate) fn create(disk: &dyn Disk, file_id: FileId) -> io::Result<Self> {
-        let file = disk.create_file(&get_file_path(file_id))?;
+    /// If `is_direct`, writes bypass the page cache. That saves CPU time, but the first read goes to the disk.
+    pub(crate) fn create(disk: &dyn Disk, file_id: FileId, is_direct: bool) -> io::Result<Self> {
+        let path = get_file_path(file_id);
+        let mut file = disk.create_file(&path)?;
+        if is_direct {
+            file = disk.open_direct_file(&path)?;
+        }
         disk.sync_directory(HOT_DIRECTORY)?;
         Ok(Self {
             file_id,
             new_fragments: Vec::new(),
             file,
             buffer: Vec::new(),
+            aligned_buffer: is_direct.then(AlignedBuffer::default),
             written_bytes: 0,
             synced_bytes: 0,
         })
@@ -139,10 +147,18 @@ impl ActiveFile {
         self.write_buffer(0)
     }
 
+    /// Writes the whole pages of the buffer.
     fn write_buffer(&mut self, max_unsynced_bytes: u64) -> io::Result<()> {
-        self.file.write_all_at(&self.buffer, self.written_bytes)?;
-        self.written_bytes = self.get_byte_count();
-        self.buffer.clear();
+        let byte_count = self.buffer.len() - self.buffer.len() % PAGE_BYTES as usize;
+        let mut pages = &self.buffer[..byte_count];
+        if let Some(aligned_buffer) = &mut self.aligned_buffer {
+            let aligned_pages = aligned_buffer.get_slice(byte_count);
+            aligned_pages.copy_from_slice(pages);
+            pages = aligned_pages;
+        }
+        self.file.write_all_at(pages, self.written_bytes)?;
+        self.written_bytes += byte_count as u64;
+        self.buffer.drain(..byte_count);
         if self.written_bytes - self.synced_bytes > max_unsynced_bytes {
             self.file.sync()?;
             self.synced_bytes = self.written_bytes;

@@ -17,6 +17,7 @@ mod error;
 mod fragment;
 mod hot_files;
 mod layout;
+mod load;
 mod maintenance;
 mod recovery;
 mod snapshot;

@@ -37,6 +37,7 @@ pub(crate) fn recover_writer(
         files: BTreeMap::new(),
         changed_files: BTreeSet::new(),
         active_file: None,
+        load: Default::default(),
         retired_files: Vec::new(),
         detached_generations: Vec::new(),
         garbage: VecDeque::new(),

@@ -14,6 +14,7 @@ use crate::layout::{
     Metadata, Table, TrimEntry, TrimTarget, build_detached_key, build_file_contents_key, build_file_key,
     build_group_key, build_trim_key, get_file_contents_range, get_fragment_range,
 };
+use crate::load::CheckpointLoad;
 use crate::store::CommittedState;
 use crate::transaction::Transaction;
 use crate::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot, StoreConfig, StoreError, StoreStats};
@@ -49,6 +50,7 @@ pub(crate) struct Writer {
     /// Generations that become [`Self::garbage`] with the next commit.
     pub detached_generations: Vec<Generation>,
     pub garbage: VecDeque<Garbage>,
+    pub load: CheckpointLoad,
 }
 
 impl Writer {
@@ -60,6 +62,7 @@ impl Writer {
     ) -> Result<(), StoreError> {
         self.metadata.wal_replay_from = checkpoint.wal_replay_from;
         self.metadata.minimum_next_sequence = checkpoint.minimum_next_sequence;
+        self.measure_load(&checkpoint, now);
         let mut targets = Vec::new();
         for GroupCheckpoint { group, raft_state, applied_index, action } in checkpoint.groups {
             let previous = self.groups.get(&group).and_then(|record| record.machine.clone());
@@ -106,7 +109,7 @@ impl Writer {
                 (machine.header.open_segment..=changes.header.open_segment).contains(&segment_id),
                 "group {group}: segment {segment_id} was not open since the last checkpoint"
             );
-            for encoded in encode_fragment(group, fragment, self.config.compression_level) {
+            for encoded in encode_fragment(group, fragment, self.load.get_compression_level(&self.config)) {
                 machine.untiered_bytes += encoded.data.len() as u64;
                 self.add_fragment(generation, segment_id, encoded.get_summary(), &encoded.data)?;
             }
@@ -212,7 +215,11 @@ impl Writer {
                 self.metadata.next_file_id += 1;
                 self.files
                     .insert(file_id, FileState { record: FileRecord::default(), pin: Arc::new(file_id) });
-                self.active_file.insert(ActiveFile::create(&*self.hot_files.disk, file_id)?)
+                self.active_file.insert(ActiveFile::create(
+                    &*self.hot_files.disk,
+                    file_id,
+                    self.load.is_heavy,
+                )?)
             }
         };
         let offset = active_file.append(fragment_id, data)?;

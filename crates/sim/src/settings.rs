@@ -139,6 +139,8 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     let budgets = node.get_budgets();
     let Tuning { store, tiering, snapshots, .. } = &mut node.tuning;
     store.hot_file_bytes = draw_limit(store.hot_file_bytes as usize, 1, 64 << 10) as u64;
+    // It is derived from another draw, so that each seed keeps its other values.
+    store.max_compression_bytes_per_second = if store.hot_file_bytes % 2 == 1 { 1000 } else { u64::MAX };
     store.change_retention = draw_duration(1, 120_000);
     store.change_budget_bytes = draw_limit(store.change_budget_bytes as usize, 1, 64 << 10) as u64;
     store.straggler_delay = draw_duration(1, 10_000);

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tailwater_replica_store::{
-    Checkpoint, GroupAction, GroupCheckpoint, HotReceipt, ReplicaStore, StoreError,
+    Checkpoint, GroupAction, GroupCheckpoint, HotReceipt, ReplicaStore, StoreConfig, StoreError,
 };
 use tailwater_storage::{DiskOperation, LocalDisk, LsmConfig, LsmRowStore, RowStore};
 use tailwater_streams::RowLoad;
@@ -45,6 +45,34 @@ fn split_large_runs_and_large_fragments() {
     for range in [1..2, 131_071..131_073, 262_144..900_001] {
         let data = view.read_hot_range(SegmentId(0), StreamId(7), range.clone()).unwrap();
         assert_eq!(data, Some(build_payload(7, range)));
+    }
+}
+
+#[test]
+fn skip_compression_only_at_high_rate_without_backlog() {
+    const BYTE_COUNT: u64 = 1_500_000;
+    let store = Storage::default().open(StoreConfig {
+        max_compression_bytes_per_second: BYTE_COUNT,
+        hot_budget_bytes: 4 * 2 * BYTE_COUNT,
+        hot_file_bytes: 2 << 20,
+        ..build_config()
+    });
+    let text = Bytes::from("some text ".repeat(BYTE_COUNT as usize / 10));
+    let mut model = GroupModel::default();
+    // The first checkpoint has no rate. Two uncompressed ones fill a quarter of the hot budget.
+    for (stream, (wall_time, is_compressed)) in
+        (1..).zip([(0, true), (1000, true), (1999, false), (2000, false), (2001, true)])
+    {
+        model.append(stream, BYTE_COUNT);
+        let mut checkpoint = model.take_checkpoint(GROUP);
+        let GroupAction::Update(Some(changes)) = &mut checkpoint.action else { panic!("no changes") };
+        changes.fragments[0].runs[0].data = text.clone();
+        let previous_bytes = store.get_stats().untiered_bytes;
+        write_groups(&store, vec![checkpoint], wall_time);
+        let stored_bytes = store.get_stats().untiered_bytes - previous_bytes;
+        assert_eq!(stored_bytes < BYTE_COUNT, is_compressed, "{stored_bytes} bytes at {wall_time} ms");
+        let data = store.open_view(GROUP).read_hot_range(SegmentId(0), StreamId(stream), 0..BYTE_COUNT);
+        assert!(data.unwrap() == Some(text.clone()), "wrong bytes at {wall_time} ms");
     }
 }
 

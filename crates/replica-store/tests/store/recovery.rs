@@ -73,8 +73,12 @@ fn recover_store(storage: &Storage, config: &StoreConfig, history: &mut History)
 
 #[tokio::test(start_paused = true)]
 async fn recover_from_power_loss_at_every_disk_operation() {
-    for seed in 0..4 {
-        let config = StoreConfig { hot_retention: Duration::from_secs(seed % 2 * 2), ..build_config() };
+    for seed in 0..6 {
+        let config = StoreConfig {
+            hot_retention: Duration::from_secs(seed % 2 * 2),
+            max_compression_bytes_per_second: if seed < 4 { u64::MAX } else { 0 },
+            ..build_config()
+        };
         for success_count in 0.. {
             let storage = Storage::default();
             storage.disk.inject_error(DiskOperation::Any, success_count);

@@ -1,0 +1,49 @@
+//! Decides whether a checkpoint spends disk bandwidth to save CPU time.
+//!
+//! Every replica writes fragments, but only the uploader's compression of the merged object lasts. A node
+//! near its capacity therefore writes them uncompressed, as long as uploads keep up, and past the page cache.
+//! See `journal/cpu-per-append.md`.
+
+use tailwater_types::UnixMillis;
+
+use crate::writer::Writer;
+use crate::{Checkpoint, GroupAction, StoreConfig};
+
+/// zstd's fastest level. It finds next to no matches, so that blocks are stored as they are.
+const UNCOMPRESSED_LEVEL: i32 = -(1 << 17);
+/// Fragments are always compressed once the untiered ones fill the hot budget divided by this.
+const BACKLOG_DIVISOR: u64 = 4;
+
+/// The conditions of the latest checkpoint.
+#[derive(Debug, Default)]
+pub(crate) struct CheckpointLoad {
+    time: Option<UnixMillis>,
+    /// Whether stream bytes arrived faster than [`StoreConfig::max_compression_bytes_per_second`].
+    pub is_heavy: bool,
+    has_backlog: bool,
+}
+
+impl CheckpointLoad {
+    pub(crate) fn get_compression_level(&self, config: &StoreConfig) -> i32 {
+        if self.is_heavy && !self.has_backlog { UNCOMPRESSED_LEVEL } else { config.compression_level }
+    }
+}
+
+impl Writer {
+    pub(crate) fn measure_load(&mut self, checkpoint: &Checkpoint, now: UnixMillis) {
+        let interval_ms = self.load.time.replace(now).map_or(u64::MAX, |time| now.saturating_sub(time));
+        let bytes_per_second = count_stream_bytes(checkpoint) * 1000 / interval_ms.max(1);
+        self.load.is_heavy = bytes_per_second > self.config.max_compression_bytes_per_second;
+        let machines = self.groups.values().filter_map(|record| record.machine.as_ref());
+        let untiered_bytes: u64 = machines.map(|machine| machine.untiered_bytes).sum();
+        self.load.has_backlog = untiered_bytes >= self.config.hot_budget_bytes / BACKLOG_DIVISOR;
+    }
+}
+
+fn count_stream_bytes(checkpoint: &Checkpoint) -> u64 {
+    let fragments = checkpoint.groups.iter().flat_map(|group| match &group.action {
+        GroupAction::Update(Some(changes)) => &changes.fragments[..],
+        _ => &[],
+    });
+    fragments.flat_map(|fragment| &fragment.runs).map(|run| run.data.len() as u64).sum()
+}
