@@ -14,6 +14,8 @@ use futures::future::poll_fn;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
 use tailwater_router::{DutyRunner, RouterConfig, RouterHandle};
+use tailwater_streams::WARM_UP_BATCH_LENGTH;
+use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
@@ -156,7 +158,7 @@ impl Worker {
             self.node.mailboxes.take_events(self.index, &mut events, task.waker());
             let turn_time = Instant::now();
             let now = turn_time - self.start_time;
-            events.drain(..).for_each(|event| self.handle_event(event, now, &mut outbox));
+            self.handle_events(&mut events, now, &mut outbox);
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
                 self.tick(now);
@@ -209,7 +211,35 @@ impl Worker {
         outbox: &mut WorkerOutbox<impl PeerSender>,
     ) {
         outbox.local.take_own_events(events);
-        events.drain(..).for_each(|event| self.handle_event(event, now, outbox));
+        self.handle_events(events, now, outbox);
+    }
+
+    fn handle_events(
+        &mut self,
+        events: &mut Vec<Event>,
+        now: Duration,
+        outbox: &mut WorkerOutbox<impl PeerSender>,
+    ) {
+        let mut events = events.drain(..);
+        while !events.as_slice().is_empty() {
+            self.warm_up_events(events.as_slice());
+            events
+                .by_ref()
+                .take(WARM_UP_BATCH_LENGTH)
+                .for_each(|event| self.handle_event(event, now, outbox));
+        }
+    }
+
+    /// Prepares the CPU cache for the first batch of `events`, and starts loading the second batch itself.
+    fn warm_up_events(&self, events: &[Event]) {
+        let (batch, later_events) = events.split_at(events.len().min(WARM_UP_BATCH_LENGTH));
+        let messages = batch.iter().filter_map(|event| match event {
+            Event::Message(_, message) => Some(message),
+            _ => None,
+        });
+        self.context.shard.warm_up_messages(messages.clone());
+        later_events.iter().take(WARM_UP_BATCH_LENGTH).for_each(prefetch_value);
+        self.context.router.warm_up_messages(messages);
     }
 
     fn handle_event(&mut self, event: Event, now: Duration, outbox: &mut WorkerOutbox<impl PeerSender>) {

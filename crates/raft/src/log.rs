@@ -72,6 +72,12 @@ impl Log {
         self.entries.range((index - self.base.index - 1) as usize..)
     }
 
+    /// Starts loading the memory that the next entry will occupy into the CPU cache.
+    #[inline]
+    pub fn prefetch_next_slot(&self) {
+        tailwater_types::cpu_cache::prefetch_back_slot(&self.entries);
+    }
+
     /// Returns the membership in effect: the last one in the log, committed or not.
     pub fn get_membership(&self) -> &Membership {
         &self.membership.1

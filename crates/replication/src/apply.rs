@@ -28,11 +28,15 @@ impl Group {
         if context.is_apply_paused {
             return false;
         }
-        for _ in 0..max_entry_count {
+        let mut decoded_records = Vec::new().into_iter();
+        for remaining_count in (1..=max_entry_count).rev() {
             if self.applied_index == self.replica.get_commit_index() || self.has_undecodable_entry {
                 return false;
             }
-            if self.apply_next_entry(context).is_err() {
+            if decoded_records.len() == 0 && self.proposals.is_empty() {
+                decoded_records = self.decode_next_records(remaining_count, context).into_iter();
+            }
+            if self.apply_next_entry(decoded_records.next(), context).is_err() {
                 self.prefetch_later_entries(context);
                 return false;
             }
@@ -61,17 +65,26 @@ impl Group {
         }
     }
 
-    fn apply_next_entry(&mut self, context: &mut Context) -> Result<(), RowMiss> {
+    /// `decoded_record` is the entry's record, if the caller has it.
+    fn apply_next_entry(
+        &mut self,
+        decoded_record: Option<LogRecord>,
+        context: &mut Context,
+    ) -> Result<(), RowMiss> {
         let index = self.applied_index + 1;
         let entry = self.replica.get_log().get_entry(index).expect("unapplied entries are retained");
         if let Payload::Command(encoded_record) = &entry.payload {
             let position = LogPosition { term: entry.term, index };
             let proposal = self.proposals.front().filter(|proposal| proposal.index == index);
             let is_proposed = proposal.is_some();
+            let has_subscribers = !self.subscriptions.is_empty();
+            let mut apply_record = |record: &_| {
+                context.machines.apply_for_subscribers(self.id, position, record, has_subscribers)
+            };
             let applied = match proposal {
-                Some(proposal) => context.machines.apply(self.id, position, &proposal.record)?,
-                None => match codec::decode::<LogRecord>(encoded_record) {
-                    Ok(record) => context.machines.apply(self.id, position, &record)?,
+                Some(proposal) => apply_record(&proposal.record)?,
+                None => match decoded_record.map_or_else(|| codec::decode(encoded_record), Ok) {
+                    Ok(record) => apply_record(&record)?,
                     Err(error) => {
                         tracing::error!(group = %self.id, index, %error, "the replica stops at a committed entry");
                         self.has_undecodable_entry = true;

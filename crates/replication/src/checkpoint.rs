@@ -110,6 +110,7 @@ impl Shard {
     }
 
     fn capture_group(&mut self, id: GroupId) -> GroupCapture {
+        self.apply_deferred_entries(id);
         let group = self.groups.get_mut(id).expect("groups are never dropped");
         group.is_changed = false;
         let action = match group.replacement.as_deref() {

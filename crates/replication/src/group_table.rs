@@ -38,6 +38,18 @@ impl GroupTable {
         self.get_ready(id);
     }
 
+    pub(crate) fn get(&self, id: GroupId) -> Option<&Group> {
+        self.slots.get(self.get_slot_index(id))?.as_deref().filter(|group| group.id == id)
+    }
+
+    /// Starts loading the group into the CPU cache, without waiting for it.
+    #[inline]
+    pub(crate) fn prefetch_group(&self, id: GroupId) {
+        if let Some(Some(group)) = self.slots.get(self.get_slot_index(id)) {
+            tailwater_types::cpu_cache::prefetch_value::<Group>(group);
+        }
+    }
+
     pub(crate) fn get_mut(&mut self, id: GroupId) -> Option<&mut Group> {
         let index = self.get_slot_index(id);
         self.slots.get_mut(index)?.as_deref_mut().filter(|group| group.id == id)

@@ -32,6 +32,7 @@ mod status;
 mod subscriptions;
 mod target;
 mod wal;
+mod warm_up;
 mod writes;
 
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};

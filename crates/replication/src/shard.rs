@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use tailwater_raft::{Replica, requires_saved_state};
-use tailwater_streams::{MachineConfig, RowLoad, StateMachines};
+use tailwater_streams::{MachineConfig, RowLoad, StateMachines, WARM_UP_BATCH_LENGTH};
 use tailwater_types::{
     Bytes, GroupId, Message, NodeId, NodeList, Outbox, QuorumTime, RaftBody, RaftMessage, Reply, Request,
 };
@@ -172,6 +172,7 @@ impl Shard {
     /// Reports that the node's WAL is durable through `sequence`.
     pub fn handle_wal_synced(&mut self, sequence: u64) {
         self.wal.handle_synced(sequence);
+        self.wal.iter_saved_groups().for_each(|id| self.groups.prefetch_group(id));
         while let Some(action) = self.wal.pop_ready_action() {
             match action {
                 AfterSync::Send { group, destination, message } => {
@@ -207,7 +208,11 @@ impl Shard {
         self.release_raft_messages(outbox);
         self.wal.submit(wal, now);
         let max_entry_count = MIN_APPLY_ENTRIES_PER_GROUP.max(APPLY_ENTRIES_PER_FLUSH / ids.len().max(1));
-        ids.drain(..).for_each(|id| self.advance_group(id, max_entry_count));
+        for batch in ids.chunks(WARM_UP_BATCH_LENGTH) {
+            self.warm_up_proposals(batch);
+            batch.iter().for_each(|&id| self.advance_group(id, max_entry_count));
+        }
+        ids.clear();
         self.flushed_groups = ids;
         let row_loads = self.context.machines.take_row_loads();
         if !row_loads.is_empty() {
@@ -264,6 +269,17 @@ impl Shard {
         self.context.raft_messages = raft_messages;
     }
 
+    /// Applies the entries that a follower has deferred. Otherwise a checkpoint would save them twice: with the
+    /// Raft state now, and as fragments later. A group with input that awaits the flush is left as it is.
+    pub(crate) fn apply_deferred_entries(&mut self, id: GroupId) {
+        if let Some(group) =
+            self.groups.get_mut(id).filter(|group| !group.is_ready && group.can_defer_apply())
+        {
+            group.is_receiving_entries = false;
+            self.advance_group(id, APPLY_ENTRIES_PER_FLUSH);
+        }
+    }
+
     fn advance_group(&mut self, id: GroupId, max_entry_count: usize) {
         let context = &mut self.context;
         let group = self.groups.get_mut(id).expect("groups are never dropped");
@@ -312,7 +328,7 @@ impl Shard {
             self.groups.visit_all(|group| group.applied_index < group.replica.get_commit_index());
         }
         // Captured state counts as unsaved until its checkpoint finishes.
-        if unsaved_bytes > unsaved_budget_bytes / 4 && !self.checkpoint.is_running() {
+        if unsaved_bytes > unsaved_budget_bytes / 3 && !self.checkpoint.is_running() {
             context.request_checkpoint();
         }
     }

@@ -143,6 +143,14 @@ impl WalWriter {
         }
     }
 
+    /// Iterates over the groups that the ready actions report to.
+    pub(crate) fn iter_saved_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.actions.range(..self.ready_action_count).filter_map(|action| match action {
+            AfterSync::ReportSaved { group, .. } => Some(*group),
+            AfterSync::Send { .. } => None,
+        })
+    }
+
     pub(crate) fn pop_ready_action(&mut self) -> Option<AfterSync> {
         self.ready_action_count = self.ready_action_count.checked_sub(1)?;
         self.actions.pop_front()

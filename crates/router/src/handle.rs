@@ -62,6 +62,21 @@ impl RouterHandle {
         self.update_router(|router| router.receive(from, message, now));
     }
 
+    /// Prepares the CPU cache for [`Self::receive`] of `messages`.
+    pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+        let requests = &self.0.borrow().tails.requests;
+        for message in messages {
+            if let Message::Reply { request_id, .. } = message {
+                requests.warm_up_request(*request_id);
+            }
+        }
+    }
+
+    /// Prepares the CPU cache for a request to `name`.
+    pub fn warm_up_route(&self, name: &StreamName) {
+        self.inspect_router(|router| router.tails.requests.warm_up_route(name));
+    }
+
     /// Reports that messages from or to `node` may have been lost.
     pub fn handle_link_reset(&self, node: NodeId, now: Duration) {
         self.update_router(|router| router.handle_link_reset(node, now));

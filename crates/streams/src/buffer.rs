@@ -12,9 +12,9 @@ use std::{iter, mem};
 use bytes::Bytes;
 use tailwater_types::{ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
-use crate::cpu_cache::prefetch_value;
 use crate::descriptor::StreamDescriptor;
 use crate::rows::StreamRow;
+use tailwater_types::cpu_cache::{prefetch_after, prefetch_value};
 
 /// Identifies a run buffer or a receipt buffer within a group. Zero means none.
 pub(crate) type BufferId = u64;
@@ -129,6 +129,16 @@ impl GroupBuffers {
     pub fn prefetch_buffers(&self, run: BufferId, receipts: BufferId) {
         self.open.runs.find_buffer(run).inspect(|buffer| prefetch_value(*buffer));
         self.open.receipts.find_buffer(receipts).inspect(|buffer| prefetch_value(*buffer));
+    }
+
+    /// Starts loading the memory that an append of `byte_count` bytes will fill in those buffers.
+    #[inline]
+    pub fn prefetch_buffer_ends(&self, run: BufferId, receipts: BufferId, byte_count: usize) {
+        self.open.runs.find_buffer(run).inspect(|buffer| prefetch_after(&buffer.data, byte_count));
+        self.open
+            .receipts
+            .find_buffer(receipts)
+            .inspect(|buffer| prefetch_after(&buffer.receipts.end_offsets, 1));
     }
 
     pub fn is_run_writable(&self, id: BufferId) -> bool {

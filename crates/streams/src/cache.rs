@@ -11,14 +11,14 @@ use std::{io, mem};
 use bytes::Bytes;
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tailwater_types::{GroupId, Incarnation};
+use tailwater_types::{GroupId, Incarnation, StreamName};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::changes::RowWrites;
-use crate::cpu_cache::prefetch_value;
 use crate::keys::{self, RowKey};
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::sessions::SessionBucket;
+use tailwater_types::cpu_cache::prefetch_value;
 
 /// Memory of an entry without its heap allocations, including the hash table and the eviction queue.
 pub(crate) const ENTRY_BYTES: usize = size_of::<Entry>() + 24;
@@ -119,6 +119,10 @@ fn compute_hash(generation: u32, tag: u8, suffix: &[u8]) -> u32 {
     xxh3_64_with_seed(suffix, u64::from(generation) << 8 | u64::from(tag)) as u32
 }
 
+pub(crate) fn compute_stream_hash(owner: Owner, name: &StreamName) -> u32 {
+    compute_hash(owner.generation, keys::STREAM_TAG, name.as_str().as_bytes())
+}
+
 /// The table takes its bucket from the low bits of a hash and its control byte from the high bits.
 fn widen_hash(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
@@ -163,6 +167,14 @@ impl RowCache {
                 && entry.key.split_first() == Some((&tag, suffix))
         });
         found.map(|&(_, slot)| slot)
+    }
+
+    /// Starts loading an entry with `hash` into the CPU cache, and returns its slot. Its key may be any.
+    #[inline]
+    pub fn prefetch_entry(&self, hash: u32) -> Option<Slot> {
+        let &(_, slot) = self.table.find(widen_hash(hash), |&(entry_hash, _)| entry_hash == hash)?;
+        prefetch_value(&self.entries[slot as usize]);
+        Some(slot)
     }
 
     /// Marks the row with `key` as absent, if it is a cached producer row.

@@ -6,11 +6,11 @@ use tailwater_types::{GroupId, LogPosition, Query, QuorumTime, ReadRequest};
 use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
 use crate::command::{Applied, Command, LogRecord};
-use crate::cpu_cache::prefetch_value;
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
 use crate::query::QueryPlan;
 use crate::read::ReadPlan;
+use tailwater_types::cpu_cache::prefetch_value;
 
 /// Local settings. None of them affects replicated state.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,7 +25,7 @@ pub struct MachineConfig {
 pub struct StateMachines {
     /// Indexed by group ID.
     groups: Vec<Option<Box<Group>>>,
-    cache: RowCache,
+    pub(crate) cache: RowCache,
     group_count: u32,
     last_generation: u32,
     unsaved_bytes: usize,
@@ -88,8 +88,20 @@ impl StateMachines {
         position: LogPosition,
         record: &LogRecord,
     ) -> Result<Applied, RowMiss> {
+        self.apply_for_subscribers(group, position, record, true)
+    }
+
+    /// Like [`Self::apply`], but an append has no event unless `has_subscribers`. That saves sharing its bytes.
+    pub fn apply_for_subscribers(
+        &mut self,
+        group: GroupId,
+        position: LogPosition,
+        record: &LogRecord,
+        has_subscribers: bool,
+    ) -> Result<Applied, RowMiss> {
         let state = get_group(&mut self.groups, group);
         prefetch_value(state);
+        state.reports_appends = has_subscribers;
         let previous_bytes = state.get_unsaved_bytes();
         let applied = state.apply_record(&mut self.cache, position, record);
         self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;
@@ -162,8 +174,12 @@ impl StateMachines {
 
     /// Returns the applied header of `group`.
     pub fn get_header(&self, group: GroupId) -> &GroupHeader {
-        let state = self.groups.get(group.0 as usize).and_then(Option::as_deref);
-        &state.unwrap_or_else(|| panic!("group {group} is not open")).header
+        &self.find_open_group(group).unwrap_or_else(|| panic!("group {group} is not open")).header
+    }
+
+    #[inline]
+    pub(crate) fn find_open_group(&self, group: GroupId) -> Option<&Group> {
+        self.groups.get(group.0 as usize)?.as_deref()
     }
 
     /// Returns the applied tiering progress of `group`.

@@ -4,6 +4,7 @@
 //! and struct fields are encoded by position, so reordering them requires a new format version.
 
 pub mod codec;
+pub mod cpu_cache;
 pub mod limits;
 
 mod blocking;

@@ -43,6 +43,7 @@ impl Dispatcher {
         self: &Rc<Self>,
         mut items: Vec<BatchItem>,
     ) -> Result<Response, Problem> {
+        items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
         self.service.admit_items(&mut items);
         let permit = self.service.request_budget.try_reserve(items.len() * ITEM_OVERHEAD_BYTES);
         let permit =

@@ -5,6 +5,7 @@ mod retry;
 mod route;
 mod search;
 mod shedding;
+mod warm_up;
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};

@@ -1,0 +1,97 @@
+//! Loads what the next messages and groups will touch into the CPU cache.
+//!
+//! With thousands of groups, almost every message finds its group outside the cache. Each pointer is
+//! followed for a whole batch before the next one, so that the misses overlap. Nothing here changes any
+//! state. See `journal/cpu-per-append.md`.
+
+use smallvec::SmallVec;
+use tailwater_streams::{Command, LogRecord, WARM_UP_BATCH_LENGTH};
+use tailwater_types::cpu_cache::{prefetch_back_slot, prefetch_value};
+use tailwater_types::{GroupId, Message, Payload, RaftBody, Request, StreamCommand, codec};
+
+use crate::Shard;
+use crate::group::{Context, Group};
+
+/// A larger entry is decoded only when it is applied. A row miss discards the batch's other records.
+const MAX_BATCHED_ENTRY_BYTES: usize = 4 << 10;
+
+type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
+
+impl Shard {
+    /// Prepares the CPU cache for [`Self::receive`] of up to [`WARM_UP_BATCH_LENGTH`] `messages`.
+    pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+        let (mut appending_groups, mut commands) = (Batch::new(), Batch::new());
+        for message in messages {
+            match message {
+                Message::Raft { group, message } => {
+                    self.groups.prefetch_group(*group);
+                    if matches!(message.body, RaftBody::Append { .. }) {
+                        appending_groups.push(*group);
+                    }
+                }
+                Message::Request { group, request, .. } => {
+                    self.groups.prefetch_group(*group);
+                    if let Request::Write(command) = request {
+                        appending_groups.push(*group);
+                        commands.push((*group, command));
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.context.machines.warm_up_rows(&commands);
+        for group in appending_groups.iter().filter_map(|&id| self.groups.get(id)) {
+            group.replica.get_log().prefetch_next_slot();
+            if group.led_term.is_some() {
+                prefetch_back_slot(&group.proposals);
+            }
+        }
+    }
+
+    /// Prepares the CPU cache for applying the first committed proposal of each of `ids`.
+    pub(crate) fn warm_up_proposals(&self, ids: &[GroupId]) {
+        let mut proposals = Batch::new();
+        for group in ids.iter().filter_map(|&id| self.groups.get(id)) {
+            if group.applied_index < group.replica.get_commit_index()
+                && let Some(proposal) = group.proposals.front()
+            {
+                prefetch_value(proposal);
+                group
+                    .replica
+                    .get_log()
+                    .get_entry(group.applied_index + 1)
+                    .inspect(|entry| prefetch_value(*entry));
+                proposals.push((group.id, proposal));
+            }
+        }
+        let commands =
+            proposals.iter().filter_map(|&(id, proposal)| Some((id, get_stream_command(&proposal.record)?)));
+        self.context.machines.warm_up_buffers(&commands.collect::<Batch<_>>());
+    }
+}
+
+impl Group {
+    /// Returns the records of up to `max_count` committed entries that directly follow the applied one, and
+    /// prepares the CPU cache for applying them. It stops at a large entry, or at one without a valid record.
+    pub(crate) fn decode_next_records(&self, max_count: usize, context: &Context) -> Vec<LogRecord> {
+        let committed_count = (self.replica.get_commit_index() - self.applied_index) as usize;
+        let entry_count = committed_count.min(max_count).min(WARM_UP_BATCH_LENGTH);
+        let entries = self.replica.get_log().iter_from(self.applied_index + 1).take(entry_count);
+        let encoded_records: Batch<&[u8]> = entries
+            .map_while(|entry| match &entry.payload {
+                Payload::Command(encoded) if encoded.len() <= MAX_BATCHED_ENTRY_BYTES => Some(&encoded[..]),
+                _ => None,
+            })
+            .collect();
+        encoded_records.iter().for_each(|encoded| prefetch_value(*encoded));
+        let mut records = Vec::with_capacity(encoded_records.len());
+        records.extend(encoded_records.iter().map_while(|encoded| codec::decode::<LogRecord>(encoded).ok()));
+        let commands = records.iter().filter_map(|record| Some((self.id, get_stream_command(record)?)));
+        context.machines.warm_up_buffers(&commands.collect::<Batch<_>>());
+        records
+    }
+}
+
+fn get_stream_command(record: &LogRecord) -> Option<&StreamCommand> {
+    if let Command::Stream(command) = &record.command { Some(command) } else { None }
+}
