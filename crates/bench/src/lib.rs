@@ -12,6 +12,7 @@ mod options;
 mod record;
 mod report;
 mod report_text;
+mod retry;
 mod run;
 mod sse;
 mod stream_key;

@@ -87,6 +87,9 @@ pub struct ClientOptions {
     /// Time after which a write or a stalled read is retried on another endpoint
     #[arg(long, default_value = "5s", value_parser = parse_duration)]
     pub(crate) request_timeout: Duration,
+    /// When a failed request is sent again
+    #[arg(long, value_enum, default_value = "retry-after")]
+    pub(crate) retry_policy: crate::retry::RetryPolicy,
     /// Time allowed for outstanding work after the run, and for setup or read-back without progress
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     pub(crate) drain_timeout: Duration,

@@ -30,6 +30,7 @@ struct ResultLine<'a> {
     status: u16,
     stream_next_offset: Option<&'a str>,
     producer_expected_seq: Option<&'a str>,
+    retry_after: Option<&'a str>,
 }
 
 /// Appends one item. No name or value needs escaping.
@@ -84,11 +85,11 @@ impl Worker<'_> {
         let index = batch.index as usize;
         match event {
             Event::Head(head) if head.status == 200 => {}
-            Event::Head(ResponseHead { status, .. }) => {
+            Event::Head(ResponseHead { status, retry_after_seconds, .. }) => {
                 for write in std::mem::take(&mut self.sent_batches[index].writes) {
                     self.handle_write_event(
                         write,
-                        Event::Head(ResponseHead { status, ..Default::default() }),
+                        Event::Head(ResponseHead { status, retry_after_seconds, ..Default::default() }),
                     );
                 }
             }
@@ -120,6 +121,7 @@ impl Worker<'_> {
                     next_offset: HeaderValue::from_slice(
                         result.stream_next_offset.unwrap_or_default().as_bytes(),
                     ),
+                    retry_after_seconds: result.retry_after.and_then(|seconds| seconds.parse().ok()),
                     is_sequence_gap: result.producer_expected_seq.is_some(),
                     ..ResponseHead::default()
                 };

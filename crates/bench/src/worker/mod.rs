@@ -242,11 +242,9 @@ impl<'a> Worker<'a> {
         Attempt { kind, index: index as u32, serial: self.last_serial }
     }
 
-    /// Exponential backoff with jitter, from 5 ms to 250 ms. `Retry-After` is ignored, because its
-    /// granularity of one second would hide how soon the server recovered.
-    fn get_retry_time(&mut self, failure_count: u8) -> u64 {
-        let limit = ((5 * MILLISECOND) << failure_count.min(6)).min(250 * MILLISECOND);
-        self.now + self.rng.random_range(limit / 2..=limit)
+    fn get_retry_time(&mut self, failure_count: u8, retry_after_seconds: Option<u16>) -> u64 {
+        let policy = self.run.client.retry_policy;
+        self.now + to_micros(policy.draw_delay(failure_count, retry_after_seconds, &mut self.rng))
     }
 
     fn get_request_timeout(&self) -> u64 {

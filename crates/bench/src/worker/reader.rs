@@ -205,11 +205,11 @@ impl Worker<'_> {
         reader.handle = self.client.send(endpoint_index.into(), &request);
     }
 
-    fn schedule_read_retry(&mut self, index: usize) {
+    fn schedule_read_retry(&mut self, index: usize, retry_after_seconds: Option<u16>) {
         let attempt = self.end_attempt(index, ReadState::AwaitingRetry);
         let failure_count = self.readers[index].failure_count;
         self.readers[index].failure_count = failure_count.saturating_add(1);
-        let retry_time = self.get_retry_time(failure_count);
+        let retry_time = self.get_retry_time(failure_count, retry_after_seconds);
         self.set_timer(retry_time, Timer::RetryRead(attempt));
     }
 
@@ -229,7 +229,7 @@ impl Worker<'_> {
             Event::End => self.end_response(index),
             Event::Failed(error) => {
                 self.handle_transport_error("read", self.readers[index].endpoint_index, error);
-                self.schedule_read_retry(index);
+                self.schedule_read_retry(index, None);
                 Ok(())
             }
         };
@@ -305,7 +305,7 @@ impl Worker<'_> {
         if matches!(head.status, 404 | 410) {
             return Err(format!("status {} for a stream whose creation was acknowledged", head.status));
         }
-        self.schedule_read_retry(index);
+        self.schedule_read_retry(index, head.retry_after_seconds);
         Ok(())
     }
 
@@ -317,7 +317,7 @@ impl Worker<'_> {
         else {
             // Servers end event streams periodically.
             if !reader.cursor.is_closed {
-                self.schedule_read_retry(index);
+                self.schedule_read_retry(index, None);
             }
             return Ok(());
         };
@@ -363,7 +363,7 @@ impl Worker<'_> {
             } else if self.now - reader.waiting_since >= self.get_request_timeout() {
                 self.suspend_endpoint(reader.endpoint_index);
                 self.count_error("read", "timeout");
-                self.schedule_read_retry(index);
+                self.schedule_read_retry(index, None);
             }
         }
     }

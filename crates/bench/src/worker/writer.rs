@@ -159,7 +159,7 @@ impl Worker<'_> {
             },
             Event::Failed(error) => {
                 self.handle_transport_error(operation.get_name(), endpoint_index, error);
-                self.schedule_write_retry(write_index);
+                self.schedule_write_retry(write_index, None);
             }
             Event::Data(_) | Event::End => {}
         }
@@ -169,7 +169,7 @@ impl Worker<'_> {
         let attempt = self.create_attempt(RequestKind::Write, write_index);
         let write = &mut self.writes[write_index];
         if write.redirect_count == MAX_IMMEDIATE_REDIRECTS {
-            return self.schedule_write_retry(write_index);
+            return self.schedule_write_retry(write_index, None);
         }
         (write.attempt, write.endpoint_index) = (attempt, target_index);
         write.redirect_count += 1;
@@ -186,7 +186,7 @@ impl Worker<'_> {
         let is_reordered =
             head.is_sequence_gap && self.run.workload.get_max_in_flight() > 1 && !stream.is_failed;
         if is_reordered || matches!(head.status, 408 | 429 | 500 | 502..=504) {
-            return self.schedule_write_retry(write_index);
+            return self.schedule_write_retry(write_index, head.retry_after_seconds);
         }
         stream.is_failed = true;
         if stream.is_created
@@ -200,9 +200,9 @@ impl Worker<'_> {
         self.writes.remove(write_index);
     }
 
-    fn schedule_write_retry(&mut self, write_index: usize) {
+    fn schedule_write_retry(&mut self, write_index: usize, retry_after_seconds: Option<u16>) {
         let attempt = self.create_attempt(RequestKind::Write, write_index);
-        let retry_time = self.get_retry_time(self.writes[write_index].failure_count);
+        let retry_time = self.get_retry_time(self.writes[write_index].failure_count, retry_after_seconds);
         let write = &mut self.writes[write_index];
         (write.attempt, write.handle, write.redirect_count) = (attempt, None, 0);
         write.failure_count = write.failure_count.saturating_add(1);
@@ -226,7 +226,7 @@ impl Worker<'_> {
                 }
                 self.count_error(operation.get_name(), "timeout");
                 self.suspend_endpoint(endpoint_index);
-                self.schedule_write_retry(attempt.index as usize);
+                self.schedule_write_retry(attempt.index as usize, None);
             }
             self.write_deadlines.pop_front();
         }

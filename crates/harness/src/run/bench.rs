@@ -20,6 +20,7 @@ impl Bench {
         let report_path = cluster.config.directory.join("bench.json");
         let mut command = Command::new(&cluster.config.program);
         command.args(["bench", "--endpoint", &urls.join(","), "--read-back", "--json"]).arg(&report_path);
+        command.args(["--retry-policy", "backoff"]);
         let process = Process::start(command.args(arguments.split(' ')), &report_path.with_extension("log"))?;
         Ok(Self { process, report_path })
     }
