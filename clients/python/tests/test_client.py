@@ -172,16 +172,18 @@ def test_retry_with_same_tuple(endpoints, stream):
     assert (tuples, read_text(stream)) == ([tuples[0]] * 4, "once")
 
 
-def test_send_no_retry_before_retry_after(endpoints):
+@pytest.mark.parametrize("code", ["shutting_down", "overloaded"])
+def test_send_no_retry_before_retry_after(endpoints, code):
     ports = []
 
     async def refuse_request(request, _):
         ports.append(request.url.port)
-        return httpx.Response(503, headers={"Retry-After": "3600"})
+        headers = {"Retry-After": "3600", "Content-Type": "application/problem+json"}
+        return httpx.Response(503, headers=headers, json={"code": code, "detail": "", "status": 503})
 
     with create_intercepted_client(endpoints, refuse_request) as client, pytest.raises(RetryTimeoutError):
         client.get_stream("refused").create_producer().append("a")
-    assert len(ports) == len(set(ports)) == len(endpoints)
+    assert len(ports) == len(set(ports)) == (1 if code == "overloaded" else len(endpoints))
 
 
 def test_refuse_invalid_arguments(endpoints, stream):

@@ -175,7 +175,8 @@ export class Connection {
     // A refreshed token can expire during an outage.
     state.hasRefreshedToken = false;
     this.endpoints.reportFailure(attempt.endpointIndex);
-    const delayMs = this.#takeRetryDelayMs(state);
+    const isOverload = error instanceof ResponseError && error.code === "overloaded";
+    const delayMs = this.#takeRetryDelayMs(state, isOverload);
     const timeoutMs = request.retryTimeoutMs ?? this.options.retryTimeoutMs ?? 60_000;
     if (performance.now() + delayMs - state.startTime > timeoutMs)
       throw new RetryTimeoutError(timeoutMs, error);
@@ -183,12 +184,12 @@ export class Connection {
     if (delayMs > 0) await sleep(delayMs, request.signal);
   }
 
-  /** There is no delay until every endpoint has failed. */
-  #takeRetryDelayMs(state: RetryState): number {
+  /** There is no delay until every endpoint has failed, or one reports that the cluster is overloaded. */
+  #takeRetryDelayMs(state: RetryState, isOverload: boolean): number {
     const roundCount = ++state.failureCount / this.endpoints.urls.length;
-    if (!Number.isInteger(roundCount)) return 0;
+    if (!Number.isInteger(roundCount) && !isOverload) return 0;
     const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** (roundCount - 1));
-    const delayMs = state.retryAfterMs + backoffMs * (0.5 + Math.random() / 2);
+    const delayMs = state.retryAfterMs * (1 + Math.random() / 2) + backoffMs * (0.5 + Math.random() / 2);
     state.retryAfterMs = 0;
     return delayMs;
   }

@@ -87,12 +87,14 @@ pub(crate) struct AttemptFailure {
     cause: String,
     may_have_executed: bool,
     retry_delay: Option<Duration>,
+    /// Whether the cluster is overloaded, so that another endpoint would refuse the request too.
+    is_overload: bool,
 }
 
 impl AttemptFailure {
     pub fn from_error(error: &(dyn Error + 'static), may_have_executed: bool) -> Self {
         let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-        Self { cause: root_cause.to_string(), may_have_executed, retry_delay: None }
+        Self { cause: root_cause.to_string(), may_have_executed, retry_delay: None, is_overload: false }
     }
 }
 
@@ -209,10 +211,10 @@ impl Client {
                 let cause = format!("{endpoint}: {}", failure.cause);
                 return Err(ClientError::Unavailable { cause, is_outcome_unknown });
             }
-            if have_all_failed {
-                let delay = failure
-                    .retry_delay
-                    .unwrap_or_default()
+            if have_all_failed || failure.is_overload {
+                let retry_delay = failure.retry_delay.unwrap_or_default().min(remaining);
+                let delay = retry_delay
+                    .saturating_add((retry_delay / 2).mul_f64(rand::random()))
                     .saturating_add(backoff.mul_f64(rand::random_range(0.5..1.0)));
                 sleep(delay.min(remaining)).await;
                 backoff = (backoff * 2).min(MAX_BACKOFF);
@@ -230,8 +232,10 @@ fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure
         StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => true,
         _ => return Ok(response),
     };
-    let cause = response.build_rejection().to_string();
-    Err(AttemptFailure { cause, may_have_executed, retry_delay: response.get_retry_delay() })
+    let rejection = response.build_rejection();
+    let is_overload = matches!(&rejection, ClientError::Rejected { code, .. } if code == "overloaded");
+    let (cause, retry_delay) = (rejection.to_string(), response.get_retry_delay());
+    Err(AttemptFailure { cause, may_have_executed, retry_delay, is_overload })
 }
 
 impl ClientState {

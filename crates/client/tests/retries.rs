@@ -195,3 +195,13 @@ async fn pipeline_appends_without_batch_endpoint_and_resend_after_gap() {
     assert!(requests[0].starts_with("POST /v1/batch "));
     assert!(requests[3] == requests[2] && requests[3].contains("producer-seq: 1\r\n"));
 }
+
+#[tokio::test]
+async fn wait_after_overload_instead_of_trying_the_next_endpoint() {
+    let body = r#"{"code":"overloaded","detail":""}"#;
+    let (first_url, _) = start_server(vec![build_response(503, 0, "retry-after: 3600\r\n", body)]).await;
+    let (second_url, _) = start_server(vec![build_response(200, 3, "", "")]).await;
+    let config = ClientConfig { retry_timeout: Duration::from_secs(7200), ..ClientConfig::default() };
+    let mut producer = create_producer(&[&first_url, &second_url], config);
+    assert!(tokio::time::timeout(Duration::from_millis(300), producer.append_bytes("abc")).await.is_err());
+}

@@ -67,12 +67,12 @@ class RetryState:
     has_refreshed_token: bool = False
     start_time: float = field(default_factory=time.monotonic)
 
-    def take_delay(self, endpoint_count: int) -> float:
-        """There is no delay until every endpoint has failed."""
+    def take_delay(self, endpoint_count: int, is_overload: bool) -> float:
+        """There is no delay until every endpoint has failed, or one reports an overload."""
         self.failure_count += 1
-        if self.failure_count % endpoint_count:
+        if self.failure_count % endpoint_count and not is_overload:
             return 0
-        delay = self.retry_after + self.backoff * random.uniform(0.5, 1)
+        delay = self.retry_after * random.uniform(1, 1.5) + self.backoff * random.uniform(0.5, 1)
         self.retry_after, self.backoff = 0, min(MAX_BACKOFF_SECONDS, self.backoff * 2)
         return delay
 
@@ -165,7 +165,8 @@ class Connection:
         # A refreshed token can expire during an outage.
         state.has_refreshed_token = False
         self._endpoints.report_failure(state.endpoint_index)
-        delay = state.take_delay(len(self._endpoints.urls))
+        is_overload = isinstance(error, ResponseError) and error.code == "overloaded"
+        delay = state.take_delay(len(self._endpoints.urls), is_overload)
         if time.monotonic() + delay - state.start_time > state.timeout:
             detail = f"no attempt succeeded in {state.timeout} s; the last error was {error!r}"
             raise RetryTimeoutError("retry_timeout", detail) from error
