@@ -20,7 +20,12 @@ pub(crate) enum RetryPolicy {
 
 impl RetryPolicy {
     /// `failure_count` is the number of the request's earlier failures.
-    pub fn draw_delay(self, failure_count: u8, retry_after_seconds: Option<u16>, rng: &mut impl Rng) -> Duration {
+    pub fn draw_delay(
+        self,
+        failure_count: u8,
+        retry_after_seconds: Option<u16>,
+        rng: &mut impl Rng,
+    ) -> Duration {
         match (self, retry_after_seconds) {
             (Self::RetryAfter, Some(seconds @ 1..)) => {
                 Duration::from_secs(seconds.into()).mul_f64(rng.random_range(1.0..1.5))

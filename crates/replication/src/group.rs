@@ -13,13 +13,14 @@ use tailwater_types::{
 use crate::catch_up::{CatchUp, ReservationSlot};
 use crate::checkpoint::Replacement;
 use crate::leadership::Timers;
+use crate::parking::ParkedWrites;
 use crate::peers::PeerTable;
 use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
 use crate::repair::Repair;
 use crate::subscriptions::{SubscriberCounts, Subscriptions};
 use crate::target::Target;
-use crate::writes::{ParkedWrite, Proposal};
+use crate::writes::Proposal;
 use crate::{Job, NodeCondition, ShardConfig, ShardStats};
 
 /// The router that waits for a reply.
@@ -132,8 +133,8 @@ pub(crate) struct Group {
     pub(crate) proposals: VecDeque<Proposal>,
     /// The last entry whose rows were requested ahead of its application.
     pub(crate) prefetched_index: LogIndex,
-    pub(crate) parked_writes: Vec<ParkedWrite>,
-    /// Size of `proposals` and `parked_writes`.
+    pub(crate) parked_writes: ParkedWrites,
+    /// Size of `proposals`.
     pub(crate) pending_bytes: usize,
     pub(crate) reads: VecDeque<PendingRead>,
     pub(crate) queries: Vec<PendingQuery>,
@@ -175,7 +176,7 @@ impl Group {
             led_term: None,
             proposals: VecDeque::new(),
             prefetched_index: 0,
-            parked_writes: Vec::new(),
+            parked_writes: ParkedWrites::default(),
             pending_bytes: 0,
             reads: VecDeque::new(),
             queries: Vec::new(),

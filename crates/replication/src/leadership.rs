@@ -70,7 +70,7 @@ impl Group {
         if self.timers.is_catching_up || self.reads.front().is_some_and(|read| !read.not_before.is_zero()) {
             return now;
         }
-        let parked_deadline = self.parked_writes.first().map(|parked| parked.deadline);
+        let parked_deadline = self.parked_writes.get_first_deadline();
         [self.timers.transfer_deadline, parked_deadline]
             .into_iter()
             .flatten()

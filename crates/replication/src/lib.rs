@@ -22,6 +22,7 @@ mod job;
 mod leadership;
 mod liveness;
 mod log_cache;
+mod parking;
 mod peers;
 mod queries;
 mod reads;

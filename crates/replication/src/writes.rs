@@ -1,7 +1,5 @@
 //! Admits writes, proposes them, and answers them from what was applied.
 
-use std::time::Duration;
-
 use tailwater_raft::has_quorum;
 use tailwater_streams::{ApplyResult, Command, LogRecord};
 use tailwater_types::limits::MAX_APPEND_BYTES;
@@ -12,9 +10,6 @@ use crate::{Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
 
 /// A group refuses writes while its unanswered ones hold this much, so it cannot starve the others.
 const MAX_PENDING_BYTES: usize = 3 * MAX_APPEND_BYTES;
-/// How long an append that overtook its predecessor waits for it.
-const PARK_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_PARKED_WRITE_COUNT: usize = 256;
 /// An empty queue of proposals keeps at most this capacity, so that each group's peak does not add up.
 const MAX_IDLE_PROPOSAL_CAPACITY: usize = 16;
 /// Counts against the read budget for each receipt lookup.
@@ -23,7 +18,11 @@ const RECEIPT_LOOKUP_BYTES: usize = 64 << 10;
 /// Who waits for a proposal.
 #[derive(Debug, Clone, Copy)]
 pub(crate) enum Proposer {
-    Router(Requester),
+    Router {
+        requester: Requester,
+        /// Whether an append that is applied before its predecessor waits for it.
+        may_park: bool,
+    },
     Maintenance {
         proposal_id: u64,
     },
@@ -40,17 +39,6 @@ pub(crate) struct Proposal {
     byte_count: usize,
 }
 
-/// An idempotent append that was applied before its predecessor, without effect.
-#[derive(Debug)]
-pub(crate) struct ParkedWrite {
-    command: StreamCommand,
-    requester: Requester,
-    byte_count: usize,
-    pub(crate) deadline: Duration,
-    /// The answer if the predecessor does not arrive by `deadline`.
-    reply: Reply,
-}
-
 impl Group {
     pub(crate) fn handle_write(
         &mut self,
@@ -65,7 +53,14 @@ impl Group {
             context.stats.refused_write_count += 1;
             return context.send_reply(requester, Reply::Refused(refusal));
         }
-        self.propose(Command::Stream(command), Proposer::Router(requester), context);
+        if self.is_early(&command, context) {
+            return self.park_write(command, requester, None, context);
+        }
+        let predecessor = (!self.parked_writes.is_empty()).then(|| command.clone());
+        self.propose(Command::Stream(command), Proposer::Router { requester, may_park: true }, context);
+        if let Some(predecessor) = predecessor {
+            self.propose_successors(&predecessor, context);
+        }
     }
 
     /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
@@ -118,7 +113,11 @@ impl Group {
         }
         let index = proposal.index;
         match (proposal.proposer, result, proposal.record.command) {
-            (Proposer::Router(requester), ApplyResult::Outcome(outcome), Command::Stream(command)) => {
+            (
+                Proposer::Router { requester, may_park },
+                ApplyResult::Outcome(outcome),
+                Command::Stream(command),
+            ) => {
                 let is_early = matches!(
                     outcome,
                     Outcome::Rejected(Rejection::SequenceGap { .. } | Rejection::EpochMustStartAtZero)
@@ -127,15 +126,13 @@ impl Group {
                     self.propose_successors(&command, context);
                 }
                 let reply = Reply::Applied { outcome, index };
-                if is_early && self.parked_writes.len() < MAX_PARKED_WRITE_COUNT {
-                    let (byte_count, deadline) = (proposal.byte_count, context.now + PARK_TIMEOUT);
-                    self.pending_bytes += byte_count;
-                    self.parked_writes.push(ParkedWrite { command, requester, byte_count, deadline, reply });
+                if is_early && may_park {
+                    self.park_write(command, requester, Some(reply), context);
                 } else {
                     context.send_reply(requester, reply);
                 }
             }
-            (Proposer::Router(requester), ApplyResult::NeedsReceipt(query), _) => {
+            (Proposer::Router { requester, .. }, ApplyResult::NeedsReceipt(query), _) => {
                 if context.reserve_read_bytes(RECEIPT_LOOKUP_BYTES) {
                     let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.jobs.push(Job::FindReceipt { group: self.id, query, ticket });
@@ -143,7 +140,9 @@ impl Group {
                     context.send_reply(requester, Reply::Refused(Refusal::Overloaded));
                 }
             }
-            (Proposer::Router(_), result, _) => unreachable!("a stream command had the result {result:?}"),
+            (Proposer::Router { .. }, result, _) => {
+                unreachable!("a stream command had the result {result:?}")
+            }
             (Proposer::Maintenance { proposal_id }, result, _) => {
                 let is_rejected = matches!(
                     result,
@@ -157,52 +156,12 @@ impl Group {
         }
     }
 
-    /// Proposes again the parked appends whose sequence numbers directly follow `stored`.
-    fn propose_successors(&mut self, stored: &StreamCommand, context: &mut Context) {
-        let Some(mut expected) = stored.operation.get_producer().cloned() else { return };
-        while self.replica.accepts_proposals() {
-            expected.sequence += 1;
-            let is_successor = |parked: &mut ParkedWrite| {
-                parked.command.name == stored.name
-                    && parked.command.operation.get_producer() == Some(&expected)
-            };
-            let successors: Vec<_> = self.parked_writes.extract_if(.., is_successor).collect();
-            if successors.is_empty() {
-                return;
-            }
-            for parked in successors {
-                self.pending_bytes -= parked.byte_count;
-                self.propose(Command::Stream(parked.command), Proposer::Router(parked.requester), context);
-            }
-            self.shrink_parked_writes();
-        }
-    }
-
-    pub(crate) fn expire_parked_writes(&mut self, context: &mut Context) {
-        let now = context.now;
-        // During a transfer, a predecessor may have arrived without releasing its successors.
-        let retry_reply = (!self.replica.accepts_proposals()).then(|| self.build_not_leader_reply());
-        for parked in
-            self.parked_writes.extract_if(.., |parked| parked.deadline <= now || retry_reply.is_some())
-        {
-            self.pending_bytes -= parked.byte_count;
-            context.send_reply(parked.requester, retry_reply.clone().unwrap_or(parked.reply));
-        }
-        self.shrink_parked_writes();
-    }
-
-    fn shrink_parked_writes(&mut self) {
-        if self.parked_writes.is_empty() {
-            self.parked_writes = Vec::new();
-        }
-    }
-
     /// Answers every waiting write after the loss of leadership.
     pub(crate) fn fail_writes(&mut self, context: &mut Context) {
         for proposal in std::mem::take(&mut self.proposals) {
             self.pending_bytes -= proposal.byte_count;
             match proposal.proposer {
-                Proposer::Router(requester) => context.send_reply(requester, Reply::Unknown),
+                Proposer::Router { requester, .. } => context.send_reply(requester, Reply::Unknown),
                 Proposer::Maintenance { proposal_id } => {
                     context.jobs.push(Job::ReportProposal { proposal_id, result: ProposalResult::Unknown });
                 }

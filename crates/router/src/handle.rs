@@ -121,14 +121,9 @@ impl RouterHandle {
     }
 
     /// Returns whether a client's write to `name` should be refused because of overload. A client with few
-    /// requests is quiet. `unsubmitted_count` is the number of its writes that will be submitted first.
-    pub fn sheds_write(&self, name: &StreamName, is_quiet_client: bool, unsubmitted_count: usize) -> bool {
-        self.0.borrow_mut().tails.requests.sheds_write(name, is_quiet_client, unsubmitted_count)
-    }
-
-    /// Starts or prolongs shedding, for a standing queue in front of the router.
-    pub fn begin_shedding(&self) {
-        self.0.borrow_mut().tails.requests.begin_shedding();
+    /// requests is quiet.
+    pub fn sheds_write(&self, name: &StreamName, is_quiet_client: bool) -> bool {
+        self.inspect_router(|router| router.tails.requests.sheds_write(name, is_quiet_client))
     }
 
     /// Executes `operation` at most once, retrying through elections for up to 20 s.

@@ -108,6 +108,7 @@ impl Router {
     pub fn flush(&mut self, outbox: &mut impl Outbox) {
         self.is_flush_requested = false;
         self.tails.run_time_slice();
+        self.tails.requests.send_queued_writes();
         for (destination, message) in self.tails.requests.outgoing.drain(..) {
             outbox.send(destination, message);
         }
@@ -116,7 +117,9 @@ impl Router {
     /// Wakes the node if a flush has work.
     pub fn request_flush(&mut self) {
         if !self.is_flush_requested
-            && (!self.tails.requests.outgoing.is_empty() || self.tails.has_deferred_work())
+            && (!self.tails.requests.outgoing.is_empty()
+                || self.tails.requests.has_sendable_writes()
+                || self.tails.has_deferred_work())
             && let Some(waker) = &self.node_waker
         {
             self.is_flush_requested = true;

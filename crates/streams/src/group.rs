@@ -97,6 +97,23 @@ impl Group {
         }
     }
 
+    pub fn find_next_sequence(&self, cache: &mut RowCache, command: &StreamCommand) -> Option<u64> {
+        let tuple = command.operation.get_producer()?;
+        let slots = self.find_command_slots(cache, command);
+        let Row::Stream(Some(stream)) = cache.get_row(slots.stream) else { return None };
+        let producer = match slots.producer.map(|slot| cache.get_row(slot)) {
+            Some(Row::Producer(producer)) => producer.as_ref(),
+            Some(_) => return None,
+            None => stream.find_inline_producer(tuple.id.as_bytes()).map(|index| &stream.producers[index]),
+        };
+        match producer {
+            _ if stream.lifecycle.close_reason.is_some() => None,
+            Some(producer) if producer.epoch > tuple.epoch => None,
+            Some(producer) if producer.epoch == tuple.epoch => Some(producer.sequence + 1),
+            _ => Some(0),
+        }
+    }
+
     #[inline]
     pub fn apply_record(
         &mut self,

@@ -81,6 +81,16 @@ impl StateMachines {
         get_group(&mut self.groups, group).prefetch_rows(&mut self.cache, command);
     }
 
+    /// Returns the sequence number that the applied state expects next from the producer and epoch of
+    /// `command`. Returns `None` if a row is not loaded, or if no number would be accepted.
+    pub fn find_next_sequence(
+        &mut self,
+        group: GroupId,
+        command: &tailwater_types::StreamCommand,
+    ) -> Option<u64> {
+        get_group(&mut self.groups, group).find_next_sequence(&mut self.cache, command)
+    }
+
     /// Applies the committed entry at `position`.
     pub fn apply(
         &mut self,

@@ -62,6 +62,8 @@ pub enum Reply {
     Refused(Refusal),
     /// The query's result.
     Answer(Box<Answer>),
+    /// The append waits for its producer's previous one. Another reply follows.
+    Parked,
 }
 
 /// A shard's periodic report to each node that it shares a group with.

@@ -96,6 +96,10 @@ struct ProblemBody<'a> {
 }
 
 impl Problem {
+    pub fn is_overload(&self) -> bool {
+        matches!(self.0.code, ErrorCode::Overloaded)
+    }
+
     #[cold]
     pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
         let head = ResponseHead {

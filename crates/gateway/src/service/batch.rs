@@ -66,20 +66,31 @@ impl Dispatcher {
         _permit: Rc<Permit>,
     ) {
         let mut appends = FuturesUnordered::new();
-        let mut lines = Vec::new();
+        let (mut lines, mut refusals) = (Vec::new(), Vec::new());
         for (index, item) in items.into_iter().enumerate() {
             match item.and_then(|(head, body)| self.service.submit_append(head, body)) {
                 Ok(append) => appends.push(append.map(move |result| (index, result))),
+                Err(problem) if problem.is_overload() => refusals.push((index, problem)),
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }
         }
+        let mut refusal_pacing = std::pin::pin!(self.service.refusal_pacer.pace_refusals(refusals.len()));
         std::future::poll_fn(|context| {
+            if !refusals.is_empty() && refusal_pacing.as_mut().poll(context).is_ready() {
+                refusals
+                    .drain(..)
+                    .for_each(|(index, problem)| self.record_result(index, Err(problem), &mut lines));
+            }
             while let Poll::Ready(Some((index, result))) = appends.poll_next_unpin(context) {
                 self.record_result(index, result, &mut lines);
             }
             let is_cancelled = !lines.is_empty() && sender.send(Bytes::copy_from_slice(&lines)).is_err();
             lines.clear();
-            if appends.is_empty() || is_cancelled { Poll::Ready(()) } else { Poll::Pending }
+            if (appends.is_empty() && refusals.is_empty()) || is_cancelled {
+                Poll::Ready(())
+            } else {
+                Poll::Pending
+            }
         })
         .await;
     }

@@ -8,7 +8,6 @@ use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use super::authorization::{authorize_batch, authorize_route};
-use super::shedding::ClientLoad;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::extended::ExtendedRequest;
@@ -88,10 +87,10 @@ impl Dispatcher {
         ParsedRequest { route, origin_index: guard.find_origin(&credentials) }
     }
 
-    /// Turns `request` into a refusal if the cluster is overloaded.
-    pub fn admit_request(&self, request: &mut ParsedRequest, load: ClientLoad) {
+    /// Turns `request` into a refusal if the cluster is overloaded. Its connection has `request_count` others.
+    pub fn admit_request(&self, request: &mut ParsedRequest, request_count: usize) {
         if let Ok(Route::Stream(stream_request)) = &request.route
-            && let Err(problem) = self.service.admit_request(stream_request, load)
+            && let Err(problem) = self.service.admit_request(stream_request, request_count)
         {
             request.route = Err(problem);
         }
@@ -114,6 +113,9 @@ impl Dispatcher {
                 Box::pin(self.execute_admin_request(request, body)).await
             }
         };
+        if result.as_ref().is_err_and(Problem::is_overload) {
+            self.service.refusal_pacer.pace_refusals(1).await;
+        }
         let mut response = result.unwrap_or_else(Response::from);
         response.head.allowed_origin = request.origin_index.map(|index| self.service.guard.get_origin(index));
         self.count_errors(response.head.status);

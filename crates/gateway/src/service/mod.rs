@@ -39,6 +39,7 @@ pub struct StreamService {
     response_budget: Budget,
     tail_budget: Budget,
     listing_permits: tokio::sync::Semaphore,
+    refusal_pacer: shedding::RefusalPacer,
 }
 
 impl StreamService {
@@ -50,6 +51,7 @@ impl StreamService {
             response_budget: Budget::new(&metrics, |metrics| &metrics.buffered_response_bytes, body_bytes),
             tail_budget: Budget::new(&metrics, |metrics| &metrics.open_tails, config.max_tail_count),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
+            refusal_pacer: Default::default(),
             guard: AccessGuard::new(&config.access),
             config,
             metrics,

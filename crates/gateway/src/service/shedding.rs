@@ -1,4 +1,7 @@
-//! Refuses writes during overload, before their bodies are collected.
+//! Refuses writes during overload, before their bodies are collected, and paces the refusals.
+
+use std::cell::Cell;
+use std::time::Duration;
 
 use tailwater_types::StreamName;
 
@@ -9,47 +12,82 @@ use crate::protocol::request::{AppendHead, StreamRequest};
 
 /// A connection with at most this many requests in progress is refused last.
 const QUIET_CLIENT_REQUEST_COUNT: usize = 16;
+/// Each admitted write pays for one immediate refusal, and this many can be saved.
+const MAX_REFUSAL_CREDIT: u32 = 4096;
+/// Any other refusal is sent after this time, which slows down a client that ignores `Retry-After`.
+pub(super) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the memory of delayed refusals. Further ones are immediate, and only the input gate limits them.
+const MAX_DELAYED_COUNT: usize = 32_768;
 
-/// What a request's connection has in progress.
-#[derive(Clone, Copy)]
-pub struct ClientLoad {
-    pub request_count: usize,
-    /// Requests that are ready to be polled, which includes those that the router has not seen yet.
-    pub ready_count: usize,
+/// Keeps clients that retry at once from turning the worker's time into refusals.
+#[derive(Default)]
+pub(super) struct RefusalPacer {
+    spent_credit: Cell<u32>,
+    delayed_count: Cell<usize>,
+}
+
+impl RefusalPacer {
+    fn record_admission(&self) {
+        self.spent_credit.set(self.spent_credit.get().saturating_sub(1));
+    }
+
+    /// Waits until `refusal_count` refusals may be sent.
+    pub async fn pace_refusals(&self, refusal_count: usize) {
+        let spent_credit = self.spent_credit.get() + refusal_count as u32;
+        if spent_credit <= MAX_REFUSAL_CREDIT {
+            return self.spent_credit.set(spent_credit);
+        }
+        if self.delayed_count.get() < MAX_DELAYED_COUNT {
+            let _delayed = DelayedRefusal::new(&self.delayed_count);
+            Box::pin(tokio::time::sleep(REFUSAL_DELAY)).await;
+        }
+    }
+}
+
+/// Counts itself until it is dropped, as when its client disconnects.
+struct DelayedRefusal<'a>(&'a Cell<usize>);
+
+impl<'a> DelayedRefusal<'a> {
+    fn new(count: &'a Cell<usize>) -> Self {
+        count.set(count.get() + 1);
+        Self(count)
+    }
+}
+
+impl Drop for DelayedRefusal<'_> {
+    fn drop(&mut self) {
+        self.0.set(self.0.get() - 1);
+    }
 }
 
 impl StreamService {
-    /// Reads and deletions are never shed: they add no data, and their budgets bound them.
-    pub(super) fn admit_request(&self, request: &StreamRequest, load: ClientLoad) -> Result<(), Problem> {
+    /// `request_count` requests are in progress on the connection. Reads and deletions are never shed:
+    /// they add no data, and their budgets bound them.
+    pub(super) fn admit_request(&self, request: &StreamRequest, request_count: usize) -> Result<(), Problem> {
         let (StreamRequest::Append(AppendHead { name, .. }) | StreamRequest::Create { name, .. }) = request
         else {
             return Ok(());
         };
-        self.admit_write(name, load.request_count <= QUIET_CLIENT_REQUEST_COUNT, load.ready_count)
+        self.admit_write(name, request_count <= QUIET_CLIENT_REQUEST_COUNT)
     }
 
     /// Replaces each item that is shed by its refusal.
     pub(super) fn admit_items(&self, items: &mut [BatchItem]) {
-        let mut admitted_count = 0;
         for item in items {
-            let Ok((head, _)) = item else { continue };
-            match self.admit_write(&head.name, false, admitted_count) {
-                Ok(()) => admitted_count += 1,
-                Err(problem) => *item = Err(problem),
+            if let Ok((head, _)) = item
+                && let Err(problem) = self.admit_write(&head.name, false)
+            {
+                *item = Err(problem);
             }
         }
     }
 
-    fn admit_write(
-        &self,
-        name: &StreamName,
-        is_quiet_client: bool,
-        unsubmitted_count: usize,
-    ) -> Result<(), Problem> {
-        if self.router.sheds_write(name, is_quiet_client, unsubmitted_count) {
+    fn admit_write(&self, name: &StreamName, is_quiet_client: bool) -> Result<(), Problem> {
+        if self.router.sheds_write(name, is_quiet_client) {
             self.metrics.shed_writes.add(1);
             return Err(Problem::new(ErrorCode::Overloaded, "more writes arrive than the cluster can store"));
         }
+        self.refusal_pacer.record_admission();
         Ok(())
     }
 }

@@ -14,7 +14,6 @@ use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::budget::Permit;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::dispatch::{Dispatcher, ParsedRequest, RawHead};
-use crate::service::shedding::ClientLoad;
 use crate::service::{Response, ResponseBody};
 
 /// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
@@ -71,7 +70,7 @@ impl Exchange {
         dispatcher: &Rc<Dispatcher>,
         head: Result<&RequestHead<'_>, HeadError>,
         is_tls: bool,
-        load: ClientLoad,
+        request_count: usize,
     ) -> Self {
         dispatcher.service.metrics.requests.add(1);
         let head = match head {
@@ -83,7 +82,7 @@ impl Exchange {
         let RequestHead { method, path, query, authority, .. } = *head;
         let mut request = dispatcher
             .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
-        dispatcher.admit_request(&mut request, load);
+        dispatcher.admit_request(&mut request, request_count);
         let Some(limit_bytes) = request.get_body_limit() else {
             return Self::execute(dispatcher, request, Ok(Bytes::new()), None);
         };

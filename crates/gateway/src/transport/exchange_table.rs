@@ -11,7 +11,6 @@ use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink,
 use super::exchange::{Exchange, Progress, Responder};
 use super::wake_queue::{RequestWaker, WakeQueue};
 use crate::service::dispatch::Dispatcher;
-use crate::service::shedding::ClientLoad;
 
 /// Most requests that one turn polls, so that other tasks wait well under a millisecond.
 const MAX_TURN_POLL_COUNT: usize = 256;
@@ -141,9 +140,7 @@ impl RequestSink for ExchangeTable {
         self.read_run_length = if is_read { self.read_run_length.saturating_add(1) } else { 0 };
         let exchange = &mut self.slots[key].exchange;
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
-        let load =
-            ClientLoad { request_count: self.active_count as usize, ready_count: self.ready_keys.len() };
-        *exchange = Exchange::begin(&self.dispatcher, head, self.is_tls, load);
+        *exchange = Exchange::begin(&self.dispatcher, head, self.is_tls, self.active_count as usize);
         self.active_count += 1;
         self.has_new_request = true;
         self.queue_if_runnable(key);

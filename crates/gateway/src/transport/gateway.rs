@@ -19,7 +19,7 @@ use super::backlog::Backlog;
 use super::connection::{
     Connection, Disconnect, READ_TURN_INPUT_BYTES, SharedBuffers, TURN_INPUT_BYTES, TurnOptions,
 };
-use super::input_gate::{InputGate, InputPass, READ_SLICE_TIME, SLICE_TIME};
+use super::input_gate::{InputGate, InputPass, MAX_SLICE_TIME, READ_SLICE_TIME, SLICE_TIME};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
@@ -53,10 +53,8 @@ impl Gateway {
     pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
         tokio::task::spawn_local(run_fan_out(router.clone()));
         let [input_gate, read_gate] = [SLICE_TIME, READ_SLICE_TIME].map(InputGate::new);
-        let shedding_router = router.clone();
-        tokio::task::spawn_local(input_gate.clone().run_slices(move || shedding_router.begin_shedding()));
-        // Refusing writes would not shorten a queue of reads.
-        tokio::task::spawn_local(read_gate.clone().run_slices(|| {}));
+        tokio::task::spawn_local(input_gate.clone().run_slices(MAX_SLICE_TIME));
+        tokio::task::spawn_local(read_gate.clone().run_slices(READ_SLICE_TIME));
         let service = StreamService::new(router, config);
         let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
         let gateway = Self(Rc::new(GatewayState {

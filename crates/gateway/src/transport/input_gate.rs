@@ -20,9 +20,9 @@ pub const SLICE_TIME: Duration = Duration::from_millis(2);
 /// The slice of connections that carry only reads, such as the long-polls of a large audience. They have a
 /// gate of their own, so that writes never queue behind them. See `journal/fan-out.md`.
 pub const READ_SLICE_TIME: Duration = Duration::from_millis(1);
-/// If connections wait in every cycle for this long, the queue is in their sockets, where the router
-/// cannot see it.
-const STANDING_QUEUE_TIME: Duration = Duration::from_millis(700);
+/// The slice for writes grows up to this with the rest of the cycle. Otherwise the excess of an overload
+/// would stay in the sockets, where the router cannot measure it.
+pub const MAX_SLICE_TIME: Duration = Duration::from_millis(10);
 
 /// One worker's queue of busy connections.
 #[derive(Clone)]
@@ -95,22 +95,23 @@ impl InputGate {
     }
 
     /// Lets waiting connections read in their order of arrival, for one slice per cycle. Never completes.
-    pub async fn run_slices(self, report_standing_queue: impl Fn()) {
+    pub async fn run_slices(self, max_slice_time: Duration) {
+        let min_slice_time = self.0.borrow().slice_time;
         loop {
             self.wait_for_connection().await;
-            let start = Instant::now();
+            let mut slice_end = Instant::now();
             // This resumes after the runtime's next poll of the sockets.
             tokio::task::yield_now().await;
             while !self.0.borrow().waiting_tasks.is_empty() {
-                if start.elapsed() >= STANDING_QUEUE_TIME {
-                    report_standing_queue();
-                }
+                self.0.borrow_mut().slice_time = slice_end.elapsed().clamp(min_slice_time, max_slice_time);
                 self.0.borrow_mut().begin_slice(Instant::now());
                 while self.grant_next() {
                     run_queued_tasks().await;
                 }
+                slice_end = Instant::now();
                 tokio::task::yield_now().await;
             }
+            self.0.borrow_mut().slice_time = min_slice_time;
         }
     }
 

@@ -5,6 +5,7 @@ mod disk_faults;
 mod failover;
 mod forced_recovery;
 mod membership;
+mod pipelining;
 
 use std::time::Duration;
 

@@ -6,6 +6,7 @@ mod route;
 mod search;
 mod shedding;
 mod warm_up;
+mod windows;
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
@@ -21,7 +22,7 @@ use tailwater_types::{
 
 use self::peers::Peers;
 use self::route::{Route, Search};
-use self::shedding::Shedding;
+use self::windows::Windows;
 use crate::config::Millis;
 use crate::tails::TailRead;
 use crate::{RouteError, RouterConfig, UnavailableCause};
@@ -77,6 +78,8 @@ struct Entry {
     attempt_timeout: Millis,
     /// Whether an earlier attempt of this write may have been, or may yet be, executed.
     is_ambiguous: bool,
+    /// What the current attempt takes of its node's window.
+    window_unit_count: u16,
 }
 
 /// The result of a read of the tails layer, with the attempt that produced it.
@@ -100,7 +103,11 @@ pub(crate) struct Requests {
     routes: Vec<Route>,
     searches: BTreeMap<GroupId, Search>,
     reserved_bytes: usize,
-    shedding: Shedding,
+    /// Unfinished writes.
+    write_count: usize,
+    windows: Windows,
+    /// Whether writes to any node are shed.
+    is_shedding: bool,
     session_id: u64,
     last_sequence: u64,
     /// Starts at a random value, so that replies to an earlier process run match no attempt.
@@ -138,7 +145,9 @@ impl Requests {
             routes: Vec::new(),
             searches: BTreeMap::new(),
             reserved_bytes: 0,
-            shedding: Shedding::default(),
+            write_count: 0,
+            windows: Windows::default(),
+            is_shedding: false,
             session_id: random.random(),
             last_sequence: 0,
             last_attempt_number: random.random::<u64>() >> SLOT_BITS,
@@ -261,7 +270,7 @@ impl Requests {
         self.last_sequence += 1;
         self.reserved_bytes += byte_count;
         if matches!(request, Request::Write(_)) {
-            self.shedding.write_count += 1;
+            self.write_count += 1;
             self.routes[group.0 as usize].write_count += 1;
         }
         let slot = self.entries.insert(Entry {
@@ -274,6 +283,7 @@ impl Requests {
             deadline: self.now + REQUEST_TIMEOUT,
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
+            window_unit_count: 0,
         });
         assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
         slot
@@ -281,7 +291,9 @@ impl Requests {
 
     /// Sends a waiting request to the presumed leader, or queues it until one is found.
     fn dispatch_request(&mut self, slot: usize) {
-        match self.routes[self.entries[slot].group.0 as usize].leader {
+        let entry = &self.entries[slot];
+        match self.routes[entry.group.0 as usize].leader {
+            Some(leader) if matches!(entry.request, Request::Write(_)) => self.dispatch_write(slot, leader),
             Some(leader) => self.send_attempt(slot, leader),
             None => self.wait_for_leader(slot),
         }
@@ -304,10 +316,11 @@ impl Requests {
 
     /// Stops waiting for the reply to the current attempt, if there is one.
     fn end_attempt(&mut self, slot: usize) -> Option<Attempt> {
-        let state = &mut self.entries[slot].state;
+        let Entry { state, window_unit_count, .. } = &mut self.entries[slot];
         let State::InFlight(attempt) = *state else { return None };
         *state = State::Waiting;
         self.peers.remove_attempt(attempt.node);
+        self.windows.release_units(attempt.node, window_unit_count, false);
         Some(attempt)
     }
 
@@ -334,7 +347,7 @@ impl Requests {
         self.reserved_bytes -= entry.reserved_bytes;
         let route = &mut self.routes[entry.group.0 as usize];
         if let Request::Write(command) = &entry.request {
-            self.shedding.write_count -= 1;
+            self.write_count -= 1;
             route.write_count -= 1;
             command.session.inspect(|session| route.finish_session_request(session.sequence));
         }

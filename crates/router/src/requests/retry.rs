@@ -2,6 +2,7 @@
 
 use tailwater_types::{NodeId, Outcome, Refusal, Rejection, Reply, Request, StreamCommand};
 
+use super::windows::WINDOW_TIMEOUT;
 use super::{Attempt, Entry, MAX_ATTEMPT_TIMEOUT, Owner, Requests, SLOT_BITS, State, build_request_id};
 use crate::config::Millis;
 use crate::{RouteError, UnavailableCause};
@@ -51,7 +52,11 @@ impl Requests {
             (Request::Read(_), Reply::Read(_)) | (Request::Query(_), Reply::Answer(_))
         );
         match reply {
+            Reply::Parked => {
+                self.windows.release_units(sender, &mut self.entries[slot].window_unit_count, false)
+            }
             Reply::Applied { index, .. } if is_write => {
+                self.windows.release_units(sender, &mut self.entries[slot].window_unit_count, true);
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);
                 self.confirm_leader(group, sender);
@@ -163,21 +168,29 @@ impl Requests {
 
     pub fn advance_timers(&mut self) {
         if self.now >= self.next_timeout_check {
+            self.update_shedding(self.now + TIMEOUT_CHECK_INTERVAL - self.next_timeout_check);
             self.next_timeout_check = self.now + TIMEOUT_CHECK_INTERVAL;
             self.check_timeouts();
-            self.update_shedding();
         }
         self.advance_searches();
     }
 
     fn check_timeouts(&mut self) {
-        let is_overdue = |entry: &Entry| match entry.state {
-            State::Waiting => self.now >= entry.deadline,
-            State::InFlight(attempt) => self.now >= entry.deadline.min(attempt.deadline),
-            State::Finished(_) => false,
-        };
-        let overdue_entries = self.entries.iter().filter(|(_, entry)| is_overdue(entry));
-        for slot in overdue_entries.map(|(slot, _)| slot).collect::<Vec<_>>() {
+        let mut overdue_slots = Vec::new();
+        for (slot, entry) in &mut self.entries {
+            let deadline = match entry.state {
+                State::Waiting => entry.deadline,
+                State::InFlight(attempt) => {
+                    if self.now + entry.attempt_timeout >= attempt.deadline + WINDOW_TIMEOUT {
+                        self.windows.release_units(attempt.node, &mut entry.window_unit_count, false);
+                    }
+                    entry.deadline.min(attempt.deadline)
+                }
+                State::Finished(_) => continue,
+            };
+            overdue_slots.extend((self.now >= deadline).then_some(slot));
+        }
+        for slot in overdue_slots {
             let entry = &mut self.entries[slot];
             if self.now >= entry.deadline {
                 self.abandon_attempt(slot);

@@ -1,80 +1,90 @@
-//! Load shedding: decides which new writes to refuse while more arrive than the leaders can take.
+//! Load shedding: decides which new writes to refuse while more arrive than a node can take.
 //!
-//! The signal is a standing queue: many writes have waited long for a leader's reply, for longer than
-//! a node failure can explain. Unfinished writes are then limited to a number that keeps the leaders
-//! busy and the latency low. Busy groups and busy clients reach their limit first, so they cannot starve
-//! the others. See `journal/overload.md`.
+//! The signal is the delay of the node's [queue](super::windows). Each stream tolerates a different delay,
+//! so all gateways refuse the same streams and pass all writes of the others. Refusing writes at random
+//! would break every producer's pipeline instead. The tolerances rotate, so that streams take turns.
+//! See `journal/overload.md`.
 
-use tailwater_types::{Request, StreamName};
+use std::hash::BuildHasher;
 
-use super::{Requests, State};
+use rustc_hash::FxBuildHasher;
+use tailwater_types::{StreamName, UnixMillis};
+
+use super::Requests;
 use crate::config::Millis;
 
-/// A write is late once its attempt has had no reply for this long.
-const LATE_ATTEMPT_AGE: Millis = 250;
-const MIN_LATE_COUNT: usize = 1024;
-/// The queue must stand for this long. The attempts on a silent node end before that.
-const ONSET_DELAY: Millis = 700;
-/// Shedding ends after this long without a refusal.
-const RELEASE_DELAY: Millis = 500;
-/// The limit on unfinished writes for a busy client's write to a busy group: about 60 ms of a worker's
-/// capacity. A quiet group adds one step to it, and a quiet client two.
-const BASE_WRITE_LIMIT: usize = 2048;
-const WRITE_LIMIT_STEP: usize = 1024;
-/// A group with more unfinished writes than this is busy.
+/// Writes are refused once a queue has stood this long, which the backlog of a failover does not.
+const ONSET_DELAY: Millis = 1_000;
+/// Refusals end when the queue has been short for this long.
+const RELEASE_DELAY: Millis = 1_000;
+/// The tolerated delay for a write to a busy group. A queue with this delay stands.
+const BUSY_GROUP_DELAY: Millis = 30;
+/// The tolerated delay of other writes is between these.
+const STREAM_DELAY_RANGE: (Millis, Millis) = (100, 400);
+/// Added for a client with few requests in progress.
+const QUIET_CLIENT_DELAY: Millis = 300;
+/// Each stream's tolerance falls through [`STREAM_DELAY_RANGE`] once in this time.
+const ROTATION_PERIOD: Millis = 8_192;
+/// A group is busy with more unfinished writes than this, if they are also this share of all.
 const QUIET_GROUP_WRITE_COUNT: u32 = 16;
+const BUSY_GROUP_SHARE_DIVISOR: usize = 8;
 
+/// Tells a lasting overload from a burst, and from a node that has stopped.
 #[derive(Default)]
-pub(super) struct Shedding {
-    pub write_count: usize,
-    queue_start_time: Option<Millis>,
-    /// Present while shedding.
-    last_refusal_time: Option<Millis>,
+pub(super) struct StandingQueue {
+    /// Whether the node has handled a write since the last call of `advance_time`.
+    pub has_progress: bool,
+    /// Grows while the queue stands although the node works, and shrinks otherwise.
+    duration: Millis,
+    is_shedding: bool,
+}
+
+impl StandingQueue {
+    /// Returns whether there is state to retain.
+    pub fn advance_time(&mut self, queue_delay: Millis, elapsed_time: Millis) -> bool {
+        let has_progress = std::mem::take(&mut self.has_progress);
+        if queue_delay < BUSY_GROUP_DELAY / 2 {
+            self.duration = self.duration.min(RELEASE_DELAY).saturating_sub(elapsed_time);
+        } else if has_progress {
+            self.duration += elapsed_time;
+        }
+        self.is_shedding = self.duration >= if self.is_shedding { 1 } else { ONSET_DELAY };
+        has_progress || self.duration > 0
+    }
+}
+
+fn get_tolerated_delay(name: &StreamName, wall_time: UnixMillis) -> Millis {
+    let (min_delay, max_delay) = STREAM_DELAY_RANGE;
+    let phase = FxBuildHasher.hash_one(name.as_str()).wrapping_add(wall_time) % ROTATION_PERIOD;
+    max_delay - (max_delay - min_delay) * phase / ROTATION_PERIOD
 }
 
 impl Requests {
-    /// Starts or ends shedding.
-    pub(super) fn update_shedding(&mut self) {
-        let is_late = |entry: &super::Entry| {
-            let is_old = |deadline: Millis| self.now + entry.attempt_timeout >= deadline + LATE_ATTEMPT_AGE;
-            matches!((&entry.request, &entry.state), (Request::Write(_), State::InFlight(attempt)) if is_old(attempt.deadline))
-        };
-        let has_queue = self.shedding.write_count >= MIN_LATE_COUNT
-            && self.entries.iter().filter(|(_, entry)| is_late(entry)).nth(MIN_LATE_COUNT - 1).is_some();
-        let Shedding { queue_start_time, last_refusal_time, .. } = &mut self.shedding;
-        *queue_start_time = has_queue.then(|| queue_start_time.unwrap_or(self.now));
-        if queue_start_time.is_some_and(|time| self.now - time >= ONSET_DELAY) {
-            *last_refusal_time = Some(self.now);
-        }
-        last_refusal_time.take_if(|time| self.now - *time >= RELEASE_DELAY);
-    }
-
-    pub fn begin_shedding(&mut self) {
-        self.shedding.last_refusal_time = Some(self.now);
-    }
-
-    /// Returns whether to refuse a write to `name`. `unsubmitted_count` writes are admitted and not yet
-    /// submitted.
-    pub fn sheds_write(
-        &mut self,
-        name: &StreamName,
-        is_quiet_client: bool,
-        unsubmitted_count: usize,
-    ) -> bool {
-        let is_shedding = self.shedding.last_refusal_time.is_some();
-        // This also covers a busy group without a leader, whose writes are never late.
+    /// Returns whether to refuse a write to `name`.
+    pub fn sheds_write(&self, name: &StreamName, is_quiet_client: bool) -> bool {
+        // This also covers a busy group without a leader, whose writes are in no queue.
         let is_memory_low = self.reserved_bytes > self.config.get_request_budget_bytes() / 4 * 3;
-        let Some(group) = (is_shedding || is_memory_low).then(|| self.get_group(name).ok()).flatten() else {
+        let Some(group) = (self.is_shedding || is_memory_low).then(|| self.get_group(name).ok()).flatten()
+        else {
             return false;
         };
-        let group_write_count = self.routes[group.0 as usize].write_count;
-        let is_quiet_group = group_write_count <= QUIET_GROUP_WRITE_COUNT;
-        let step_count = usize::from(is_quiet_group) + 2 * usize::from(is_quiet_client);
-        let write_count = self.shedding.write_count + unsubmitted_count;
-        if is_shedding && write_count >= BASE_WRITE_LIMIT + step_count * WRITE_LIMIT_STEP {
-            self.shedding.last_refusal_time = Some(self.now);
-            return true;
-        }
-        is_memory_low && !is_quiet_group && group_write_count as usize > self.shedding.write_count / 8
+        let route = &self.routes[group.0 as usize];
+        let is_busy_group = route.write_count > QUIET_GROUP_WRITE_COUNT
+            && route.write_count as usize > self.write_count / BUSY_GROUP_SHARE_DIVISOR;
+        let window = route.leader.and_then(|leader| self.windows.by_node.get(&leader));
+        let exceeds_delay = window.filter(|window| window.standing_queue.is_shedding).is_some_and(|window| {
+            let tolerated_delay = match is_busy_group {
+                true => BUSY_GROUP_DELAY,
+                false => get_tolerated_delay(name, self.wall_time),
+            };
+            window.get_queue_delay(self.now)
+                > tolerated_delay + Millis::from(is_quiet_client) * QUIET_CLIENT_DELAY
+        });
+        exceeds_delay || (is_memory_low && is_busy_group)
+    }
+
+    pub(super) fn update_shedding(&mut self, elapsed_time: Millis) {
+        self.windows.advance_time(self.now, elapsed_time);
+        self.is_shedding = self.windows.by_node.values().any(|window| window.standing_queue.is_shedding);
     }
 }

@@ -2,6 +2,7 @@
 
 mod harness;
 mod model;
+mod overload;
 mod random_faults;
 mod routing;
 mod tails;

@@ -213,46 +213,6 @@ fn refuse_before_initialization() {
 }
 
 #[test]
-fn shed_busy_groups_and_clients_first_while_queue_stands() {
-    let mut harness = Harness::with_config(64, 64 << 20, 1);
-    let (router, busy, quiet) = (harness.router.clone(), build_name("busy"), build_name("quiet"));
-    assert_ne!(busy.get_group(64), quiet.get_group(64));
-    let start_writes = |count| -> Vec<_> {
-        (0..count).map(|_| router.write(busy.clone(), build_append("x", Some(0)))).collect()
-    };
-    let list_refusals = || {
-        [(&busy, false), (&quiet, false), (&busy, true), (&quiet, true)]
-            .map(|(name, is_quiet)| router.sheds_write(name, is_quiet, 0))
-    };
-
-    let mut writes = start_writes(2048);
-    harness.advance_time(900);
-    assert_eq!(list_refusals(), [false; 4], "a pause as long as a failover sheds nothing");
-    harness.advance_time(200);
-    for refused_count in 1..=4 {
-        assert_eq!(list_refusals(), std::array::from_fn(|index| index < refused_count));
-        writes.extend(start_writes(1024));
-    }
-
-    drop(writes);
-    assert_eq!(list_refusals(), [false; 4]);
-    harness.advance_time(600);
-    let _burst = start_writes(10_000);
-    assert_eq!(list_refusals(), [false; 4], "shedding has ended");
-}
-
-#[test]
-fn keep_memory_for_other_groups_when_one_fills_budget() {
-    let router = Harness::with_config(64, 1 << 20, 1).router;
-    let (busy, mut writes) = (build_name("busy"), Vec::new());
-    while !router.sheds_write(&busy, true, 0) {
-        writes.push(router.write(busy.clone(), build_append("x", Some(0))));
-        assert!(writes.len() < 700, "the group has taken the whole budget");
-    }
-    assert!(!router.sheds_write(&build_name("quiet"), false, 0));
-}
-
-#[test]
 fn repeat_procedure_step_while_leader_is_overloaded() {
     let mut harness = Harness::new();
     let router = harness.router.clone();

@@ -1,0 +1,120 @@
+//! Flow control toward leaders: each node has a window of unanswered writes, and a queue behind it.
+//!
+//! The excess of an overload therefore waits here, where its delay can be measured, and not in the peer
+//! connections, where it would delay Raft. See `journal/overload.md`.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+use tailwater_types::NodeId;
+
+use super::route::WaitingRequest;
+use super::shedding::StandingQueue;
+use super::{Requests, State};
+use crate::config::Millis;
+
+/// A write takes one unit of a window, and one more for each this many bytes.
+const UNIT_BYTES: usize = 4 << 10;
+/// The nodes in use share this many units, within [`WINDOW_RANGE`] each.
+const TOTAL_UNIT_COUNT: usize = 3072;
+const WINDOW_RANGE: (usize, usize) = (256, 1024);
+/// An attempt leaves its window at this age, so that a group that cannot commit does not block the others.
+pub(super) const WINDOW_TIMEOUT: Millis = 500;
+
+#[derive(Default)]
+pub(super) struct Window {
+    used_unit_count: usize,
+    /// Each write with the time at which it was queued.
+    queue: VecDeque<(WaitingRequest, Millis)>,
+    pub standing_queue: StandingQueue,
+}
+
+impl Window {
+    pub fn get_queue_delay(&self, now: Millis) -> Millis {
+        self.queue.front().map_or(0, |(_, time)| now - time)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Windows {
+    pub by_node: FxHashMap<NodeId, Window>,
+    /// Whether a window with a queue may have room.
+    has_sendable_writes: bool,
+}
+
+impl Windows {
+    fn get_size(&self) -> usize {
+        (TOTAL_UNIT_COUNT / self.by_node.len().max(1)).clamp(WINDOW_RANGE.0, WINDOW_RANGE.1)
+    }
+
+    /// `is_progress` tells whether the node has handled the write.
+    pub fn release_units(&mut self, node: NodeId, unit_count: &mut u16, is_progress: bool) {
+        if *unit_count > 0 {
+            let window = self.by_node.get_mut(&node).expect("a window with used units is retained");
+            window.used_unit_count -= usize::from(std::mem::take(unit_count));
+            window.standing_queue.has_progress |= is_progress;
+            self.has_sendable_writes |= !window.queue.is_empty();
+        }
+    }
+
+    /// Accounts for `elapsed_time`, and forgets the nodes that are not in use.
+    pub fn advance_time(&mut self, now: Millis, elapsed_time: Millis) {
+        self.by_node.retain(|_, window| {
+            let is_active = window.standing_queue.advance_time(window.get_queue_delay(now), elapsed_time);
+            is_active || window.used_unit_count > 0 || !window.queue.is_empty()
+        });
+    }
+}
+
+impl Requests {
+    /// Sends the write in `slot` to `node`, or queues it if the window is full.
+    pub(super) fn dispatch_write(&mut self, slot: usize, node: NodeId) {
+        let size = self.windows.get_size();
+        let window = self.windows.by_node.entry(node).or_default();
+        let entry = &mut self.entries[slot];
+        if window.used_unit_count >= size || !window.queue.is_empty() {
+            return window.queue.push_back((WaitingRequest { slot, sequence: entry.sequence }, self.now));
+        }
+        entry.window_unit_count = count_units(entry.reserved_bytes);
+        window.used_unit_count += usize::from(entry.window_unit_count);
+        self.send_attempt(slot, node);
+    }
+
+    pub fn has_sendable_writes(&self) -> bool {
+        self.windows.has_sendable_writes
+    }
+
+    /// Fills the windows from their queues.
+    pub fn send_queued_writes(&mut self) {
+        if std::mem::take(&mut self.windows.has_sendable_writes) {
+            for node in self.windows.by_node.keys().copied().collect::<Vec<_>>() {
+                while self.send_next_write(node).is_some() {}
+            }
+        }
+    }
+
+    /// Returns `None` if the window is full or the queue is empty.
+    fn send_next_write(&mut self, node: NodeId) -> Option<()> {
+        let size = self.windows.get_size();
+        let window = self.windows.by_node.get_mut(&node).filter(|window| window.used_unit_count < size)?;
+        let (WaitingRequest { slot, sequence }, _) = window.queue.pop_front()?;
+        match self.entries.get_mut(slot) {
+            Some(entry) if entry.sequence == sequence && matches!(entry.state, State::Waiting) => {
+                if self.routes[entry.group.0 as usize].leader == Some(node) {
+                    entry.window_unit_count = count_units(entry.reserved_bytes);
+                    window.used_unit_count += usize::from(entry.window_unit_count);
+                    self.send_attempt(slot, node);
+                } else {
+                    self.dispatch_request(slot);
+                }
+            }
+            _ => {}
+        }
+        Some(())
+    }
+}
+
+/// A write that exceeds the window is sent when the window has any room.
+fn count_units(byte_count: usize) -> u16 {
+    u16::try_from(1 + byte_count / UNIT_BYTES).unwrap_or(u16::MAX)
+}
