@@ -1,7 +1,7 @@
 //! Holds a producer's append that has overtaken its predecessor, until that one is proposed.
 //!
 //! Pipelined appends take different gateways, so most of a backlog arrives out of order. Parking only
-//! delays a request: every answer still comes from a log entry. See `journal/overload.md`.
+//! delays a request: every outcome still comes from a log entry. See `journal/overload.md`.
 
 use std::time::Duration;
 
@@ -17,6 +17,27 @@ const PARK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PARKED_COUNT: usize = 256;
 /// Separate from the budget of proposals, so that parked appends cannot lock out their predecessor.
 const MAX_PARKED_BYTES: usize = 3 * MAX_APPEND_BYTES;
+/// A shard may propose this many expired appends in a burst, and regains some in each tick.
+const MAX_GAP_BURST_COUNT: usize = 1024;
+const GAP_COUNT_PER_TICK: usize = 4;
+
+/// Limits the log entries that only confirm a sequence gap. During overload, they would displace appends.
+#[derive(Debug, Default)]
+pub(crate) struct GapAllowance {
+    used_count: usize,
+}
+
+impl GapAllowance {
+    pub(crate) fn refill(&mut self) {
+        self.used_count = self.used_count.saturating_sub(GAP_COUNT_PER_TICK);
+    }
+
+    fn try_take(&mut self) -> bool {
+        let is_available = self.used_count < MAX_GAP_BURST_COUNT;
+        self.used_count += usize::from(is_available);
+        is_available
+    }
+}
 
 #[derive(Debug)]
 struct ParkedWrite {
@@ -86,7 +107,8 @@ impl Group {
     ) {
         let parked = &mut self.parked_writes;
         if parked.writes.len() >= MAX_PARKED_COUNT || parked.byte_count > MAX_PARKED_BYTES {
-            return context.send_reply(requester, rejection.unwrap_or(Reply::Refused(Refusal::Overloaded)));
+            return context
+                .send_reply(requester, rejection.unwrap_or(Reply::Refused(Refusal::GroupOverloaded)));
         }
         parked.byte_count += command.operation.get_byte_count();
         parked.writes.push(ParkedWrite {
@@ -130,6 +152,9 @@ impl Group {
         {
             match retry_reply.clone().or(rejection) {
                 Some(reply) => context.send_reply(requester, reply),
+                None if !context.gap_allowance.try_take() => {
+                    context.send_reply(requester, Reply::Refused(Refusal::GroupOverloaded));
+                }
                 None => {
                     let proposer = Proposer::Router { requester, may_park: false };
                     self.propose(Command::Stream(command), proposer, context);

@@ -74,11 +74,12 @@ impl Group {
             Some(Refusal::StorageUnavailable)
         } else if adds_data && (context.condition.is_full || !has_room()) {
             Some(Refusal::HotBudgetExhausted)
-        } else if context.is_overloaded
-            || self.pending_bytes > MAX_PENDING_BYTES
+        } else if context.is_overloaded {
+            Some(Refusal::Overloaded)
+        } else if self.pending_bytes > MAX_PENDING_BYTES
             || self.exceeds_reservation(operation.get_byte_count(), context)
         {
-            Some(Refusal::Overloaded)
+            Some(Refusal::GroupOverloaded)
         } else {
             None
         }

@@ -27,12 +27,14 @@ pub enum Request {
 pub enum Refusal {
     /// The hot-storage budget is exhausted.
     HotBudgetExhausted,
-    /// A memory or queue limit of the node or the group is reached.
+    /// A memory or queue limit of the node is reached.
     Overloaded,
     /// The bytes or the receipt are in storage that cannot be read now.
     StorageUnavailable,
     /// The stored bytes failed verification.
     StorageCorrupt,
+    /// Like `Overloaded`, for a limit that does not affect the other groups' writes.
+    GroupOverloaded,
 }
 
 /// The answer to one attempt of a [`Request`].

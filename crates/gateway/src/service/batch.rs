@@ -19,8 +19,8 @@ use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::response::{CachePolicy, ResponseHead};
 
-/// Reserved for each item's future and result line. The router accounts for its bytes.
-const ITEM_OVERHEAD_BYTES: usize = 1024;
+/// Reserved for each item's result line, until the response ends. The router's budget covers the rest.
+const RESULT_BYTES: usize = 256;
 
 /// The body of the response to a batch.
 pub struct BatchResults {
@@ -45,7 +45,7 @@ impl Dispatcher {
     ) -> Result<Response, Problem> {
         items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
         self.service.admit_items(&mut items);
-        let permit = self.service.request_budget.try_reserve(items.len() * ITEM_OVERHEAD_BYTES);
+        let permit = self.service.request_budget.try_reserve(items.len() * RESULT_BYTES);
         let permit =
             permit.ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
         let (permit, (sender, mut lines)) = (Rc::new(permit), mpsc::unbounded_channel());

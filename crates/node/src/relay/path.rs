@@ -8,6 +8,10 @@ use tailwater_types::NodeId;
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// A direct path is suspect when no probe was answered for this long.
 const DIRECT_TIMEOUT: Duration = Duration::from_millis(300);
+/// A congested path is not cut, and leaving it loses messages and starts elections. So the timeouts are at
+/// least this multiple of the path's recent delay, which counts up to [`MAX_DELAY`].
+const DELAY_FACTOR: u32 = 3;
+const MAX_DELAY: Duration = Duration::from_millis(400);
 /// A relay is abandoned when no probe through it was answered for this long.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(700);
 /// The search for a relay has a round at an interval between these, which grows with its age.
@@ -43,6 +47,8 @@ pub(super) struct Path {
     next_probe_at: Duration,
     /// When the first direct probe after the last direct answer was sent.
     unanswered_since: Option<Duration>,
+    /// The longest wait for a direct answer. Each answer reduces it by a sixteenth.
+    recent_delay: Duration,
     /// The first direct answer since the path was last suspect.
     working_since: Option<Duration>,
     /// A relay that has delivered an answer while the direct path was suspect, and when.
@@ -61,6 +67,8 @@ impl Path {
     }
 
     pub fn record_direct_answer(&mut self, now: Duration) {
+        let delay = self.unanswered_since.map_or(Duration::ZERO, |time| now.saturating_sub(time));
+        self.recent_delay = delay.min(MAX_DELAY).max(self.recent_delay * 15 / 16);
         (self.unanswered_since, self.candidate) = (None, None);
         self.working_since.get_or_insert(now);
     }
@@ -94,9 +102,10 @@ impl Path {
         }
         let interval = if let Some(session) = &self.session {
             let has_recovered = self.working_since.is_some_and(|time| now >= time + RECOVERY_DELAY);
-            if has_recovered || now >= session.answered_at + RELAY_TIMEOUT {
-                self.unanswered_since =
-                    self.unanswered_since.map(|time| time.max(now.saturating_sub(DIRECT_TIMEOUT)));
+            if has_recovered || now >= session.answered_at + self.extend_timeout(RELAY_TIMEOUT) {
+                self.unanswered_since = self
+                    .unanswered_since
+                    .map(|time| time.max(now.saturating_sub(self.extend_timeout(DIRECT_TIMEOUT))));
                 return Some(PathAction::End);
             }
             PROBE_INTERVAL
@@ -113,11 +122,47 @@ impl Path {
     }
 
     fn is_suspect(&self, now: Duration) -> bool {
-        self.unanswered_since.is_some_and(|time| now >= time + DIRECT_TIMEOUT)
+        self.unanswered_since.is_some_and(|time| now >= time + self.extend_timeout(DIRECT_TIMEOUT))
+    }
+
+    fn extend_timeout(&self, timeout: Duration) -> Duration {
+        timeout.max(self.recent_delay * DELAY_FACTOR)
     }
 
     fn record_probe(&mut self, now: Duration, interval: Duration) {
         self.next_probe_at = now + interval;
         self.unanswered_since.get_or_insert(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends a probe at `now` whose direct answer takes `delay_ms`, while a relay answers at once.
+    /// Returns whether the path would change.
+    fn run_probe(path: &mut Path, now: &mut Duration, delay_ms: u64) -> bool {
+        assert!(path.record_use(*now));
+        let mut starts_relay = false;
+        for _ in 0..delay_ms / 20 {
+            *now += Duration::from_millis(20);
+            path.record_relayed_answer(NodeId(3), *now);
+            starts_relay |= matches!(path.take_action(*now), Some(PathAction::Start(_)));
+        }
+        path.record_direct_answer(*now);
+        *now += PROBE_INTERVAL;
+        starts_relay
+    }
+
+    #[test]
+    fn keep_congested_path_and_leave_suddenly_silent_one() {
+        let (mut path, mut now) = (Path::default(), Duration::ZERO);
+        for delay_ms in [100, 200, 500, 100, 900].into_iter().chain([0; 30]) {
+            assert!(
+                !run_probe(&mut path, &mut now, delay_ms),
+                "the path changed at a delay of {delay_ms} ms"
+            );
+        }
+        assert!(run_probe(&mut path, &mut now, 400));
     }
 }

@@ -15,7 +15,9 @@ const MAX_ABANDONED_SUBSCRIBE_COUNT: usize = 4096;
 fn convert_refusal(refusal: Refusal) -> RouteError {
     match refusal {
         Refusal::HotBudgetExhausted => RouteError::Unavailable(UnavailableCause::HotBudgetExhausted),
-        Refusal::Overloaded => RouteError::Unavailable(UnavailableCause::Overloaded),
+        Refusal::Overloaded | Refusal::GroupOverloaded => {
+            RouteError::Unavailable(UnavailableCause::Overloaded)
+        }
         Refusal::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
         Refusal::StorageCorrupt => RouteError::Corrupt,
     }
@@ -68,6 +70,9 @@ impl Requests {
                 self.confirm_leader(group, sender);
             }
             Reply::Refused(refusal) => {
+                if is_write && refusal == Refusal::Overloaded {
+                    self.windows.close_window(sender);
+                }
                 self.fail_request(slot, convert_refusal(refusal));
                 self.confirm_leader(group, sender);
             }

@@ -14,22 +14,30 @@ use super::{Requests, State};
 use crate::config::Millis;
 
 /// A write takes one unit of a window, and one more for each this many bytes.
-const UNIT_BYTES: usize = 4 << 10;
+const UNIT_BYTES: usize = 2 << 10;
 /// The nodes in use share this many units, within [`WINDOW_RANGE`] each.
 const TOTAL_UNIT_COUNT: usize = 3072;
 const WINDOW_RANGE: (usize, usize) = (256, 1024);
+/// The size with which a closed window opens again.
+const RESTART_UNIT_COUNT: usize = 16;
 /// An attempt leaves its window at this age, so that a group that cannot commit does not block the others.
 pub(super) const WINDOW_TIMEOUT: Millis = 500;
 
 #[derive(Default)]
 pub(super) struct Window {
     used_unit_count: usize,
+    /// A lower size, after the node has refused a write. Each handled write adds its units to it.
+    reduced_size: Option<usize>,
     /// Each write with the time at which it was queued.
     queue: VecDeque<(WaitingRequest, Millis)>,
     pub standing_queue: StandingQueue,
 }
 
 impl Window {
+    fn has_room(&self, size: usize) -> bool {
+        self.used_unit_count < self.reduced_size.map_or(size, |reduced_size| reduced_size.min(size))
+    }
+
     pub fn get_queue_delay(&self, now: Millis) -> Millis {
         self.queue.front().map_or(0, |(_, time)| now - time)
     }
@@ -51,15 +59,30 @@ impl Windows {
     pub fn release_units(&mut self, node: NodeId, unit_count: &mut u16, is_progress: bool) {
         if *unit_count > 0 {
             let window = self.by_node.get_mut(&node).expect("a window with used units is retained");
-            window.used_unit_count -= usize::from(std::mem::take(unit_count));
-            window.standing_queue.has_progress |= is_progress;
+            let unit_count = usize::from(std::mem::take(unit_count));
+            window.used_unit_count -= unit_count;
+            if is_progress {
+                window.standing_queue.has_progress = true;
+                let grow_size = |size| if size == 0 { 0 } else { size + unit_count };
+                window.reduced_size =
+                    window.reduced_size.map(grow_size).filter(|size| *size < WINDOW_RANGE.1);
+            }
             self.has_sendable_writes |= !window.queue.is_empty();
         }
     }
 
-    /// Accounts for `elapsed_time`, and forgets the nodes that are not in use.
+    /// Sends no write to `node` until the next [`Self::advance_time`], because its budgets are exhausted.
+    /// It would refuse them at random, whereas a queue makes this router shed whole streams.
+    pub fn close_window(&mut self, node: NodeId) {
+        let window = self.by_node.entry(node).or_default();
+        (window.reduced_size, window.standing_queue.has_progress) = (Some(0), true);
+    }
+
+    /// Accounts for `elapsed_time`, reopens closed windows, and forgets the nodes that are not in use.
     pub fn advance_time(&mut self, now: Millis, elapsed_time: Millis) {
         self.by_node.retain(|_, window| {
+            window.reduced_size = window.reduced_size.map(|size| size.max(RESTART_UNIT_COUNT));
+            self.has_sendable_writes |= !window.queue.is_empty();
             let is_active = window.standing_queue.advance_time(window.get_queue_delay(now), elapsed_time);
             is_active || window.used_unit_count > 0 || !window.queue.is_empty()
         });
@@ -72,7 +95,7 @@ impl Requests {
         let size = self.windows.get_size();
         let window = self.windows.by_node.entry(node).or_default();
         let entry = &mut self.entries[slot];
-        if window.used_unit_count >= size || !window.queue.is_empty() {
+        if !window.has_room(size) || !window.queue.is_empty() {
             return window.queue.push_back((WaitingRequest { slot, sequence: entry.sequence }, self.now));
         }
         entry.window_unit_count = count_units(entry.reserved_bytes);
@@ -96,7 +119,7 @@ impl Requests {
     /// Returns `None` if the window is full or the queue is empty.
     fn send_next_write(&mut self, node: NodeId) -> Option<()> {
         let size = self.windows.get_size();
-        let window = self.windows.by_node.get_mut(&node).filter(|window| window.used_unit_count < size)?;
+        let window = self.windows.by_node.get_mut(&node).filter(|window| window.has_room(size))?;
         let (WaitingRequest { slot, sequence }, _) = window.queue.pop_front()?;
         match self.entries.get_mut(slot) {
             Some(entry) if entry.sequence == sequence && matches!(entry.state, State::Waiting) => {

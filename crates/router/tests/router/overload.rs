@@ -87,10 +87,27 @@ fn send_one_window_and_continue_in_order() {
 }
 
 #[test]
+fn restart_slowly_after_leader_exhausts_its_budget() {
+    let mut harness = Harness::new();
+    harness.advance_time(20);
+    let _writes = start_writes(&harness, 2 * WINDOW_SIZE);
+    for request in harness.take_requests() {
+        harness.send_reply(&request, Reply::Refused(Refusal::Overloaded));
+    }
+    assert!(harness.take_requests().is_empty());
+    harness.advance_time(100);
+    for expected_count in [16, 32, 64] {
+        let requests = harness.take_requests();
+        assert_eq!(requests.len(), expected_count);
+        requests.iter().for_each(|request| acknowledge_request(&harness, request));
+    }
+}
+
+#[test]
 fn limit_bytes_in_flight() {
     let mut harness = Harness::new();
     let _writes: Vec<_> = (0..20).map(|_| start_write(&harness, "s", 1 << 20)).collect();
-    assert_eq!(harness.take_requests().len(), 4);
+    assert_eq!(harness.take_requests().len(), 2);
 }
 
 #[test]
