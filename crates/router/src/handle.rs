@@ -13,7 +13,7 @@ use tailwater_types::{
 use crate::futures::{JoinFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
-use crate::{RouteError, RouterConfig, RouterStats, Tail};
+use crate::{ClientClass, RouteError, RouterConfig, RouterStats, Tail};
 
 /// A reference to one worker's router.
 ///
@@ -120,10 +120,9 @@ impl RouterHandle {
         self.inspect_router(Router::get_stats)
     }
 
-    /// Returns whether a client's write to `name` should be refused because of overload. A client with few
-    /// requests is quiet.
-    pub fn sheds_write(&self, name: &StreamName, is_quiet_client: bool) -> bool {
-        self.inspect_router(|router| router.tails.requests.sheds_write(name, is_quiet_client))
+    /// Returns whether a client's write to `name` should be refused because of overload.
+    pub fn sheds_write(&self, name: &StreamName, class: ClientClass) -> bool {
+        self.inspect_router(|router| router.tails.requests.sheds_write(name, class))
     }
 
     /// Executes `operation` at most once, retrying through elections for up to 20 s.
@@ -135,7 +134,17 @@ impl RouterHandle {
         name: StreamName,
         operation: Operation,
     ) -> impl Future<Output = Result<Outcome, RouteError>> + Unpin + use<> {
-        let slot = self.update_router(|router| router.tails.requests.submit_write(name, operation));
+        self.write_for_client(name, operation, ClientClass::Busy)
+    }
+
+    /// Like [`Self::write`], but waits in the queue of `class` if the leader's window is full.
+    pub fn write_for_client(
+        &self,
+        name: StreamName,
+        operation: Operation,
+        class: ClientClass,
+    ) -> impl Future<Output = Result<Outcome, RouteError>> + Unpin + use<> {
+        let slot = self.update_router(|router| router.tails.requests.submit_write(name, operation, class));
         ReplyFuture::new(self.clone(), slot, |reply| match reply {
             Reply::Applied { outcome, .. } => outcome,
             other => unreachable!("a write finished with {other:?}"),

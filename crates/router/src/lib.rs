@@ -26,5 +26,6 @@ pub use error::{RouteError, UnavailableCause};
 pub use handle::RouterHandle;
 pub use page_queue::PageQueue;
 pub use procedures::{DutyRunner, ForkRequest, Listing, MAX_LISTING_COUNT, ProcedureError};
+pub use requests::ClientClass;
 pub use router::RouterStats;
 pub use tail::Tail;

@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tailwater_router::ClientClass;
 use tailwater_types::ByteString;
 use tokio::sync::mpsc;
 
@@ -68,7 +69,7 @@ impl Dispatcher {
         let mut appends = FuturesUnordered::new();
         let (mut lines, mut refusals) = (Vec::new(), Vec::new());
         for (index, item) in items.into_iter().enumerate() {
-            match item.and_then(|(head, body)| self.service.submit_append(head, body)) {
+            match item.and_then(|(head, body)| self.service.submit_append(head, body, ClientClass::Busy)) {
                 Ok(append) => appends.push(append.map(move |result| (index, result))),
                 Err(problem) if problem.is_overload() => refusals.push((index, problem)),
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),

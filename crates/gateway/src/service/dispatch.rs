@@ -4,10 +4,12 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tailwater_access::Grant;
+use tailwater_router::ClientClass;
 use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use super::authorization::{authorize_batch, authorize_route};
+use super::shedding::classify_client;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::extended::ExtendedRequest;
@@ -36,6 +38,7 @@ pub struct ParsedRequest {
     route: Result<Route, Problem>,
     /// The index of the request's origin, if it is allowed.
     origin_index: Option<usize>,
+    client_class: ClientClass,
 }
 
 pub(super) enum Route {
@@ -59,7 +62,7 @@ impl ParsedRequest {
 /// A request whose head cannot be parsed.
 impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
-        Self { route: Err(problem), origin_index: None }
+        Self { route: Err(problem), origin_index: None, client_class: ClientClass::Busy }
     }
 }
 
@@ -84,13 +87,18 @@ impl Dispatcher {
         {
             route = Err(problem);
         }
-        ParsedRequest { route, origin_index: guard.find_origin(&credentials) }
+        ParsedRequest {
+            route,
+            origin_index: guard.find_origin(&credentials),
+            client_class: ClientClass::Busy,
+        }
     }
 
     /// Turns `request` into a refusal if the cluster is overloaded. Its connection has `request_count` others.
     pub fn admit_request(&self, request: &mut ParsedRequest, request_count: usize) {
+        request.client_class = classify_client(request_count);
         if let Ok(Route::Stream(stream_request)) = &request.route
-            && let Err(problem) = self.service.admit_request(stream_request, request_count)
+            && let Err(problem) = self.service.admit_request(stream_request, request.client_class)
         {
             request.route = Err(problem);
         }
@@ -104,7 +112,9 @@ impl Dispatcher {
     ) -> Response {
         let result = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => Err(problem),
-            (Ok(Route::Stream(request)), Ok(body)) => self.service.execute_request(request, body).await,
+            (Ok(Route::Stream(stream_request)), Ok(body)) => {
+                self.service.execute_request(stream_request, body, request.client_class).await
+            }
             (Ok(Route::Batch(grant)), Ok(body)) => {
                 Box::pin(async { self.execute_batch(authorize_batch(grant, parse_batch(&body)?)?).await })
                     .await

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use tailwater_router::RouterHandle;
+use tailwater_router::{ClientClass, RouterHandle};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use self::batch::BatchResults;
@@ -60,12 +60,17 @@ impl StreamService {
     }
 
     /// Executes `request`. `body` is empty unless the request uses one.
-    pub async fn execute_request(&self, request: StreamRequest, body: Bytes) -> Result<Response, Problem> {
+    pub async fn execute_request(
+        &self,
+        request: StreamRequest,
+        body: Bytes,
+        class: ClientClass,
+    ) -> Result<Response, Problem> {
         // Reads are boxed: every append, and every HTTP/1.1 connection, holds a future of this size.
         match request {
-            StreamRequest::Append(head) => self.submit_append(head, body)?.await.map(Response::from),
+            StreamRequest::Append(head) => self.submit_append(head, body, class)?.await.map(Response::from),
             StreamRequest::Create { name, create, location } => {
-                self.create_stream(name, create, location, body).await
+                self.create_stream(name, create, location, body, class).await
             }
             StreamRequest::Delete(name) => self.delete_stream(name).await,
             StreamRequest::Head(name) => self.read_metadata(name).await,

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use tailwater_router::ClientClass;
 use tailwater_types::StreamName;
 
 use super::StreamService;
@@ -10,8 +11,8 @@ use crate::protocol::batch::BatchItem;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{AppendHead, StreamRequest};
 
-/// A connection with at most this many requests in progress is refused last.
-const QUIET_CLIENT_REQUEST_COUNT: usize = 16;
+/// A connection with at most this many requests in progress is quiet.
+const QUIET_CLIENT_REQUEST_COUNT: usize = 64;
 /// Each admitted write pays for one immediate refusal, and this many can be saved.
 const MAX_REFUSAL_CREDIT: u32 = 4096;
 /// Any other refusal is sent after this time, which slows down a client that ignores `Retry-After`.
@@ -60,30 +61,33 @@ impl Drop for DelayedRefusal<'_> {
     }
 }
 
+pub(super) fn classify_client(request_count: usize) -> ClientClass {
+    if request_count <= QUIET_CLIENT_REQUEST_COUNT { ClientClass::Quiet } else { ClientClass::Busy }
+}
+
 impl StreamService {
-    /// `request_count` requests are in progress on the connection. Reads and deletions are never shed:
-    /// they add no data, and their budgets bound them.
-    pub(super) fn admit_request(&self, request: &StreamRequest, request_count: usize) -> Result<(), Problem> {
+    /// Reads and deletions are never shed: they add no data, and their budgets bound them.
+    pub(super) fn admit_request(&self, request: &StreamRequest, class: ClientClass) -> Result<(), Problem> {
         let (StreamRequest::Append(AppendHead { name, .. }) | StreamRequest::Create { name, .. }) = request
         else {
             return Ok(());
         };
-        self.admit_write(name, request_count <= QUIET_CLIENT_REQUEST_COUNT)
+        self.admit_write(name, class)
     }
 
     /// Replaces each item that is shed by its refusal.
     pub(super) fn admit_items(&self, items: &mut [BatchItem]) {
         for item in items {
             if let Ok((head, _)) = item
-                && let Err(problem) = self.admit_write(&head.name, false)
+                && let Err(problem) = self.admit_write(&head.name, ClientClass::Busy)
             {
                 *item = Err(problem);
             }
         }
     }
 
-    fn admit_write(&self, name: &StreamName, is_quiet_client: bool) -> Result<(), Problem> {
-        if self.router.sheds_write(name, is_quiet_client) {
+    fn admit_write(&self, name: &StreamName, class: ClientClass) -> Result<(), Problem> {
+        if self.router.sheds_write(name, class) {
             self.metrics.shed_writes.add(1);
             return Err(Problem::new(ErrorCode::Overloaded, "more writes arrive than the cluster can store"));
         }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use futures::FutureExt;
+use tailwater_router::ClientClass;
 use tailwater_types::{Create, ForkOutcome, MediaType, Operation, Outcome, StreamName};
 
 use super::{Response, StreamService};
@@ -18,12 +19,13 @@ impl StreamService {
         &self,
         head: AppendHead,
         body: Bytes,
+        class: ClientClass,
     ) -> Result<impl Future<Output = Result<ResponseHead, Problem>>, Problem> {
         let (name, append) = head.attach_body(body)?;
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);
         let start_time = std::time::Instant::now();
-        let outcome = self.router.write(name, Operation::Append(append));
+        let outcome = self.router.write_for_client(name, Operation::Append(append), class);
         Ok(outcome.map(move |outcome| {
             self.metrics.append_duration.record_duration(start_time.elapsed());
             self.describe_append(outcome?, byte_count, sequence)
@@ -65,9 +67,13 @@ impl StreamService {
         mut create: Create,
         location: Option<String>,
         body: Bytes,
+        class: ClientClass,
     ) -> Result<Response, Problem> {
         create.data = convert_to_stored_form(&MediaType::parse(&create.content_type), body)?;
-        respond_to_creation(self.router.write(name, Operation::Create(create)).await?, location)
+        respond_to_creation(
+            self.router.write_for_client(name, Operation::Create(create), class).await?,
+            location,
+        )
     }
 
     pub(super) async fn delete_stream(&self, name: StreamName) -> Result<Response, Problem> {

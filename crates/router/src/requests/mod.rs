@@ -22,6 +22,7 @@ use tailwater_types::{
 
 use self::peers::Peers;
 use self::route::{Route, Search};
+pub use self::windows::ClientClass;
 use self::windows::Windows;
 use crate::config::Millis;
 use crate::tails::TailRead;
@@ -80,6 +81,7 @@ struct Entry {
     is_ambiguous: bool,
     /// What the current attempt takes of its node's window.
     window_unit_count: u16,
+    client_class: ClientClass,
 }
 
 /// The result of a read of the tails layer, with the attempt that produced it.
@@ -213,13 +215,19 @@ impl Requests {
     }
 
     /// Returns the request's slot.
-    pub fn submit_write(&mut self, name: StreamName, operation: Operation) -> Result<usize, RouteError> {
+    pub fn submit_write(
+        &mut self,
+        name: StreamName,
+        operation: Operation,
+        class: ClientClass,
+    ) -> Result<usize, RouteError> {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.get_byte_count();
         self.check_admission(byte_count)?;
         let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
         let request = Request::Write(StreamCommand { name, session, operation });
         let slot = self.insert_entry(group, request, Owner::Client(None), byte_count);
+        self.entries[slot].client_class = class;
         self.dispatch_request(slot);
         Ok(slot)
     }
@@ -284,6 +292,7 @@ impl Requests {
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
             window_unit_count: 0,
+            client_class: ClientClass::Busy,
         });
         assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
         slot

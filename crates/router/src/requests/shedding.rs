@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use tailwater_types::{StreamName, UnixMillis};
 
-use super::Requests;
+use super::{ClientClass, Requests};
 use crate::config::Millis;
 
 /// Writes are refused once a queue has stood this long, which the backlog of a failover does not.
@@ -21,8 +21,6 @@ const RELEASE_DELAY: Millis = 1_000;
 const BUSY_GROUP_DELAY: Millis = 30;
 /// The tolerated delay of other writes is between these.
 const STREAM_DELAY_RANGE: (Millis, Millis) = (100, 400);
-/// Added for a client with few requests in progress.
-const QUIET_CLIENT_DELAY: Millis = 300;
 /// Each stream's tolerance falls through [`STREAM_DELAY_RANGE`] once in this time.
 const ROTATION_PERIOD: Millis = 8_192;
 /// A group is busy with more unfinished writes than this, if they are also this share of all.
@@ -61,7 +59,7 @@ fn get_tolerated_delay(name: &StreamName, wall_time: UnixMillis) -> Millis {
 
 impl Requests {
     /// Returns whether to refuse a write to `name`.
-    pub fn sheds_write(&self, name: &StreamName, is_quiet_client: bool) -> bool {
+    pub fn sheds_write(&self, name: &StreamName, class: ClientClass) -> bool {
         // This also covers a busy group without a leader, whose writes are in no queue.
         let is_memory_low = self.reserved_bytes > self.config.get_request_budget_bytes() / 4 * 3;
         let Some(group) = (self.is_shedding || is_memory_low).then(|| self.get_group(name).ok()).flatten()
@@ -77,8 +75,7 @@ impl Requests {
                 true => BUSY_GROUP_DELAY,
                 false => get_tolerated_delay(name, self.wall_time),
             };
-            window.get_queue_delay(self.now)
-                > tolerated_delay + Millis::from(is_quiet_client) * QUIET_CLIENT_DELAY
+            window.get_queue_delay(class, self.now) > tolerated_delay
         });
         exceeds_delay || (is_memory_low && is_busy_group)
     }

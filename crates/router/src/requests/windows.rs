@@ -1,4 +1,4 @@
-//! Flow control toward leaders: each node has a window of unanswered writes, and a queue behind it.
+//! Flow control toward leaders: each node has a window of unanswered writes, and queues behind it.
 //!
 //! The excess of an overload therefore waits here, where its delay can be measured, and not in the peer
 //! connections, where it would delay Raft. See `journal/overload.md`.
@@ -23,13 +23,24 @@ const RESTART_UNIT_COUNT: usize = 16;
 /// An attempt leaves its window at this age, so that a group that cannot commit does not block the others.
 pub(super) const WINDOW_TIMEOUT: Millis = 500;
 
+/// Writes wait in one queue for each class. The queues take turns, so busy clients do not delay quiet ones.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum ClientClass {
+    /// A connection with few requests in progress.
+    Quiet,
+    /// Any other writer.
+    #[default]
+    Busy,
+}
+
 #[derive(Default)]
 pub(super) struct Window {
     used_unit_count: usize,
     /// A lower size, after the node has refused a write. Each handled write adds its units to it.
     reduced_size: Option<usize>,
-    /// Each write with the time at which it was queued.
-    queue: VecDeque<(WaitingRequest, Millis)>,
+    /// Indexed by [`ClientClass`]. Each write has the time at which it was queued.
+    queues: [VecDeque<(WaitingRequest, Millis)>; 2],
+    next_queue_index: usize,
     pub standing_queue: StandingQueue,
 }
 
@@ -38,8 +49,18 @@ impl Window {
         self.used_unit_count < self.reduced_size.map_or(size, |reduced_size| reduced_size.min(size))
     }
 
-    pub fn get_queue_delay(&self, now: Millis) -> Millis {
-        self.queue.front().map_or(0, |(_, time)| now - time)
+    fn has_queued_writes(&self) -> bool {
+        self.queues.iter().any(|queue| !queue.is_empty())
+    }
+
+    fn pop_queued_write(&mut self) -> Option<WaitingRequest> {
+        let index = self.next_queue_index ^ usize::from(self.queues[self.next_queue_index].is_empty());
+        self.next_queue_index = index ^ 1;
+        self.queues[index].pop_front().map(|(write, _)| write)
+    }
+
+    pub fn get_queue_delay(&self, class: ClientClass, now: Millis) -> Millis {
+        self.queues[class as usize].front().map_or(0, |(_, time)| now - time)
     }
 }
 
@@ -67,7 +88,7 @@ impl Windows {
                 window.reduced_size =
                     window.reduced_size.map(grow_size).filter(|size| *size < WINDOW_RANGE.1);
             }
-            self.has_sendable_writes |= !window.queue.is_empty();
+            self.has_sendable_writes |= window.has_queued_writes();
         }
     }
 
@@ -82,9 +103,11 @@ impl Windows {
     pub fn advance_time(&mut self, now: Millis, elapsed_time: Millis) {
         self.by_node.retain(|_, window| {
             window.reduced_size = window.reduced_size.map(|size| size.max(RESTART_UNIT_COUNT));
-            self.has_sendable_writes |= !window.queue.is_empty();
-            let is_active = window.standing_queue.advance_time(window.get_queue_delay(now), elapsed_time);
-            is_active || window.used_unit_count > 0 || !window.queue.is_empty()
+            self.has_sendable_writes |= window.has_queued_writes();
+            let [quiet_delay, busy_delay] =
+                [ClientClass::Quiet, ClientClass::Busy].map(|class| window.get_queue_delay(class, now));
+            let is_active = window.standing_queue.advance_time(quiet_delay.max(busy_delay), elapsed_time);
+            is_active || window.used_unit_count > 0 || window.has_queued_writes()
         });
     }
 }
@@ -95,8 +118,9 @@ impl Requests {
         let size = self.windows.get_size();
         let window = self.windows.by_node.entry(node).or_default();
         let entry = &mut self.entries[slot];
-        if !window.has_room(size) || !window.queue.is_empty() {
-            return window.queue.push_back((WaitingRequest { slot, sequence: entry.sequence }, self.now));
+        if !window.has_room(size) || window.has_queued_writes() {
+            let write = WaitingRequest { slot, sequence: entry.sequence };
+            return window.queues[entry.client_class as usize].push_back((write, self.now));
         }
         entry.window_unit_count = count_units(entry.reserved_bytes);
         window.used_unit_count += usize::from(entry.window_unit_count);
@@ -116,11 +140,11 @@ impl Requests {
         }
     }
 
-    /// Returns `None` if the window is full or the queue is empty.
+    /// Returns `None` if the window is full or the queues are empty.
     fn send_next_write(&mut self, node: NodeId) -> Option<()> {
         let size = self.windows.get_size();
         let window = self.windows.by_node.get_mut(&node).filter(|window| window.has_room(size))?;
-        let (WaitingRequest { slot, sequence }, _) = window.queue.pop_front()?;
+        let WaitingRequest { slot, sequence } = window.pop_queued_write()?;
         match self.entries.get_mut(slot) {
             Some(entry) if entry.sequence == sequence && matches!(entry.state, State::Waiting) => {
                 if self.routes[entry.group.0 as usize].leader == Some(node) {

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::pin::Pin;
 
-use tailwater_router::RouteError;
+use tailwater_router::{ClientClass, RouteError};
 use tailwater_types::*;
 
 use crate::harness::*;
@@ -46,7 +46,7 @@ impl Overload {
         harness.advance_time(20);
         harness.router.set_wall_time(harness.now.as_millis() as u64);
         let offer_write = |name: String| {
-            let is_admitted = !harness.router.sheds_write(&build_name(&name), false);
+            let is_admitted = !harness.router.sheds_write(&build_name(&name), ClientClass::Busy);
             self.writes.extend(is_admitted.then(|| start_write(harness, &name, 1)));
             is_admitted
         };
@@ -133,7 +133,7 @@ fn shed_nothing_while_leader_is_stopped() {
     let mut harness = Harness::with_config(GROUP_COUNT, 1 << 30, 1);
     let _writes = start_writes(&harness, 20 * WINDOW_SIZE);
     harness.advance_time(2500);
-    assert!(list_names(100).all(|name| !harness.router.sheds_write(&build_name(&name), false)));
+    assert!(list_names(100).all(|name| !harness.router.sheds_write(&build_name(&name), ClientClass::Busy)));
 }
 
 #[test]
@@ -161,6 +161,18 @@ fn shed_whole_streams_in_turn_and_keep_leader_busy() {
 }
 
 #[test]
+fn neither_shed_nor_delay_quiet_client() {
+    let mut overload = Overload::new();
+    (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
+    assert!(overload.run_tick(list_names(200)).contains(&false));
+    let harness = &mut overload.harness;
+    assert!(list_names(200).all(|name| !harness.router.sheds_write(&build_name(&name), ClientClass::Quiet)));
+    let _write = harness.router.write_for_client(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
+    let is_quiet_write = |sent: &SentRequest| matches!(&sent.request, Request::Write(command) if command.name.as_str() == "quiet");
+    assert!(harness.take_requests()[..2].iter().any(is_quiet_write));
+}
+
+#[test]
 fn shed_only_the_busy_group() {
     let mut overload = Overload::new();
     let busy_group = build_name("busy").get_group(GROUP_COUNT);
@@ -178,9 +190,9 @@ fn shed_only_the_busy_group() {
 fn keep_memory_for_other_groups_when_one_fills_budget() {
     let harness = Harness::with_config(GROUP_COUNT, 1 << 20, 1);
     let mut writes = Vec::new();
-    while !harness.router.sheds_write(&build_name("busy"), true) {
+    while !harness.router.sheds_write(&build_name("busy"), ClientClass::Busy) {
         writes.push(start_write(&harness, "busy", 1));
         assert!(writes.len() < 700, "the group has taken the whole budget");
     }
-    assert!(!harness.router.sheds_write(&build_name("quiet"), false));
+    assert!(!harness.router.sheds_write(&build_name("quiet"), ClientClass::Busy));
 }
