@@ -2,7 +2,7 @@
 # Usage: scripts/benchmark.sh [SCENARIO...]
 #
 # Runs each scenario on a new three-node cluster and prints its figures; see docs/performance.md.
-# A scenario is a kind and a number, or one of the groups "default" and "features".
+# A scenario is a kind and a number, or one of the groups "default", "features" and "overload".
 # Needs 24 CPUs, curl, jq and taskset. Exits non-zero if a scenario fails verification or is overloaded.
 #
 #   BENCHMARK_PROGRAM    the tailwater executable of the servers, instead of a release build
@@ -20,6 +20,10 @@ readonly default_scenarios=(
 readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
   operations-200000 history-hot-5000 history-cold-1000 large-hot-1024 large-cold-1024 lines-2000000 stall-60
+)
+readonly overload_scenarios=(
+  outage-70000 overload-chat-240000 overload-storm-240000 overload-spread-300000 overload-batches-400000
+  overload-hot-stream-300000 overload-large-300
 )
 readonly port=${BENCHMARK_PORT:-15437}
 readonly endpoints=http://127.0.0.1:$port,http://127.0.0.1:$((port + 1)),http://127.0.0.1:$((port + 2))
@@ -184,9 +188,17 @@ run_scenario() {
     history-hot | history-cold) measure_history "${kind#*-}" "$number" ;;
     large-hot | large-cold) measure_large_stream "${kind#*-}" "$number" ;;
     lines) measure_lines "$number" ;;
+    outage) measure_outage "$number" ;;
+    overload-chat) measure_overload "$number" --max-in-flight 5 ;;
+    overload-storm) measure_overload "$number" --max-in-flight 5 --retry-policy immediate ;;
+    overload-spread) measure_overload "$number" --workload spread --streams 60000 ;;
+    overload-batches) measure_overload "$number" --max-in-flight 5 --readers none --batch-interval 2ms ;;
+    overload-hot-stream) measure_overload "$number" --workload shared --writers 20000 --readers none ;;
+    overload-large) measure_overload "$number" --workload zipf --streams 100 --append-bytes 1MiB --fixed-size ;;
     stall) measure_stall "$number" ;;
     *)
-      echo "unknown scenario; expected one of these, with any number: ${default_scenarios[*]} ${feature_scenarios[*]}" >&2
+      echo "unknown scenario; expected one of these, with any number: ${default_scenarios[*]} ${feature_scenarios[*]}" \
+        "${overload_scenarios[*]}" >&2
       exit 2
       ;;
   esac
@@ -198,6 +210,7 @@ for argument in "${@:-default}"; do
   case $argument in
     default) scenarios+=("${default_scenarios[@]}") ;;
     features) scenarios+=("${feature_scenarios[@]}") ;;
+    overload) scenarios+=("${overload_scenarios[@]}") ;;
     *) scenarios+=("$argument") ;;
   esac
 done
