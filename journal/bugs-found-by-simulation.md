@@ -58,6 +58,12 @@ Found by reading:
 | 22 | The fix of bug 13 did not cover a node that restarts with only some replicas verified. | Any unverified replica makes it wait for the coordinator. |
 | 23 | The reply of fix 11 carried the clock of the last tick, which is outdated after a pause. | It adds the time since that tick. |
 
+Found by later runs:
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 24 | A group was unavailable for 15 s after failover. | The follower that the new leader needed could not fetch a snapshot. Connection resets had lost the `Close` of earlier transfers, which held all of the leader's sessions for 30 s. | A new transfer replaces one that has made no progress for 2.5 s. |
+
 ## What is not fixed
 
 - **Erasure rewrites one object of a group at a time.** One seed of the first run had not finished two minutes after the

@@ -33,7 +33,8 @@ pub struct SnapshotConfig {
     pub page_bytes: usize,
     /// Most snapshots that this node receives at once. Further fetches wait.
     pub max_fetch_count: usize,
-    /// Most snapshots that this node sends at once. Further requests are refused as busy.
+    /// Most snapshots that this node sends at once. A further one replaces a transfer that has made no
+    /// progress for half of `request_timeout`, or is refused as busy.
     pub max_session_count: usize,
     /// Most bytes that this node receives each second, over all snapshots.
     pub max_bytes_per_second: u64,

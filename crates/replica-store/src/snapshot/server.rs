@@ -27,6 +27,10 @@ pub(super) struct IncomingRequest {
 struct Session {
     view: GroupView,
     deadline: Instant,
+    /// The highest page index that was requested.
+    page_index: u64,
+    /// When that page was first sent.
+    answered_at: Option<Instant>,
 }
 
 /// The page that a request asks for.
@@ -65,6 +69,8 @@ impl SnapshotServer {
                 Some(read) = self.reads.next() => {
                     if read.ends_session {
                         self.sessions.remove(&read.key);
+                    } else if let Some(session) = self.sessions.get_mut(&read.key) {
+                        session.answered_at.get_or_insert_with(Instant::now);
                     }
                     (self.context.send)(read.key.0, read.message);
                 }
@@ -85,7 +91,7 @@ impl SnapshotServer {
                 self.open_session(key, group).map(|view| (view, PageStart::First(base)))
             }
             Request::Continue { cursor } => {
-                self.renew_session(key).map(|view| (view, PageStart::Next(cursor)))
+                self.renew_session(key, page_index).map(|view| (view, PageStart::Next(cursor)))
             }
             Request::Close => return drop(self.sessions.remove(&key)),
         };
@@ -114,16 +120,33 @@ impl SnapshotServer {
 
     fn open_session(&mut self, key: SessionKey, group: GroupId) -> Result<GroupView, Refusal> {
         if self.sessions.len() >= self.context.config.max_session_count {
-            return Err(Refusal::Busy);
+            let abandoned_key = self.find_abandoned_session().ok_or(Refusal::Busy)?;
+            self.sessions.remove(&abandoned_key);
         }
-        let open_session = || Session { view: self.context.store.open_view(group), deadline: Instant::now() };
+        let open_session = || Session {
+            view: self.context.store.open_view(group),
+            deadline: Instant::now(),
+            page_index: 0,
+            answered_at: None,
+        };
         self.sessions.entry(key).or_insert_with(open_session);
-        self.renew_session(key)
+        self.renew_session(key, 0)
     }
 
-    fn renew_session(&mut self, key: SessionKey) -> Result<GroupView, Refusal> {
+    /// Returns a session whose receiver has probably crashed, or lost the page or its [`Request::Close`].
+    fn find_abandoned_session(&self) -> Option<SessionKey> {
+        let answer_times =
+            self.sessions.iter().filter_map(|(key, session)| Some((session.answered_at?, *key)));
+        let (answered_at, key) = answer_times.min()?;
+        (answered_at.elapsed() >= self.context.config.request_timeout / 2).then_some(key)
+    }
+
+    fn renew_session(&mut self, key: SessionKey, page_index: u64) -> Result<GroupView, Refusal> {
         let session = self.sessions.get_mut(&key).ok_or(Refusal::Expired)?;
         session.deadline = Instant::now() + self.context.config.session_timeout;
+        if page_index > session.page_index {
+            (session.page_index, session.answered_at) = (page_index, None);
+        }
         Ok(session.view.clone())
     }
 }

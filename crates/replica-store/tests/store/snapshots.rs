@@ -167,3 +167,17 @@ async fn transfer_many_groups_from_a_busy_source_with_one_commit() {
     write_groups(&receiver, snapshots.into_iter().map(build_install).collect(), 0);
     groups().for_each(|group| model.assert_matches(&receiver.open_view(group)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn replace_abandoned_transfer_on_a_busy_source() {
+    let scenario = Scenario::new();
+    let config = SnapshotConfig { max_session_count: 1, ..build_snapshot_config() };
+    let mut message_count = 0;
+    // The first transfer loses its first page, and then its `Close`.
+    let network = Network::connect([&scenario.source, &scenario.receiver], config, move |_, payload| {
+        message_count += 1;
+        (!(2..=3).contains(&message_count)).then_some(payload)
+    });
+    assert!(matches!(network.receiver.fetch(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
+    scenario.assert_transfer_succeeds(&network).await;
+}
