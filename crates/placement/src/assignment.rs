@@ -30,15 +30,10 @@ impl Placement {
         let copysets: Vec<NodeList> =
             (0..ring.len()).map(|start| select_copyset(&ring, start, replica_count, zone_limit)).collect();
 
-        let groups = order_groups(descriptor.group_count as usize);
-        let mut replicas = vec![NodeList::new(); groups.len()];
-        for (rank, &group) in groups.iter().enumerate() {
-            let mut nodes = copysets[rank * ring.len() / groups.len()].clone();
-            // Varying the second choice spreads a failed leader's groups over all of its followers.
-            nodes[1..].rotate_left(rank.checked_rem(replica_count - 1).unwrap_or(0));
-            replicas[group] = nodes;
-        }
-        Self { replicas }
+        // A range of consecutive groups covers the workers (`group % worker_count`) evenly for any count.
+        let group_count = descriptor.group_count as usize;
+        let select_replicas = |group: usize| copysets[group * ring.len() / group_count].clone();
+        Self { replicas: (0..group_count).map(select_replicas).collect() }
     }
 
     /// Iterates over all groups and their replicas. The first replica is the preferred leader.
@@ -140,7 +135,7 @@ mod tests {
                     leader_counts[nodes[0].0 as usize * worker_count + worker] += 1;
                 }
                 let expected_count = 3072 / leader_counts.len();
-                let tolerance = if worker_count == 1 { 0 } else { 8 };
+                let tolerance = if worker_count == 1 { 0 } else { 1 };
                 assert!(
                     leader_counts.iter().all(|count| count.abs_diff(expected_count) <= tolerance),
                     "{node_count} nodes, {worker_count} workers: {leader_counts:?}"
