@@ -9,6 +9,7 @@ mod goal;
 mod leaders;
 mod map;
 mod membership;
+mod move_timeouts;
 mod moves;
 mod observations;
 mod planner;

@@ -10,6 +10,7 @@ use tailwater_types::{GroupId, NodeId, NodeList};
 
 use crate::assignment::order_groups;
 use crate::leaders::LeaderLoads;
+use crate::move_timeouts::MoveTimeouts;
 use crate::observations::Observations;
 use crate::{ClusterMap, MapChanges};
 
@@ -20,11 +21,13 @@ fn has_same_nodes(first: &[NodeId], second: &[NodeId]) -> bool {
     first.len() == second.len() && first.iter().all(|node| second.contains(node))
 }
 
-/// Completes the moves that leaders have finished. Where a move's destination is down, or a group's
-/// voters differ from the map without a move, the map adopts the actual voters. Returns whether it did.
+/// Completes the moves that leaders have finished. Where a move has timed out or its destination is
+/// down, or a group's voters differ from the map without a move, the map adopts the actual voters.
+/// Returns whether it did.
 pub(crate) fn reconcile_groups(
     map: &ClusterMap,
     observations: &Observations,
+    timeouts: &mut MoveTimeouts,
     changes: &mut MapChanges,
 ) -> bool {
     let mut has_adopted_voters = false;
@@ -36,9 +39,13 @@ pub(crate) fn reconcile_groups(
         let is_unreachable = |node: &NodeId| !report.voters.contains(node) && observations.is_down(*node);
         if is_on_target && report.is_settled {
             if placement.is_moving() {
+                timeouts.record_completion(group, placement);
                 changes.set_group(group, placement.voters.clone(), NodeList::new());
             }
-        } else if !placement.is_moving() || placement.voters.iter().any(is_unreachable) {
+        } else if !placement.is_moving()
+            || placement.voters.iter().any(is_unreachable)
+            || (!is_on_target && timeouts.expire_move(group, placement))
+        {
             let mut previous_nodes = placement.list_nodes();
             previous_nodes.retain(|node| !report.voters.contains(node));
             previous_nodes.extend_from_slice(&report.voters);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tailwater_types::{GroupId, NodeId, NodeList};
 
 use crate::leaders::LeaderBalancer;
+use crate::move_timeouts::MoveTimeouts;
 use crate::moves::{MoveLimits, list_pending_groups, reconcile_groups, start_moves};
 use crate::observations::Observations;
 use crate::{
@@ -30,20 +31,27 @@ pub struct PlannerConfig {
     pub repair_timeout: Duration,
     /// Most moves in which one node sends or receives a replica. Repairs may use twice as many.
     pub move_concurrency: usize,
+    /// How long the first attempt of a move may take before it is cancelled.
+    pub move_timeout: Duration,
     /// Whether preferred leaders follow the measured load.
     pub balances_leaders: bool,
 }
 
 impl Default for PlannerConfig {
     fn default() -> Self {
-        Self { repair_timeout: Duration::from_secs(300), move_concurrency: 32, balances_leaders: true }
+        Self {
+            repair_timeout: Duration::from_secs(300),
+            move_concurrency: 32,
+            move_timeout: Duration::from_secs(300),
+            balances_leaders: true,
+        }
     }
 }
 
 /// The placement that the moves lead to.
 #[derive(Debug, Default)]
 struct Goal {
-    /// The version of each member, and whether it is up. The goal is valid while they stay the same.
+    /// The version of each member, and whether it may receive replicas. The goal is valid while they stay the same.
     inputs: Vec<(u64, bool)>,
     inputs_changed_at: Duration,
     /// Empty until computed.
@@ -56,6 +64,7 @@ pub struct Planner {
     config: PlannerConfig,
     observations: Observations,
     goal: Goal,
+    move_timeouts: MoveTimeouts,
     balancer: LeaderBalancer,
     next_balance_at: Duration,
     pending_group_count: Option<usize>,
@@ -64,7 +73,8 @@ pub struct Planner {
 impl Planner {
     /// Creates a planner that has heard from no node.
     pub fn new(config: PlannerConfig, map: &ClusterMap, now: Duration) -> Self {
-        let mut planner = Self { config, ..Self::default() };
+        let mut planner =
+            Self { config, move_timeouts: MoveTimeouts::new(config.move_timeout), ..Self::default() };
         planner.observations.synchronize(map, now);
         planner
     }
@@ -100,10 +110,11 @@ impl Planner {
         now: Duration,
     ) -> (MapChanges, Vec<Result<(), MemberChangeError>>) {
         self.observations.synchronize(map, now);
+        self.move_timeouts.synchronize(map, now);
         let mut changes = map.begin_changes();
         self.update_members(map, &mut changes);
         let results = requests.iter().map(|request| map.plan_member_change(request, &mut changes)).collect();
-        if reconcile_groups(map, &self.observations, &mut changes) {
+        if reconcile_groups(map, &self.observations, &mut self.move_timeouts, &mut changes) {
             self.goal.voters.clear();
             self.pending_group_count = None;
         } else if changes.members.is_empty() {
@@ -170,18 +181,20 @@ impl Planner {
             self.pending_group_count = None;
             return;
         }
+        let is_usable = |node| observations.is_up(node) && !self.move_timeouts.is_node_excluded(node);
         let inputs: Vec<_> =
-            map.iter_members().map(|(node, member)| (member.version, observations.is_up(node))).collect();
+            map.iter_members().map(|(node, member)| (member.version, is_usable(node))).collect();
         if inputs != goal.inputs {
             *goal = Goal { inputs, inputs_changed_at: now, voters: Vec::new() };
         }
         if goal.voters.is_empty() {
-            goal.voters = compute_goal(map, |node| observations.is_up(node));
+            goal.voters = compute_goal(map, is_usable);
         } else if self.pending_group_count == Some(0) {
             return;
         }
-        let pending_groups: Vec<GroupId> = list_pending_groups(map, &goal.voters);
+        let mut pending_groups: Vec<GroupId> = list_pending_groups(map, &goal.voters);
         self.pending_group_count = Some(pending_groups.len());
+        pending_groups.sort_by_key(|&group| self.move_timeouts.get_timeout_count(group));
         let limits = MoveLimits {
             concurrency: self.config.move_concurrency,
             allows_rebalancing: now >= goal.inputs_changed_at + SETTLE_DELAY,

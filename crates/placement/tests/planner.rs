@@ -8,8 +8,12 @@ use rand::{Rng, SeedableRng};
 use tailwater_placement::*;
 use tailwater_types::{ClusterId, GroupId, NodeId, NodeList, RunId};
 
-const CONFIG: PlannerConfig =
-    PlannerConfig { repair_timeout: Duration::from_secs(10), move_concurrency: 16, balances_leaders: true };
+const CONFIG: PlannerConfig = PlannerConfig {
+    repair_timeout: Duration::from_secs(10),
+    move_concurrency: 16,
+    move_timeout: Duration::from_secs(20),
+    balances_leaders: true,
+};
 
 struct Model {
     map: ClusterMap,
@@ -21,6 +25,10 @@ struct Model {
     down_nodes: BTreeSet<u32>,
     /// Nodes whose reports are lost, although their peers reach them.
     unheard_nodes: BTreeSet<u32>,
+    /// Nodes that report, but never finish copying a replica.
+    hung_nodes: BTreeSet<u32>,
+    /// How long a copy of each listed group takes, and since when its move is in the map.
+    slow_groups: BTreeMap<GroupId, (Duration, Duration)>,
     copied_replica_count: usize,
     transfer_count: usize,
 }
@@ -47,6 +55,8 @@ impl Model {
             loads: vec![0; map.groups.len()],
             down_nodes: BTreeSet::new(),
             unheard_nodes: BTreeSet::new(),
+            hung_nodes: BTreeSet::new(),
+            slow_groups: BTreeMap::new(),
             copied_replica_count: 0,
             transfer_count: 0,
             map,
@@ -64,7 +74,14 @@ impl Model {
                 continue;
             }
             let added_nodes: Vec<_> = placement.voters.iter().filter(|node| !voters.contains(node)).collect();
-            let is_settled = !placement.is_moving() || added_nodes.iter().all(|node| is_up(node));
+            let is_copying = self.slow_groups.get_mut(&group).is_some_and(|(duration, start_time)| {
+                if added_nodes.is_empty() {
+                    *start_time = self.now;
+                }
+                self.now < *start_time + *duration
+            });
+            let has_copy = |node: &&NodeId| is_up(node) && !self.hung_nodes.contains(&node.0) && !is_copying;
+            let is_settled = !placement.is_moving() || added_nodes.iter().all(has_copy);
             if placement.is_moving() && is_settled {
                 self.copied_replica_count += added_nodes.len();
                 *voters = placement.voters.clone();
@@ -222,6 +239,39 @@ fn redirect_moves_from_failed_destination_across_change_of_coordinator() {
     model.run_for(60);
     assert_eq!(model.map.get_member_state(NodeId(0)), MemberState::Removed);
     assert_eq!([0, 1, 2, 3, 4].map(|node| model.count_replicas(node)), [0, 101, 101, 0, 101]);
+}
+
+#[test]
+fn redirect_repairs_from_hung_destination() {
+    let mut model = Model::found("abcabcabc", 600, 3);
+    model.down_nodes.insert(0);
+    model.hung_nodes.insert(3);
+    let replica_count = model.count_replicas(3);
+    model.run_for(45);
+    assert_eq!((model.count_replicas(0), model.count_replicas(3)), (0, replica_count));
+    model.assert_zone_safety();
+    model.hung_nodes.clear();
+    model.run_for(60);
+    assert!(model.count_replicas(3).abs_diff(model.count_replicas(6)) <= 1);
+}
+
+#[test]
+fn pass_slots_of_slow_moves_to_other_groups_and_finish_them_later() {
+    let mut model = Model::found("aaaa", 400, 3);
+    let slow_groups = (0..400).step_by(3).map(GroupId);
+    model.slow_groups = slow_groups.map(|group| (group, (Duration::from_secs(300), model.now))).collect();
+    model.run_second(&[MemberChange::Drain(vec![NodeId(3)])]).pop().unwrap().unwrap();
+    model.run_for(290);
+    let is_drained = |group: &GroupId| !model.voters[group.0 as usize].contains(&NodeId(3));
+    assert!(
+        (0..400)
+            .map(GroupId)
+            .filter(|group| !model.slow_groups.contains_key(group))
+            .all(|group| is_drained(&group))
+    );
+    assert!(!model.slow_groups.keys().all(is_drained));
+    model.run_for(5000);
+    assert_eq!(model.count_replicas(3), 0);
 }
 
 #[test]

@@ -183,6 +183,7 @@ impl Settings {
                 move_concurrency: values
                     .take("cluster.move_concurrency")?
                     .unwrap_or(planner.move_concurrency),
+                move_timeout: values.take_duration("cluster.move_timeout", planner.move_timeout.as_secs())?,
                 ..planner
             },
             hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
@@ -224,6 +225,7 @@ impl Settings {
         for (key, is_zero) in [
             ("storage.hot_budget", self.hot_budget_bytes == 0),
             ("cluster.move_concurrency", self.planner.move_concurrency == 0),
+            ("cluster.move_timeout", self.planner.move_timeout.is_zero()),
             ("http.long_poll_timeout", self.long_poll_timeout.is_zero()),
             ("tiering.flush_interval", self.flush_interval.is_zero()),
             ("tiering.compaction_interval", self.lifecycle.compaction_interval.is_zero()),

@@ -21,6 +21,7 @@ pub(super) async fn run_membership() {
     settings.node.tuning.planner = PlannerConfig {
         repair_timeout: draw_duration(100, 5000),
         move_concurrency: draw_option(&[1, 2, 32]),
+        move_timeout: Duration::from_secs(draw_option(&[2, 5, 300])),
         balances_leaders: true,
     };
     let cluster = Cluster::found(settings).await;
