@@ -62,6 +62,40 @@ In the planner's model, 12 nodes had Zipf loads with ±50% noise each second, an
 busiest node went from 6.9 to 2.35 times the mean in 1,941 transfers. Then 11 more followed in 300 s. The floor is 2.3,
 because those groups share three nodes. Moving replicas by load would lower it; that is not built.
 
+The founding placement first dealt groups to nodes in golden-ratio order, to cover the workers (`group % threads`) evenly.
+With 24 nodes of 16 workers, that was off by 8 leaders where 8 were expected. Ranges of consecutive groups are off by at
+most 1 for any number of workers, and are simpler.
+
+## Groups reported as unavailable on 984 machines
+
+Three machines lost power, the coordinator among them. From 36 to 72 s later, with no load left, status called up to 883
+of 3,072 groups unavailable. The logs give this sequence:
+
+1. Node 8 became the coordinator at once. After the repair timeout, node 57 replaced the dead voter of the metadata group,
+   and inherited its role as the preferred leader. So leadership moved to 57.
+2. Node 57 announced itself to 980 nodes and stalled. Node 8 was elected again about a second later.
+3. Every node began to search for a relay to 57, with three probes each 100 ms. Of 3,528 logged changes to a relay in that
+   period, 3,516 were toward 57, which used 10 CPU-seconds on its one core. No other node had more than two.
+4. Announcements had no term, so a late one from 57 replaced 8's, and a redirect was ignored for two report intervals. The
+   count jumped 15 s after 8's second election, which is when reports expire. This step is inferred from the code and that
+   timing; the logs do not show where reports went.
+
+So the groups had leaders, apart from the few on node 57, and the coordinator lacked their reports. Each step has a fix:
+the metadata group has no preferred leader, announcements carry the term, and path timers slow down with the cluster's
+size (at 1,000 nodes, a tenth of the probes). Status now calls a group unavailable only if its own voters say so, and
+otherwise unknown. The run was not repeated.
+
+The same run had 1,885 sockets on the median node: one to and one from each peer. Closing idle ones sooner was reasoned
+about and rejected. Each pair exchanged a request about every 25 s, so nearly every request would wait for two handshakes,
+and p50 was 181 ms in the first second, while connections opened, against 13 ms at the end. The sockets and the load
+together added 27 MiB. Forwarding over two hops would bound them, but costs every request a hop.
+
+## Move timeouts
+
+A destination whose disk hangs still reports, so it is never down, and its moves held their slots forever. The first fix
+cancelled a move and delayed its group for one timeout. In the planner's model, slow groups then came back with doubled
+timeouts and starved groups that had never been tried. Groups now queue by their number of timeouts.
+
 ## What tests found
 
 | Found by | Bug | Fix |

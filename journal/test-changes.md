@@ -12,6 +12,7 @@ test's first commit, so only the result could be checked.
 | `reject_oversized_requests` stopped half-closing its socket* | It hid a defect: the first HTTP server abandoned a request after a half-close. That was fixed later, but the test stayed | Each request is sent with and without a half-close |
 | The harness skips `/readyz` on a drained node | Correct, because a drained node is unready by design. But a run that ended with one never checked that node's recovery | The final check undrains it first, and it must become ready |
 | The snapshot catch-up test ends the store outage before its last step | Nothing showed that the caught-up node completes a quorum while the store is down | That step runs during the outage as well |
+| The placement test allowed 8 leaders of deviation for each worker, instead of 10% and at least 5 | It hid real imbalance: 8 of 32 leaders with 6 nodes of 16 workers | The founding placement was fixed, and the test allows 1 |
 
 ## As strict as before
 
@@ -30,12 +31,6 @@ test's first commit, so only the result could be checked.
 | `serve_and_fail_over_without_metadata_group` stops 2 of 5 nodes instead of 3 of 6 | With the present placement the old test fails its own precondition, because no surviving group has to fail over. The metadata group still loses its quorum, and the assertions are the same |
 | The simulator's orphan check covers only the running cluster's prefix | A restore only reads the lost cluster's prefix |
 
-## Weaker, and not restored
-
-| Change | Consequence |
-|---|---|
-| The placement test allows 8 leaders of deviation for each worker, instead of 10% and at least 5 | Not a fault test. It is tighter above 80 leaders for each worker and looser below. The old bound fails on real imbalance: 8 of 32 leaders with 6 nodes of 16 workers, and 8 of 8 with 24 such nodes. The count for each node must still be exact |
-
 ## The fork check accepts 409 after a close
 
 A run of `random` reported that the fork of an existing stream was refused. Four `PUT`s had waited 13-16 s at a node that was
@@ -53,3 +48,14 @@ These changes only add checks or settings. No second model has compared them yet
 | The swarm keeps its clients running while nodes rejoin | It paused them if the log budget was below 8 MiB, to avoid the livelock in [catch-up.md](catch-up.md) |
 | `catch-up` requires 5 s without a snapshot, under load. `hot-group-catch-up` is new | Only verification was required, which a follower can reach while it is still overtaken |
 | Half of the swarm's seeds limit Raft appends to between one entry and about four records | The limit was always 256 KiB. The new draw changes every seed's run |
+
+## Move timeouts and unknown groups
+
+Not yet checked by a second model.
+
+- The `membership` scenario draws `move_timeout` from 2, 5 and 300 s, so that moves are cancelled at any step. The extra
+  draw changes what each seed does.
+- `cluster status` now splits groups without a leader's report into unavailable and unknown. The elasticity test requires
+  that both are zero, which equals its old condition.
+- The large-cluster scenarios also check that one coordinator succeeds the lost one, and that status calls no more groups
+  unavailable than had a replica on a lost node.

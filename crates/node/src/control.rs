@@ -41,6 +41,10 @@ impl AddressBook {
         self.0.read().iter().filter(|(id, _)| **id != own_id).map(|(_, address)| address.clone()).collect()
     }
 
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.0.read().len()
+    }
+
     pub(crate) fn list_nodes(&self) -> Vec<NodeId> {
         self.0.read().keys().copied().collect()
     }

@@ -61,4 +61,6 @@ pub struct NodeReport {
     pub usage: NodeUsage,
     /// The groups that the node leads.
     pub groups: Vec<GroupReport>,
+    /// The groups in which the node should be a voter and knows no live leader, in ascending order.
+    pub leaderless_groups: Vec<GroupId>,
 }

@@ -322,7 +322,9 @@ impl Group {
     fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
         let declines_leadership = context.declines_leadership() || self.is_damaged(context.now);
         let membership = self.replica.get_log().get_membership();
-        let preferred_leader = self.target.voters.first().copied();
+        // Every node must connect and report to a new coordinator, so the metadata group keeps its leader.
+        let is_stream_group = self.id.0 < context.config.group_count;
+        let preferred_leader = self.target.voters.first().copied().filter(|_| is_stream_group);
         if !declines_leadership && preferred_leader.is_none_or(|node| node == context.config.node_id) {
             return None;
         }

@@ -57,6 +57,8 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     /// Whether the replica leads, has committed an entry of its term, and is not being restored.
     pub is_available: bool,
+    /// Whether the replica follows a leader that it has heard recently.
+    pub has_live_leader: bool,
     /// The replica's trust.
     pub trust: Trust,
     /// The membership in effect.
@@ -109,6 +111,7 @@ impl Shard {
             term: group.replica.get_term(),
             leader: group.replica.get_leader(),
             is_available: group.replica.is_established_leader() && !self.context.is_restoring(group.id),
+            has_live_leader: !group.replica.is_leader() && group.is_leader_alive(self.context.now),
             trust: group.replica.get_hard_state().trust,
             membership: group.replica.get_log().get_membership().clone(),
             is_membership_committed: group.replica.get_log().get_membership_index()

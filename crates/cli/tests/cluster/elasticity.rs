@@ -57,7 +57,7 @@ fn wait_until_settled(cluster: &TestCluster, ready_count: usize) -> Value {
         status = cluster.get_cluster_status(0);
         list_node_values(&status, "is_ready").iter().filter(|is_ready| **is_ready == true).count()
             == ready_count
-            && ["groups_unavailable", "groups_under_replicated", "groups_to_move"]
+            && ["groups_unavailable", "groups_unknown", "groups_under_replicated", "groups_to_move"]
                 .iter()
                 .all(|key| status[key] == 0)
     });
@@ -169,7 +169,10 @@ fn lose_and_regain_zone(cluster: &mut TestCluster) {
     let zone_nodes = [1, 4, 7, 10];
     zone_nodes.iter().for_each(|&index| cluster.kill_node(index));
     sleep(2 * REPAIR_TIMEOUT);
-    wait_until("every group is available", || cluster.get_cluster_status(0)["groups_unavailable"] == 0);
+    wait_until("every group is available", || {
+        let status = cluster.get_cluster_status(0);
+        status["groups_available"] == status["groups_total"]
+    });
     let status = cluster.get_cluster_status(0);
     assert!(list_node_values(&status, "state").iter().all(|state| state == "active"), "{status:#}");
     assert_eq!(

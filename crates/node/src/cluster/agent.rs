@@ -5,9 +5,9 @@ use std::time::Duration;
 use tailwater_placement::{ClusterMap, MapChanges, MapVersion, NodeReport, get_report_interval};
 use tailwater_types::{Bytes, NodeId, codec};
 use tokio::sync::mpsc::Receiver;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use super::{CachedMap, ClusterMessage, MapUpdate};
+use super::{CachedMap, ClusterMessage, Coordinator, MapUpdate};
 use crate::Node;
 use crate::control::ControlRequest;
 
@@ -18,6 +18,10 @@ const LOST_COORDINATOR_INTERVAL_COUNT: u32 = 2;
 
 pub(super) fn get_interval(map: &ClusterMap) -> Duration {
     get_report_interval(map.iter_members().count())
+}
+
+fn get_silence_timeout(map: &ClusterMap) -> Duration {
+    LOST_COORDINATOR_INTERVAL_COUNT * get_interval(map)
 }
 
 impl Node {
@@ -54,13 +58,15 @@ impl Node {
 
     /// Returns the coordinator, if this node is the coordinator or has recently heard from it.
     pub(crate) fn find_coordinator(&self) -> Option<NodeId> {
-        if self.cluster.coordination.lock().is_some() {
-            return Some(self.config.node_id);
-        }
-        let silence_timeout = LOST_COORDINATOR_INTERVAL_COUNT * get_interval(&*self.get_cluster_map()?);
-        let hint = self.cluster.hint.lock();
-        let is_recent = hint.last_heard_at.is_some_and(|time| time.elapsed() < silence_timeout);
-        hint.node.filter(|&node| is_recent && node != self.config.node_id)
+        self.find_live_coordinator().map(|coordinator| coordinator.node)
+    }
+
+    fn find_live_coordinator(&self) -> Option<Coordinator> {
+        let (node, map) = (self.config.node_id, self.get_cluster_map()?);
+        let own_term = self.cluster.coordination.lock().as_ref().map(|coordination| coordination.term);
+        let other = self.cluster.hint.lock().find_live_coordinator(get_silence_timeout(&map));
+        let own = own_term.map(|term| Coordinator { node, term });
+        own.into_iter().chain(other.filter(|other| other.node != node)).max_by_key(|claim| claim.term)
     }
 
     pub(crate) fn build_map_update(&self, base_version: MapVersion) -> MapUpdate {
@@ -70,27 +76,24 @@ impl Node {
         } else {
             MapChanges { base_version: map.version, version: map.version, ..MapChanges::default() }
         };
-        MapUpdate { coordinator: self.find_coordinator(), changes }
+        MapUpdate { coordinator: self.find_live_coordinator(), changes }
     }
 
     fn apply_map_update(&self, source: Option<NodeId>, MapUpdate { coordinator, changes }: MapUpdate) {
-        let (map, known_coordinator) = (self.get_map(), self.find_coordinator());
+        let map = self.get_map();
         let has_gap = changes.base_version > map.version;
         if let Some(map) = map.apply_changes(changes) {
             self.install_map(CachedMap::new(map));
         }
-        let is_from_coordinator = coordinator.is_some() && coordinator == source;
+        let Some(coordinator) = coordinator else { return };
+        let is_new = self.cluster.hint.lock().record_claim(coordinator, source, get_silence_timeout(&map));
+        let is_from_coordinator =
+            source == Some(coordinator.node) && self.find_live_coordinator() == Some(coordinator);
         if is_from_coordinator && !has_gap {
             self.confirm_map();
         }
-        if is_from_coordinator || (coordinator.is_some() && known_coordinator.is_none()) {
-            let mut hint = self.cluster.hint.lock();
-            let is_new = std::mem::replace(&mut hint.node, coordinator) != coordinator;
-            hint.last_heard_at = is_from_coordinator.then(Instant::now);
-            // An unconfirmed hint waits for the next report, so that outdated hints cannot cause a loop.
-            if is_from_coordinator && (is_new || has_gap || known_coordinator.is_none()) {
-                self.cluster.report_requested.notify_one();
-            }
+        if is_new || (is_from_coordinator && has_gap) {
+            self.cluster.report_requested.notify_one();
         }
     }
 
@@ -102,7 +105,7 @@ impl Node {
             let is_moving = report.groups.iter().any(|report| map.get_group(report.group).is_moving());
             let destination = self.find_coordinator().unwrap_or_else(|| {
                 let voters = map.get_group(map.get_metadata_group()).list_nodes();
-                self.cluster.hint.lock().node.take().unwrap_or(voters[attempt % voters.len()])
+                self.cluster.hint.lock().take_untried_node().unwrap_or(voters[attempt % voters.len()])
             });
             self.send_cluster_message(
                 destination,

@@ -28,6 +28,7 @@ type ChangeResult = Result<(), MemberChangeError>;
 
 /// The state of one term as coordinator.
 pub(super) struct Coordination {
+    pub term: Term,
     planner: Planner,
     start_time: Instant,
     /// The version that each node has, or has been sent.
@@ -93,6 +94,7 @@ impl Node {
         let map = self.get_map();
         tracing::info!(term, map_version = map.version, "coordinating the cluster");
         *self.cluster.coordination.lock() = Some(Coordination {
+            term,
             planner: Planner::new(self.config.tuning.planner, &map, Duration::ZERO),
             start_time: Instant::now(),
             sent_versions: BTreeMap::new(),

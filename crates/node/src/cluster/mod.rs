@@ -5,6 +5,7 @@
 
 mod agent;
 mod coordinator;
+mod hint;
 mod map_cache;
 mod members;
 mod report;
@@ -19,8 +20,8 @@ use tailwater_placement::{MapChanges, MapVersion, NodeReport};
 use tailwater_types::{Bytes, Message, NodeId, codec};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
-use tokio::time::Instant;
 
+use self::hint::{Coordinator, CoordinatorHint};
 pub(crate) use self::map_cache::CachedMap;
 pub(crate) use self::report::RejoinProgress;
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};
@@ -44,17 +45,9 @@ enum ClusterMessage {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct MapUpdate {
     /// The coordinator, as far as the sender knows.
-    coordinator: Option<NodeId>,
+    coordinator: Option<Coordinator>,
     /// Leads to the sender's version.
     changes: MapChanges,
-}
-
-/// The coordinator that a node reports to.
-#[derive(Default)]
-struct CoordinatorHint {
-    node: Option<NodeId>,
-    /// The last message from a node that called itself the coordinator.
-    last_heard_at: Option<Instant>,
 }
 
 /// A node's view of the cluster.

@@ -56,6 +56,8 @@ pub(crate) enum RejoinProgress {
 #[derive(Default)]
 struct ShardSummary {
     led_groups: Vec<GroupStatus>,
+    /// The groups that the shard leads, or in which it follows a live leader.
+    groups_with_leader: Vec<GroupId>,
     verified_groups: Vec<GroupId>,
     replica_count: usize,
     upload_backlog_segments: u64,
@@ -66,10 +68,22 @@ fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
     for status in context.shard.iter_group_statuses() {
         summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
+        summary
+            .groups_with_leader
+            .extend((status.is_available || status.has_live_leader).then_some(status.group));
         summary.led_groups.extend(status.is_available.then_some(status));
     }
     summary.upload_backlog_segments = crate::status::count_backlog_segments(context);
     summary
+}
+
+fn list_leaderless_groups(node: NodeId, map: &ClusterMap, summaries: &[ShardSummary]) -> Vec<GroupId> {
+    let mut has_leader = vec![false; map.groups.len()];
+    for group in summaries.iter().flat_map(|summary| &summary.groups_with_leader) {
+        has_leader[group.0 as usize] = true;
+    }
+    let groups = map.iter_groups().filter(|(_, placement)| placement.is_lasting_voter(node));
+    groups.map(|(group, _)| group).filter(|group| !has_leader[group.0 as usize]).collect()
 }
 
 fn describe_group(leader: NodeId, status: GroupStatus, load: u32) -> GroupReport {
@@ -160,6 +174,7 @@ impl Node {
             hot_budget_bytes: self.config.hot_budget_bytes,
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
         };
+        let leaderless_groups = list_leaderless_groups(self.config.node_id, &map, &summaries);
         let led_groups: Vec<_> = summaries.into_iter().flat_map(|summary| summary.led_groups).collect();
         let mut load_meter = self.cluster.load_meter.lock();
         load_meter.measure_loads(&led_groups);
@@ -167,6 +182,13 @@ impl Node {
             let load = load_meter.get_load(status.group);
             describe_group(self.config.node_id, status, load)
         });
-        NodeReport { map_version: map.version, zone, address, usage, groups: groups.collect() }
+        NodeReport {
+            map_version: map.version,
+            zone,
+            address,
+            usage,
+            groups: groups.collect(),
+            leaderless_groups,
+        }
     }
 }

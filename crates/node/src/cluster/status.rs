@@ -41,8 +41,10 @@ pub struct ClusterStatus {
     pub groups_total: usize,
     /// Groups that a reachable node leads.
     pub groups_available: usize,
-    /// The other groups.
+    /// Groups without a leader, according to every voter that is reachable.
     pub groups_unavailable: usize,
+    /// The other groups: no voter is reachable, or one follows a leader that is not.
+    pub groups_unknown: usize,
     /// Available groups with fewer healthy voters than `replicas`.
     pub groups_under_replicated: usize,
     /// Groups whose replicas are moving.
@@ -51,6 +53,8 @@ pub struct ClusterStatus {
     pub groups_to_move: Option<usize>,
     /// The first unavailable groups.
     pub unavailable_group_ids: Vec<u32>,
+    /// The first groups whose state is unknown.
+    pub unknown_group_ids: Vec<u32>,
     /// Voters in each group.
     pub replicas: u8,
     /// All nodes that are not removed, in ascending order of ID.
@@ -110,6 +114,17 @@ fn get_node_state(member: &Member, is_used: bool) -> NodeState {
         MemberState::Draining => NodeState::Drained,
         MemberState::Removing | MemberState::Removed => NodeState::Removing,
     }
+}
+
+/// A missing report says nothing about a group, so only its voters' own statements count.
+fn is_known_leaderless(group: GroupId, map: &ClusterMap, reports: &BTreeMap<NodeId, NodeReport>) -> bool {
+    let placement = map.get_group(group);
+    let voters = placement.voters.iter().filter(|node| placement.is_lasting_voter(**node));
+    // A node that has not recovered yet has no map version, and a report from an older map may omit the group.
+    let reports =
+        voters.filter_map(|node| reports.get(node)).filter(|report| report.map_version >= placement.version);
+    let statements = reports.map(|report| report.leaderless_groups.binary_search(&group).is_ok());
+    statements.reduce(|first, second| first && second).unwrap_or(false)
 }
 
 impl Node {
@@ -174,8 +189,9 @@ impl Node {
             let is_healthy = |node: &&NodeId| !report.unhealthy_voters.contains(node);
             report.voters.iter().filter(is_healthy).count() < map.replica_count.into()
         };
-        let unavailable_ids: Vec<_> =
-            (0..metadata_group.0).filter(|&id| !leaders.contains_key(&GroupId(id))).collect();
+        let (unavailable_ids, unknown_ids): (Vec<_>, Vec<_>) = (0..metadata_group.0)
+            .filter(|&id| !leaders.contains_key(&GroupId(id)))
+            .partition(|&id| is_known_leaderless(GroupId(id), map, reports));
         let stream_groups = &map.groups[..metadata_group.0 as usize];
         ClusterStatus {
             initialized: true,
@@ -186,6 +202,7 @@ impl Node {
             groups_total: stream_groups.len(),
             groups_available: leaders.len(),
             groups_unavailable: unavailable_ids.len(),
+            groups_unknown: unknown_ids.len(),
             groups_under_replicated: leaders
                 .values()
                 .filter(|(_, report)| is_under_replicated(report))
@@ -193,6 +210,7 @@ impl Node {
             groups_moving: stream_groups.iter().filter(|placement| placement.is_moving()).count(),
             groups_to_move,
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
+            unknown_group_ids: unknown_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             replicas: map.replica_count,
             nodes: self.describe_nodes(map, reports),
         }

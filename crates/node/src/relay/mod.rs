@@ -21,6 +21,9 @@ use crate::{AddressBook, Dispatcher, Event, Mailboxes, Node, PeerSender};
 /// A node relays only through this many nodes, which follow it in the order of IDs. Otherwise slow
 /// paths, and each search for a dead node, would open connections to the whole cluster.
 const MAX_CANDIDATE_COUNT: usize = 8;
+/// In a larger cluster, the timers of all paths slow down in proportion. A node that stalls is probed
+/// by every other node at once, and those probes must not keep it overloaded.
+const MAX_FULL_RATE_NODE_COUNT: usize = 100;
 
 /// The payload of a [`Message::Relay`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -84,7 +87,8 @@ pub(crate) struct RelayingSender<S> {
     session_count: u64,
     /// Rotates the candidates for a relay.
     search_count: usize,
-    /// The time of the last tick.
+    last_tick_at: Duration,
+    /// The clock of the paths, as of the last tick. See [`MAX_FULL_RATE_NODE_COUNT`].
     now: Duration,
 }
 
@@ -102,6 +106,7 @@ impl<S: PeerSender> RelayingSender<S> {
             expected_positions: BTreeMap::new(),
             session_count: 0,
             search_count: 0,
+            last_tick_at: Duration::ZERO,
             now: Duration::ZERO,
         }
     }
@@ -112,7 +117,9 @@ impl<S: PeerSender> RelayingSender<S> {
     }
 
     pub fn tick(&mut self, now: Duration) {
-        self.now = now;
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick_at, now));
+        self.now += elapsed / self.addresses.count_nodes().div_ceil(MAX_FULL_RATE_NODE_COUNT).max(1) as u32;
+        let now = self.now;
         self.paths.retain(|_, path| !path.is_idle(now));
         let actions: Vec<_> =
             self.paths.iter_mut().filter_map(|(node, path)| Some((*node, path.take_action(now)?))).collect();

@@ -1,5 +1,6 @@
 //! A large cluster under traffic grows, loses its coordinator and other nodes for good, and heals.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,6 +19,9 @@ use crate::workloads::start_steady_workloads;
 
 const CLIENTS_PER_WORKLOAD: usize = 20;
 const ADDED_MACHINE_COUNT: u32 = 3;
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Covers a transfer to the replica that replaces the lost coordinator's.
+const STATUS_WATCH_EXTENSION: Duration = Duration::from_secs(5);
 /// The coordinator talks to every node. Any other node talks to its replication peers, the coordinator,
 /// and the nodes that this small workload routes it to.
 const MAX_MEDIAN_IDLE_LINK_COUNT: usize = 12;
@@ -69,10 +73,38 @@ async fn lose_nodes(cluster: &Rc<Cluster>) {
         machine.is_retired.set(true);
         machine.cut_power();
     }
-    wait_for_states(cluster, &nodes, MemberState::Dead).await;
-    let is_committed = request_change(cluster, MemberChange::Remove(nodes.clone())).await;
+    let affected_groups =
+        map.groups.iter().filter(|group| nodes.iter().any(|node| group.voters.contains(node)));
+    tokio::select! {
+        biased;
+        () = remove_dead_nodes(cluster, &nodes) => {}
+        () = watch_status(cluster, coordinator, affected_groups.count()) => {}
+    }
+}
+
+async fn remove_dead_nodes(cluster: &Rc<Cluster>, nodes: &[NodeId]) {
+    wait_for_states(cluster, nodes, MemberState::Dead).await;
+    let is_committed = request_change(cluster, MemberChange::Remove(nodes.to_vec())).await;
     verify!("recovery", is_committed, "the removal of nodes {nodes:?} failed");
-    wait_for_states(cluster, &nodes, MemberState::Removed).await;
+    wait_for_states(cluster, nodes, MemberState::Removed).await;
+    sleep(STATUS_WATCH_EXTENSION).await;
+}
+
+/// Verifies that one coordinator succeeds the lost one, and that the gaps in its reports do not
+/// count as unavailable groups. Never returns.
+async fn watch_status(cluster: &Cluster, lost_coordinator: NodeId, affected_group_count: usize) {
+    let process = cluster.list_serving_processes().swap_remove(0);
+    let mut coordinators = BTreeSet::from([lost_coordinator.0]);
+    loop {
+        let node = process.get_node().clone();
+        let status = process.run(async move { node.get_cluster_status().await }).await;
+        let status = status.expect("no further node fails");
+        coordinators.extend(status.coordinator);
+        verify!("status", coordinators.len() <= 2, "one failure led to the coordinators {coordinators:?}");
+        let count = status.groups_unavailable;
+        verify!("status", count <= affected_group_count, "{count} groups are reported as unavailable");
+        sleep(STATUS_POLL_INTERVAL).await;
+    }
 }
 
 async fn wait_for_states(cluster: &Cluster, nodes: &[NodeId], state: MemberState) {

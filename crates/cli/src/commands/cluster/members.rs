@@ -56,9 +56,10 @@ impl ClusterClient {
             }
             ensure!(
                 start_time.elapsed() < args.timeout,
-                "nodes {pending_nodes:?} still hold replicas after {:?}; {} groups are unavailable",
+                "nodes {pending_nodes:?} still hold replicas after {:?}; {} groups are unavailable and {} are unknown",
                 args.timeout,
-                status.groups_unavailable
+                status.groups_unavailable,
+                status.groups_unknown
             );
             let nodes = status.nodes.iter().filter(|node| pending_nodes.contains(&node.id));
             progress.report_state(format!(

@@ -18,8 +18,9 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             "Cluster {cluster_id}: {groups_available} of {groups_total} groups available, {replicas} replicas each"
         ),
         format!(
-            "Groups: {} unavailable, {} under-replicated, {} moving, {} to move",
+            "Groups: {} unavailable, {} unknown, {} under-replicated, {} moving, {} to move",
             status.groups_unavailable,
+            status.groups_unknown,
             status.groups_under_replicated,
             status.groups_moving,
             status.groups_to_move.map_or("unknown".into(), |count| count.to_string()),
@@ -29,13 +30,13 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             None => format!("Metadata: map version {map_version}, no coordinator"),
         },
     ];
-    if status.groups_unavailable > 0 {
-        let has_more = status.groups_unavailable > status.unavailable_group_ids.len();
-        lines.push(format!(
-            "Unavailable: {:?}{}",
-            status.unavailable_group_ids,
-            if has_more { " ..." } else { "" }
-        ));
+    for (label, count, ids) in [
+        ("Unavailable", status.groups_unavailable, &status.unavailable_group_ids),
+        ("Unknown (no report from a leader)", status.groups_unknown, &status.unknown_group_ids),
+    ] {
+        if count > 0 {
+            lines.push(format!("{label}: {ids:?}{}", if count > ids.len() { " ..." } else { "" }));
+        }
     }
     lines.push(String::new());
     let rows: Vec<_> =
