@@ -20,6 +20,9 @@ use crate::{Node, NodeError};
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after each checkpoint. It lets requests, as for many snapshots, share one checkpoint.
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
+/// The mean time between the checkpoints that moves request. Each one saves all changed groups, and
+/// eight a second tripled the p99 of live traffic (journal/placement.md).
+const MOVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Uploads wait for a checkpoint for at most `flush_interval` divided by this. Sealing never stops
 /// on a busy node, and each checkpoint rewrites the rows of all active streams.
 const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
@@ -32,6 +35,7 @@ const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 #[derive(Default)]
 pub(crate) struct CheckpointState {
     requested: Notify,
+    requested_for_move: Notify,
     is_upload_waiting: AtomicBool,
     is_forced: AtomicBool,
     /// Notified after each checkpoint.
@@ -50,6 +54,20 @@ impl CheckpointState {
         self.request_now();
     }
 
+    pub fn request_for_move(&self) {
+        self.requested_for_move.notify_one();
+    }
+
+    /// Turns the requests of moves into about one checkpoint in each [`MOVE_INTERVAL`]. The jitter keeps
+    /// a group's replicas from checkpointing together.
+    async fn pace_move_requests(&self, node: &Node) -> Result<(), NodeError> {
+        loop {
+            self.requested_for_move.notified().await;
+            self.request_now();
+            sleep(MOVE_INTERVAL.mul_f64(0.75 + 0.5 * node.generate_random_fraction())).await;
+        }
+    }
+
     pub fn request_for_upload(&self) {
         self.is_upload_waiting.store(true, Ordering::Relaxed);
     }
@@ -59,12 +77,16 @@ impl CheckpointState {
 type Capture = (GroupCapture, Option<StagedSnapshot>);
 
 pub(crate) async fn run_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+    futures::try_join!(shared.checkpoints.pace_move_requests(node), write_due_checkpoints(node, shared))
+        .map(drop)
+}
+
+async fn write_due_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
     let state = &shared.checkpoints;
     let interval = MAX_INTERVAL.min(node.config.flush_interval);
     let upload_interval = interval.min(node.config.flush_interval / CHECKPOINTS_PER_FLUSH_INTERVAL);
     // Replicas that checkpoint at different moments do not slow a quorum down together.
-    let mut deadline =
-        Instant::now() + interval.mul_f64(node.generate_random_number() as f64 / u64::MAX as f64);
+    let mut deadline = Instant::now() + interval.mul_f64(node.generate_random_fraction());
     loop {
         let remaining_time = deadline.saturating_duration_since(Instant::now());
         let is_requested =

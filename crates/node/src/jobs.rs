@@ -68,6 +68,7 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
             }
             Job::CancelSnapshotFetches { source } => shared.snapshots.cancel_fetches(source),
             Job::RequestCheckpoint => shared.checkpoints.request_now(),
+            Job::RequestMoveCheckpoint => shared.checkpoints.request_for_move(),
             Job::ReportProposal { proposal_id, result } => {
                 context.proposals.report_result(proposal_id, result)
             }

@@ -123,6 +123,11 @@ impl Node {
         (self.environment.wall_clock)()
     }
 
+    /// Returns a number from 0 to 1.
+    pub(crate) fn generate_random_fraction(&self) -> f64 {
+        self.generate_random_number() as f64 / u64::MAX as f64
+    }
+
     pub(crate) fn generate_random_number(&self) -> u64 {
         self.random.lock().next_u64()
     }

@@ -135,12 +135,17 @@ impl Group {
     /// An offer waits for only one checkpoint, because the base can move past every one.
     pub(crate) fn prepare_snapshot_offer(
         &mut self,
+        follower: NodeId,
         base_index: LogIndex,
         context: &mut Context,
     ) -> Option<LogIndex> {
         let awaited_index = &mut self.catch_up.get_or_insert_default().awaited_index;
         if *awaited_index.get_or_insert(base_index) > self.checkpointed_index {
-            context.request_checkpoint();
+            // A reservation may be refusing writes until the follower has its snapshot.
+            match context.reservation_slot.get_reservation(self.id) {
+                Some(_) => context.request_checkpoint(),
+                None => context.request_checkpoint_for(follower, self.replica.get_log().get_membership()),
+            }
             return None;
         }
         *awaited_index = None;

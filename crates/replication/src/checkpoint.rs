@@ -86,7 +86,7 @@ impl Group {
         self.is_changed = true;
         // Queued responses may acknowledge state that the WAL will never record.
         context.raft_messages.retain(|(group, ..)| *group != self.id);
-        context.request_checkpoint();
+        context.request_checkpoint_for(context.config.node_id, self.replica.get_log().get_membership());
     }
 }
 

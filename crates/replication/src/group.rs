@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica};
+use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, is_voter};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
-    GroupId, LogIndex, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
+    GroupId, LogIndex, Membership, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
 };
 
 use crate::catch_up::{CatchUp, ReservationSlot};
@@ -79,6 +79,15 @@ impl Context {
     pub(crate) fn request_checkpoint(&mut self) {
         if !std::mem::replace(&mut self.is_checkpoint_requested, true) {
             self.jobs.push(Job::RequestCheckpoint);
+        }
+    }
+
+    /// Requests a checkpoint that the replica on `node` waits for. It is urgent only for a voter.
+    pub(crate) fn request_checkpoint_for(&mut self, node: NodeId, membership: &Membership) {
+        if is_voter(membership, node) {
+            self.request_checkpoint();
+        } else {
+            self.jobs.push(Job::RequestMoveCheckpoint);
         }
     }
 

@@ -54,6 +54,8 @@ pub enum Job {
     },
     /// Start a checkpoint soon.
     RequestCheckpoint,
+    /// Start a checkpoint that only a move waits for. No quorum depends on it, so many moves may share one.
+    RequestMoveCheckpoint,
     /// Pass on the result of [`crate::Shard::propose`].
     ReportProposal {
         /// The ID given to `propose`.

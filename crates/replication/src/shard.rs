@@ -255,7 +255,9 @@ impl Shard {
                 let group = self.groups.get_mut(id).expect("groups are never dropped");
                 // A snapshot comes from the last checkpoint, so that must reach the log.
                 if let RaftBody::SnapshotRequired { index } = &mut message.body {
-                    let Some(offered_index) = group.prepare_snapshot_offer(*index, &mut self.context) else {
+                    let Some(offered_index) =
+                        group.prepare_snapshot_offer(destination, *index, &mut self.context)
+                    else {
                         continue;
                     };
                     *index = offered_index;

@@ -113,7 +113,7 @@ impl Node {
             );
 
             // The jitter spreads the reports that one announcement has synchronized.
-            let jitter = 0.75 + 0.25 * (self.generate_random_number() as f64 / u64::MAX as f64);
+            let jitter = 0.75 + 0.25 * self.generate_random_fraction();
             let interval =
                 get_interval(&map).mul_f64(jitter) / if is_moving { MOVE_REPORT_FACTOR } else { 1 };
             timeout(interval, self.cluster.report_requested.notified()).await.ok();
