@@ -59,12 +59,25 @@ then undo a later move. Now a leader changes its membership only while the entry
 ## Leaders
 
 In the planner's model, 12 nodes had Zipf loads with ±50% noise each second, and the busiest groups all on one node. The
-busiest node went from 6.9 to 2.35 times the mean in 1,941 transfers. Then 11 more followed in 300 s. The floor is 2.3,
+busiest node went from 6.9 to 2.35 times the mean in 1,985 transfers. Then 9 more followed in 300 s. The floor is 2.3,
 because those groups share three nodes. Moving replicas by load would lower it; that is not built.
 
 The founding placement first dealt groups to nodes in golden-ratio order, to cover the workers (`group % threads`) evenly.
 With 24 nodes of 16 workers, that was off by 8 leaders where 8 were expected. Ranges of consecutive groups are off by at
 most 1 for any number of workers, and are simpler.
+
+The balancer also knew only nodes, although one worker does all of a group's work. It now adds that worker's load, scaled
+to a whole node, to the node's load. In the planner's model:
+
+| | Nodes only | Nodes and workers |
+|---|---|---|
+| Leaders for each worker, after growth from 3 nodes to 6 of 16 workers | 32 ± 11 | 32 ± 4 |
+| To 12 nodes of 8 workers | 32 ± 12 | 32 ± 4 |
+| To 24 nodes of 16 workers | 8 ± 9 | 8 ± 2 |
+| Busiest worker over the mean: 6 nodes of 8 workers, Zipf loads with ±50% noise | 1.82 | 1.34 |
+| Transfers in the first 180 s, and in the next 300 s | 3, 0 | 143, 38 |
+
+The price is the last row: a worker's load is noisier than a node's, so a transfer every 8 s continues.
 
 ## Groups reported as unavailable on 984 machines
 

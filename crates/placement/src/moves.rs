@@ -128,7 +128,7 @@ pub(crate) fn start_moves(
             let leader = if voters.contains(&previous_leader) {
                 previous_leader
             } else {
-                loads.find_least_loaded(voters.iter().copied()).expect("a group has a voter")
+                loads.find_least_loaded(group, voters.iter().copied()).expect("a group has a voter")
             };
             let voters = loads.assign_leader(group, voters, previous_leader, leader);
             changes.set_group(group, voters, placement.voters.clone());

@@ -112,6 +112,12 @@ impl Observations {
         self.is_recent(*received_at).then_some(report)
     }
 
+    /// Returns the number of workers in the latest report of `node`, however old, or else one.
+    pub fn get_worker_count(&self, node: NodeId) -> usize {
+        let report = self.nodes.get(&node).and_then(|known| known.report.as_ref());
+        report.map_or(1, |(report, _)| report.usage.worker_count.max(1))
+    }
+
     /// Returns how long `node` has been up, if it is.
     pub fn get_uptime(&self, node: NodeId) -> Option<Duration> {
         Some(self.now.saturating_sub(self.nodes.get(&node)?.up_since?))

@@ -38,6 +38,8 @@ pub struct GroupReport {
 pub struct NodeUsage {
     /// Whether the node passes its readiness check.
     pub is_ready: bool,
+    /// The number of workers, or zero before recovery.
+    pub worker_count: usize,
     /// Replicas of groups that own streams.
     pub replica_count: usize,
     /// Local bytes that are in no object yet.

@@ -22,6 +22,7 @@ struct Model {
     /// The actual voters of each group.
     voters: Vec<NodeList>,
     loads: Vec<u32>,
+    worker_count: usize,
     down_nodes: BTreeSet<u32>,
     /// Nodes whose reports are lost, although their peers reach them.
     unheard_nodes: BTreeSet<u32>,
@@ -53,6 +54,7 @@ impl Model {
             now: Duration::ZERO,
             voters: map.groups.iter().map(|placement| placement.voters.clone()).collect(),
             loads: vec![0; map.groups.len()],
+            worker_count: 1,
             down_nodes: BTreeSet::new(),
             unheard_nodes: BTreeSet::new(),
             hung_nodes: BTreeSet::new(),
@@ -99,8 +101,15 @@ impl Model {
         {
             let (zone, address) = (member.zone.clone(), member.address.clone());
             let groups = groups.remove(&node).unwrap_or_default();
-            let report =
-                NodeReport { map_version: self.map.version, zone, address, groups, ..NodeReport::default() };
+            let usage = NodeUsage { worker_count: self.worker_count, ..NodeUsage::default() };
+            let report = NodeReport {
+                map_version: self.map.version,
+                zone,
+                address,
+                usage,
+                groups,
+                ..NodeReport::default()
+            };
             self.planner.add_report(node, report, self.now);
         }
     }
@@ -144,6 +153,16 @@ impl Model {
             .zip(&self.loads)
             .for_each(|(group, load)| loads[group.voters[0].0 as usize] += load);
         loads
+    }
+
+    /// Returns the sum of `get_weight` over the led groups, for each of `worker_count` workers of each node.
+    fn sum_by_worker(&self, worker_count: usize, get_weight: impl Fn(usize) -> u32) -> Vec<u32> {
+        let mut sums = vec![0; self.map.members.len() * worker_count];
+        for (group, placement) in self.map.iter_groups().take(self.map.groups.len() - 1) {
+            let worker = usize::from(group.get_worker(worker_count));
+            sums[placement.voters[0].0 as usize * worker_count + worker] += get_weight(group.0 as usize);
+        }
+        sums
     }
 
     fn assert_zone_safety(&self) {
@@ -310,6 +329,54 @@ fn spread_hot_groups_without_oscillation() {
     );
     assert!(initial_imbalance > 6.0 && imbalance < 2.6);
     assert!(model.transfer_count <= transfer_count / 20);
+}
+
+#[test]
+fn spread_leaders_over_workers_after_growth() {
+    for (added_zones, worker_count) in
+        [("abc", 16), ("abcabcabc", 8), ("abcabcabc", 3), (&"abc".repeat(7), 16)]
+    {
+        let mut model = Model::found("abc", 3072, 3);
+        model.worker_count = worker_count;
+        model.add_nodes(added_zones);
+        model.run_for(400);
+        let counts = model.sum_by_worker(worker_count, |_| 1);
+        let expected_count = 3072 / counts.len() as u32;
+        let deviation = counts.iter().map(|count| count.abs_diff(expected_count)).max().unwrap();
+        println!(
+            "{} nodes of {worker_count} workers: {expected_count} ± {deviation} leaders",
+            model.map.members.len()
+        );
+        assert!(deviation <= (expected_count / 10).max(5), "{counts:?}");
+    }
+}
+
+#[test]
+fn spread_hot_groups_over_workers_without_oscillation() {
+    const WORKER_COUNT: usize = 8;
+    let (mut model, mut random) = (Model::found("abcabc", 3072, 3), SmallRng::seed_from_u64(1));
+    model.worker_count = WORKER_COUNT;
+    let mut mean_loads = vec![0; 3072];
+    (0..2000).for_each(|rank| mean_loads[random.random_range(0..3072)] += 50_000 / (rank + 10));
+    let mut run_with_noise = |model: &mut Model, second_count| {
+        for _ in 0..second_count {
+            model.run_second(&[]);
+            for (load, mean_load) in model.loads.iter_mut().zip(&mean_loads) {
+                *load = (f64::from(*mean_load) * random.random_range(0.5..1.5)) as u32;
+            }
+        }
+        let loads = model.sum_by_worker(WORKER_COUNT, |group| mean_loads[group]);
+        f64::from(*loads.iter().max().unwrap()) * loads.len() as f64 / f64::from(loads.iter().sum::<u32>())
+    };
+    let (initial_imbalance, imbalance) = (run_with_noise(&mut model, 1), run_with_noise(&mut model, 180));
+    let transfer_count = std::mem::take(&mut model.transfer_count);
+    run_with_noise(&mut model, 300);
+    println!(
+        "workers: {initial_imbalance:.2} to {imbalance:.2} in {transfer_count} transfers, then {}",
+        model.transfer_count
+    );
+    assert!(initial_imbalance > 1.8 && imbalance < 1.4);
+    assert!(model.transfer_count < 3072 / 50);
 }
 
 #[test]

@@ -169,6 +169,7 @@ impl Node {
         let summaries = self.call_workers(summarize_shard).await;
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
+            worker_count: summaries.len(),
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
             untiered_bytes: shared.store.get_stats().untiered_bytes,
             hot_budget_bytes: self.config.hot_budget_bytes,
