@@ -13,7 +13,7 @@ use tailwater_types::{
 use crate::catch_up::{CatchUp, ReservationSlot};
 use crate::checkpoint::Replacement;
 use crate::leadership::Timers;
-use crate::parking::{GapAllowance, ParkedWrites};
+use crate::parking::{ParkedWrites, ParkingBudget};
 use crate::peers::PeerTable;
 use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
@@ -66,7 +66,7 @@ pub(crate) struct Context {
     pub(crate) link_reset_count: u64,
     /// Leadership transfers toward the preferred leader that may still start in this tick.
     pub(crate) transfer_allowance: usize,
-    pub(crate) gap_allowance: GapAllowance,
+    pub(crate) parking_budget: ParkingBudget,
     pub(crate) stats: ShardStats,
 }
 

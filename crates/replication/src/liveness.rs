@@ -108,7 +108,7 @@ impl Shard {
         self.liveness.wall_time = Some(wall_time);
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
-        self.context.gap_allowance.refill();
+        self.context.parking_budget.tick();
         let wait_starts = [self.wal.get_oldest_submit_time(), self.liveness.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
         self.context.is_disk_stalled = disk_wait >= DISK_STALL_TIMEOUT;

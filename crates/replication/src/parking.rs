@@ -17,26 +17,37 @@ const PARK_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_PARKED_COUNT: usize = 256;
 /// Separate from the budget of proposals, so that parked appends cannot lock out their predecessor.
 const MAX_PARKED_BYTES: usize = 3 * MAX_APPEND_BYTES;
-/// A shard may propose this many expired appends in a burst, and regains some in each tick.
-const MAX_GAP_BURST_COUNT: usize = 1024;
-const GAP_COUNT_PER_TICK: usize = 4;
+/// Charged for each parked append in addition to its data.
+const OVERHEAD_BYTES: usize = 1024;
+/// A shard parks up to its unsaved budget divided by this. That is half of what a gateway holds in request
+/// bodies, so parked appends cannot lock their predecessors out of the gateways either.
+const SHARD_BUDGET_DIVISOR: usize = 6;
+/// A shard may propose this many bytes of expired appends in a burst, and regains some in each tick.
+const MAX_GAP_BURST_BYTES: usize = 1 << 20;
+const GAP_BYTES_PER_TICK: usize = 8 << 10;
 
-/// Limits the log entries that only confirm a sequence gap. During overload, they would displace appends.
+/// What the parked appends of all groups of a shard use.
 #[derive(Debug, Default)]
-pub(crate) struct GapAllowance {
-    used_count: usize,
+pub(crate) struct ParkingBudget {
+    parked_bytes: usize,
+    /// Recent log entries that only confirm a sequence gap. During overload, they would displace appends.
+    gap_bytes: usize,
 }
 
-impl GapAllowance {
-    pub(crate) fn refill(&mut self) {
-        self.used_count = self.used_count.saturating_sub(GAP_COUNT_PER_TICK);
+impl ParkingBudget {
+    pub(crate) fn tick(&mut self) {
+        self.gap_bytes = self.gap_bytes.saturating_sub(GAP_BYTES_PER_TICK);
     }
 
-    fn try_take(&mut self) -> bool {
-        let is_available = self.used_count < MAX_GAP_BURST_COUNT;
-        self.used_count += usize::from(is_available);
+    fn try_reserve_gap_bytes(&mut self, byte_count: usize) -> bool {
+        let is_available = self.gap_bytes < MAX_GAP_BURST_BYTES;
+        self.gap_bytes += if is_available { byte_count } else { 0 };
         is_available
     }
+}
+
+fn count_bytes(command: &StreamCommand) -> usize {
+    OVERHEAD_BYTES + command.operation.get_byte_count()
 }
 
 #[derive(Debug)]
@@ -64,10 +75,15 @@ impl ParkedWrites {
         self.writes.first().map(|parked| parked.deadline)
     }
 
-    fn take_matching(&mut self, is_match: impl Fn(&ParkedWrite) -> bool) -> Vec<ParkedWrite> {
+    fn take_matching(
+        &mut self,
+        budget: &mut ParkingBudget,
+        is_match: impl Fn(&ParkedWrite) -> bool,
+    ) -> Vec<ParkedWrite> {
         let taken: Vec<_> = self.writes.extract_if(.., |parked| is_match(parked)).collect();
-        self.byte_count -=
-            taken.iter().map(|parked| parked.command.operation.get_byte_count()).sum::<usize>();
+        let byte_count: usize = taken.iter().map(|parked| count_bytes(&parked.command)).sum();
+        self.byte_count -= byte_count;
+        budget.parked_bytes -= byte_count;
         if self.writes.is_empty() {
             self.writes = Vec::new();
         }
@@ -106,11 +122,16 @@ impl Group {
         context: &mut Context,
     ) {
         let parked = &mut self.parked_writes;
-        if parked.writes.len() >= MAX_PARKED_COUNT || parked.byte_count > MAX_PARKED_BYTES {
+        if parked.writes.len() >= MAX_PARKED_COUNT
+            || parked.byte_count > MAX_PARKED_BYTES
+            || context.parking_budget.parked_bytes
+                > context.config.unsaved_budget_bytes / SHARD_BUDGET_DIVISOR
+        {
             return context
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Refusal::GroupOverloaded)));
         }
-        parked.byte_count += command.operation.get_byte_count();
+        parked.byte_count += count_bytes(&command);
+        context.parking_budget.parked_bytes += count_bytes(&command);
         parked.writes.push(ParkedWrite {
             command,
             requester,
@@ -127,7 +148,7 @@ impl Group {
         };
         while self.replica.accepts_proposals() {
             sequence = sequence.wrapping_add(1);
-            let successors = (self.parked_writes).take_matching(|parked| {
+            let successors = (self.parked_writes).take_matching(&mut context.parking_budget, |parked| {
                 find_comparable_sequence(&parked.command, predecessor) == Some(sequence)
             });
             if successors.is_empty() {
@@ -148,11 +169,13 @@ impl Group {
         // During a transfer, a predecessor may have arrived without releasing its successors.
         let retry_reply = (!self.replica.accepts_proposals()).then(|| self.build_not_leader_reply());
         for ParkedWrite { command, requester, rejection, .. } in
-            self.parked_writes.take_matching(|parked| parked.deadline <= now || retry_reply.is_some())
+            self.parked_writes.take_matching(&mut context.parking_budget, |parked| {
+                parked.deadline <= now || retry_reply.is_some()
+            })
         {
             match retry_reply.clone().or(rejection) {
                 Some(reply) => context.send_reply(requester, reply),
-                None if !context.gap_allowance.try_take() => {
+                None if !context.parking_budget.try_reserve_gap_bytes(count_bytes(&command)) => {
                     context.send_reply(requester, Reply::Refused(Refusal::GroupOverloaded));
                 }
                 None => {

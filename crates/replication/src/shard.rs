@@ -90,7 +90,7 @@ impl Shard {
                 reservation_slot: Default::default(),
                 link_reset_count: 0,
                 transfer_allowance: 0,
-                gap_allowance: Default::default(),
+                parking_budget: Default::default(),
                 stats: Default::default(),
                 config,
             },

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -10,8 +11,8 @@ use crate::cluster::{Process, run_test};
 use crate::failover::build_append;
 use crate::{build_name, create_streams};
 
-fn build_producer_append(sequence: u64) -> Operation {
-    let Operation::Append(append) = build_append("x") else { unreachable!() };
+fn build_producer_append(sequence: u64, byte_count: usize) -> Operation {
+    let Operation::Append(append) = build_append(vec![b'x'; byte_count]) else { unreachable!() };
     let producer = Some(ProducerTuple { id: "producer".into(), epoch: 0, sequence });
     Operation::Append(Append { producer, ..append })
 }
@@ -29,7 +30,7 @@ fn replicate_reordered_appends_once() {
         let router = processes[0].wait_for_router().await;
         let initial_count = count_applied_entries(&processes[0]).await;
         let writes =
-            (0..200).rev().map(|sequence| router.write(build_name(0), build_producer_append(sequence)));
+            (0..200).rev().map(|sequence| router.write(build_name(0), build_producer_append(sequence, 1)));
         let end_offset = build_name(0).as_str().len() as u64 + 200;
         for (index, result) in (0..).zip(join_all(writes).await) {
             assert!(
@@ -41,7 +42,27 @@ fn replicate_reordered_appends_once() {
         let entry_count = count_applied_entries(&processes[0]).await - initial_count;
         assert!((200..250).contains(&entry_count), "200 appends took {entry_count} log entries");
 
-        let result = router.write(build_name(0), build_producer_append(201)).await;
+        let result = router.write(build_name(0), build_producer_append(201, 1)).await;
         assert_eq!(result, Ok(Outcome::Rejected(Rejection::SequenceGap { expected_sequence: 200 })));
+    });
+}
+
+#[test]
+fn admit_predecessor_when_large_appends_fill_the_parking_budget() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        let start_write = |sequence| router.write(build_name(0), build_producer_append(sequence, 1 << 20));
+        let mut early_writes = Vec::new();
+        for sequence in 1..=40 {
+            early_writes.push(tokio::task::spawn_local(start_write(sequence)));
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(router.get_stats().request_bytes < 5 << 20, "{:?}", router.get_stats());
+        assert!(matches!(start_write(0).await, Ok(Outcome::Appended(_))));
+        let results = try_join_all(early_writes).await.unwrap();
+        assert!(matches!(results[0], Ok(Outcome::Appended(_))));
+        assert_eq!(results[39], Err(RouteError::Unavailable(UnavailableCause::Overloaded)));
     });
 }
