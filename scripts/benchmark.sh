@@ -193,7 +193,7 @@ run_scenario() {
     overload-storm) measure_overload "$number" --max-in-flight 5 --retry-policy immediate ;;
     overload-spread) measure_overload "$number" --workload spread --streams 60000 ;;
     overload-batches) measure_overload "$number" --max-in-flight 5 --readers none --batch-interval 2ms ;;
-    overload-hot-stream) measure_overload "$number" --workload shared --writers 20000 --readers none ;;
+    overload-hot-stream) measure_overload "$number" --workload shared --writers 20000 ;;
     overload-large) measure_overload "$number" --workload zipf --streams 100 --append-bytes 1MiB --fixed-size ;;
     stall) measure_stall "$number" ;;
     *)

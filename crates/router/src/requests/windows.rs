@@ -14,10 +14,10 @@ use super::{Requests, State};
 use crate::config::Millis;
 
 /// A write takes one unit of a window, and one more for each this many bytes.
-const UNIT_BYTES: usize = 2 << 10;
+const UNIT_BYTES: usize = 4 << 10;
 /// The nodes in use share this many units, within [`WINDOW_RANGE`] each.
-const TOTAL_UNIT_COUNT: usize = 3072;
-const WINDOW_RANGE: (usize, usize) = (256, 1024);
+const TOTAL_UNIT_COUNT: usize = 1536;
+const WINDOW_RANGE: (usize, usize) = (128, 512);
 /// The size with which a closed window opens again.
 const RESTART_UNIT_COUNT: usize = 16;
 /// An attempt leaves its window at this age, so that a group that cannot commit does not block the others.

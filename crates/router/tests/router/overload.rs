@@ -9,7 +9,7 @@ use tailwater_types::*;
 use crate::harness::*;
 
 const GROUP_COUNT: u32 = 64;
-const WINDOW_SIZE: usize = 1024;
+const WINDOW_SIZE: usize = 512;
 
 type Write = Pin<Box<dyn Future<Output = Result<Outcome, RouteError>>>>;
 
@@ -76,8 +76,8 @@ fn send_one_window_and_continue_in_order() {
         command.name
     };
     drop(writes.remove(WINDOW_SIZE));
-    assert_eq!(take_name(Reply::Refused(Refusal::StorageUnavailable), 0), build_name("s1025"));
-    assert_eq!(take_name(Reply::Parked, 1), build_name("s1026"));
+    assert_eq!(take_name(Reply::Refused(Refusal::StorageUnavailable), 0), build_name("s513"));
+    assert_eq!(take_name(Reply::Parked, 1), build_name("s514"));
 
     acknowledge_request(&harness, &requests[1]);
     assert!(matches!(Task::new(writes.remove(1)).poll_output(), Some(Ok(_))));
