@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tailwater_router::ClientClass;
 use tailwater_types::StreamName;
+use tokio::time::Instant;
 
 use super::StreamService;
 use crate::protocol::batch::BatchItem;
@@ -13,10 +14,10 @@ use crate::protocol::request::{AppendHead, StreamRequest};
 
 /// A connection with at most this many requests in progress is quiet.
 const QUIET_CLIENT_REQUEST_COUNT: usize = 64;
-/// Each admitted write pays for one immediate refusal, and this many can be saved.
+/// Each admitted write and each millisecond pay for one immediate refusal, and this many can be saved.
 const MAX_REFUSAL_CREDIT: u32 = 4096;
 /// Any other refusal is sent after this time, which slows down a client that ignores `Retry-After`.
-pub(super) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
+const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the memory of delayed refusals. Further ones are immediate, and only the input gate limits them.
 const MAX_DELAYED_COUNT: usize = 32_768;
 
@@ -24,16 +25,26 @@ const MAX_DELAYED_COUNT: usize = 32_768;
 #[derive(Default)]
 pub(super) struct RefusalPacer {
     spent_credit: Cell<u32>,
+    refill_time: Cell<Option<Instant>>,
     delayed_count: Cell<usize>,
 }
 
 impl RefusalPacer {
-    fn record_admission(&self) {
-        self.spent_credit.set(self.spent_credit.get().saturating_sub(1));
+    fn add_credit(&self, credit: u32) {
+        self.spent_credit.set(self.spent_credit.get().saturating_sub(credit));
+    }
+
+    fn refill_credit(&self, now: Instant) {
+        let elapsed_ms = self.refill_time.get().map_or(u128::MAX, |time| (now - time).as_millis());
+        if elapsed_ms > 0 {
+            self.refill_time.set(Some(now));
+            self.add_credit(elapsed_ms.min(MAX_REFUSAL_CREDIT.into()) as u32);
+        }
     }
 
     /// Waits until `refusal_count` refusals may be sent.
     pub async fn pace_refusals(&self, refusal_count: usize) {
+        self.refill_credit(Instant::now());
         let spent_credit = self.spent_credit.get() + refusal_count as u32;
         if spent_credit <= MAX_REFUSAL_CREDIT {
             return self.spent_credit.set(spent_credit);
@@ -91,7 +102,28 @@ impl StreamService {
             self.metrics.shed_writes.add(1);
             return Err(Problem::new(ErrorCode::Overloaded, "more writes arrive than the cluster can store"));
         }
-        self.refusal_pacer.record_admission();
+        self.refusal_pacer.add_credit(1);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn delay_refusals_that_no_admission_or_time_pays_for() {
+        let pacer = RefusalPacer::default();
+        let is_immediate = |refusal_count| pacer.pace_refusals(refusal_count).now_or_never().is_some();
+        assert!(is_immediate(MAX_REFUSAL_CREDIT as usize) && !is_immediate(1));
+        pacer.add_credit(1);
+        assert!(is_immediate(1) && !is_immediate(1));
+
+        let start_time = Instant::now();
+        pacer.pace_refusals(1).await;
+        assert_eq!((start_time.elapsed(), pacer.delayed_count.get()), (REFUSAL_DELAY, 0));
+        assert!(is_immediate(1000) && !is_immediate(1));
     }
 }
