@@ -10,7 +10,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// The policies other than `RetryAfter` exist to test a server against retry storms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum RetryPolicy {
-    /// After 1 to 1.5 times the response's Retry-After; without that header, like backoff
+    /// After 1 to 1.5 times the response's Retry-After, with the producer's pipeline restarted from one append;
+    /// without that header, like backoff
     RetryAfter,
     /// After an exponential backoff of 5-250 ms with jitter, ignoring Retry-After
     Backoff,

@@ -11,7 +11,7 @@ mod verification;
 mod writer;
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::{BTreeMap, BinaryHeap, VecDeque};
 use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
@@ -108,6 +108,8 @@ pub struct Worker<'a> {
     writes: Slab<Write>,
     /// Ordered by deadline, because all writes have the same timeout.
     write_deadlines: VecDeque<(u64, Attempt)>,
+    /// Retries that are due but outside their stream's window, by stream index and sequence number.
+    deferred_retries: BTreeMap<(usize, u32), Attempt>,
     open_batch: OpenBatch,
     sent_batches: Slab<SentBatch>,
     readers: Slab<Reader>,
@@ -152,6 +154,7 @@ impl<'a> Worker<'a> {
             streams: Slab::new(),
             writes: Slab::new(),
             write_deadlines: VecDeque::new(),
+            deferred_retries: BTreeMap::new(),
             open_batch: OpenBatch::default(),
             sent_batches: Slab::new(),
             readers: Slab::new(),

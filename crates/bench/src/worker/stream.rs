@@ -41,6 +41,8 @@ pub struct Stream {
     /// Length of the acknowledged prefix.
     pub acknowledged_count: u32,
     pub delivered_count: u32,
+    /// How far a refusal has lowered the limit on unacknowledged appends. Each acknowledgement raises it.
+    pub window_reduction: u32,
     pub sent_length: u64,
     pub acknowledged_length: u64,
     pub last_acknowledgement_time: u64,
@@ -68,6 +70,7 @@ impl Stream {
             sent_count: next_sequence,
             acknowledged_count: next_sequence,
             delivered_count: next_sequence,
+            window_reduction: 0,
             sent_length: length,
             acknowledged_length: length,
             last_acknowledgement_time: 0,

@@ -5,6 +5,7 @@ use super::stream::{Stream, get_traffic_report};
 use super::{Attempt, RequestKind, Timer, Worker};
 use crate::content::{mix_seed, write_record_header};
 use crate::http::{Event, ReceiveMode, Request, RequestHandle, ResponseHead};
+use crate::retry::RetryPolicy;
 use crate::stream_key::{StreamKind, write_hexadecimal};
 
 /// Longer chains of redirects are retried with backoff.
@@ -60,12 +61,27 @@ impl Worker<'_> {
         self.send_queued_appends(stream_index);
     }
 
+    /// Returns the first sequence number that the stream may not send yet.
+    fn get_window_end(&self, stream_index: usize) -> u32 {
+        let stream = &self.streams[stream_index];
+        let reduction = if stream.is_failed { 0 } else { stream.window_reduction };
+        stream.acknowledged_count.saturating_add(self.run.workload.get_max_in_flight() - reduction)
+    }
+
+    fn send_deferred_retries(&mut self, stream_index: usize) {
+        let keys = (stream_index, 0)..(stream_index, self.get_window_end(stream_index));
+        while let Some((&key, &attempt)) = self.deferred_retries.range(keys.clone()).next() {
+            self.deferred_retries.remove(&key);
+            self.resend_write(attempt);
+        }
+    }
+
     fn send_queued_appends(&mut self, stream_index: usize) {
+        let window_end = self.get_window_end(stream_index);
         loop {
             let stream = &mut self.streams[stream_index];
             let sequence = stream.sent_count;
-            let is_window_open = sequence - stream.acknowledged_count < self.run.workload.get_max_in_flight();
-            let can_send = is_window_open && stream.is_created && !stream.is_failed;
+            let can_send = sequence < window_end && stream.is_created && !stream.is_failed;
             let Some(append) = stream.get_append(sequence).filter(|_| can_send) else { return };
             stream.sent_length = append.end_position;
             stream.sent_count += 1;
@@ -182,6 +198,9 @@ impl Worker<'_> {
         let Write { stream_index, operation, .. } = self.writes[write_index];
         self.count_error(operation.get_name(), format_args!("http_{}", head.status));
         let stream = &mut self.streams[stream_index];
+        if head.retry_after_seconds.is_some() && self.run.client.retry_policy == RetryPolicy::RetryAfter {
+            stream.window_reduction = self.run.workload.get_max_in_flight() - 1;
+        }
         // A pipelined append may overtake its predecessor.
         let is_reordered =
             head.is_sequence_gap && self.run.workload.get_max_in_flight() > 1 && !stream.is_failed;
@@ -198,6 +217,7 @@ impl Worker<'_> {
             ));
         }
         self.writes.remove(write_index);
+        self.send_deferred_retries(stream_index);
     }
 
     fn schedule_write_retry(&mut self, write_index: usize, retry_after_seconds: Option<u16>) {
@@ -210,7 +230,17 @@ impl Worker<'_> {
     }
 
     pub(super) fn resend_write(&mut self, attempt: Attempt) {
-        let Some(failed_index) = self.find_write(attempt).map(|write| write.endpoint_index) else { return };
+        let Some(&Write { stream_index, operation, endpoint_index: failed_index, .. }) =
+            self.find_write(attempt)
+        else {
+            return;
+        };
+        if let Operation::Append { sequence } = operation
+            && sequence >= self.get_window_end(stream_index)
+        {
+            self.deferred_retries.insert((stream_index, sequence), attempt);
+            return;
+        }
         self.writes[attempt.index as usize].endpoint_index = self.choose_endpoint(None, Some(failed_index));
         self.send_write(attempt.index as usize);
     }
@@ -242,6 +272,7 @@ impl Worker<'_> {
                 self.complete_append(stream_index, sequence);
             }
         }
+        self.send_deferred_retries(stream_index);
         self.send_queued_appends(stream_index);
         self.release_stream(stream_index);
     }
@@ -260,6 +291,7 @@ impl Worker<'_> {
         self.record_write_pause(stream_index);
         let stream = &mut self.streams[stream_index];
         stream.acknowledge_append(sequence);
+        stream.window_reduction = stream.window_reduction.saturating_sub(1);
         stream.last_acknowledgement_time = self.now;
         let append = stream.get_append(sequence).expect("append is retained until it is released");
         let latency = self.now - append.scheduled_time;

@@ -152,7 +152,9 @@ fn append_body(
         return response;
     }
     if error_selector == 3 {
-        return build_response(503, 0, b"unavailable".to_vec());
+        let mut response = build_response(503, 0, b"unavailable".to_vec());
+        response.headers_mut().insert("retry-after", 0.into());
+        return response;
     }
     let is_new = sequence == receipts.len();
     if is_new {
