@@ -75,7 +75,7 @@ impl Requests {
                 true => BUSY_GROUP_DELAY,
                 false => get_tolerated_delay(name, self.wall_time),
             };
-            window.get_queue_delay(class, self.now) > tolerated_delay
+            window.estimate_queue_delay(class, self.now) > tolerated_delay
         });
         exceeds_delay || (is_memory_low && is_busy_group)
     }

@@ -34,12 +34,40 @@ pub enum ClientClass {
 }
 
 #[derive(Default)]
+struct WriteQueue {
+    /// Each write with the time at which it was queued.
+    writes: VecDeque<(WaitingRequest, Millis)>,
+    /// Writes that have left since the last update of `drain_rate`.
+    popped_count: u64,
+    /// A moving average, in writes per second.
+    drain_rate: u64,
+}
+
+impl WriteQueue {
+    fn get_head_age(&self, now: Millis) -> Millis {
+        self.writes.front().map_or(0, |(_, time)| now - time)
+    }
+
+    fn update_drain_rate(&mut self, elapsed_time: Millis) {
+        let rate = std::mem::take(&mut self.popped_count) * 1000 / elapsed_time.max(1);
+        self.drain_rate = (3 * self.drain_rate + rate) / 4;
+    }
+
+    /// Predicts a new write's wait. The head's age alone lags behind refusals, which makes shedding
+    /// oscillate. It only bounds the prediction, because a queue with few writes has a low rate.
+    fn estimate_delay(&self, now: Millis) -> Millis {
+        let predicted_delay = (self.writes.len() as u64 * 1000).checked_div(self.drain_rate);
+        predicted_delay.unwrap_or(Millis::MAX).min(2 * self.get_head_age(now))
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Window {
     used_unit_count: usize,
     /// A lower size, after the node has refused a write. Each handled write adds its units to it.
     reduced_size: Option<usize>,
-    /// Indexed by [`ClientClass`]. Each write has the time at which it was queued.
-    queues: [VecDeque<(WaitingRequest, Millis)>; 2],
+    /// Indexed by [`ClientClass`].
+    queues: [WriteQueue; 2],
     next_queue_index: usize,
     pub standing_queue: StandingQueue,
 }
@@ -50,17 +78,19 @@ impl Window {
     }
 
     fn has_queued_writes(&self) -> bool {
-        self.queues.iter().any(|queue| !queue.is_empty())
+        self.queues.iter().any(|queue| !queue.writes.is_empty())
     }
 
     fn pop_queued_write(&mut self) -> Option<WaitingRequest> {
-        let index = self.next_queue_index ^ usize::from(self.queues[self.next_queue_index].is_empty());
+        let index = self.next_queue_index ^ usize::from(self.queues[self.next_queue_index].writes.is_empty());
         self.next_queue_index = index ^ 1;
-        self.queues[index].pop_front().map(|(write, _)| write)
+        let (write, _) = self.queues[index].writes.pop_front()?;
+        self.queues[index].popped_count += 1;
+        Some(write)
     }
 
-    pub fn get_queue_delay(&self, class: ClientClass, now: Millis) -> Millis {
-        self.queues[class as usize].front().map_or(0, |(_, time)| now - time)
+    pub fn estimate_queue_delay(&self, class: ClientClass, now: Millis) -> Millis {
+        self.queues[class as usize].estimate_delay(now)
     }
 }
 
@@ -104,8 +134,8 @@ impl Windows {
         self.by_node.retain(|_, window| {
             window.reduced_size = window.reduced_size.map(|size| size.max(RESTART_UNIT_COUNT));
             self.has_sendable_writes |= window.has_queued_writes();
-            let [quiet_delay, busy_delay] =
-                [ClientClass::Quiet, ClientClass::Busy].map(|class| window.get_queue_delay(class, now));
+            window.queues.iter_mut().for_each(|queue| queue.update_drain_rate(elapsed_time));
+            let [quiet_delay, busy_delay] = window.queues.each_ref().map(|queue| queue.get_head_age(now));
             let is_active = window.standing_queue.advance_time(quiet_delay.max(busy_delay), elapsed_time);
             is_active || window.used_unit_count > 0 || window.has_queued_writes()
         });
@@ -120,7 +150,7 @@ impl Requests {
         let entry = &mut self.entries[slot];
         if !window.has_room(size) || window.has_queued_writes() {
             let write = WaitingRequest { slot, sequence: entry.sequence };
-            return window.queues[entry.client_class as usize].push_back((write, self.now));
+            return window.queues[entry.client_class as usize].writes.push_back((write, self.now));
         }
         entry.window_unit_count = count_units(entry.reserved_bytes);
         window.used_unit_count += usize::from(entry.window_unit_count);

@@ -145,6 +145,10 @@ fn shed_whole_streams_in_turn_and_keep_leader_busy() {
     (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
     let ticks: Vec<_> = (0..820).map(|_| overload.run_tick(list_names(200))).collect();
     assert!((WINDOW_SIZE..WINDOW_SIZE + 2000).contains(&overload.writes.len()));
+    for tick in &ticks {
+        let admitted_count = tick.iter().filter(|is_admitted| **is_admitted).count();
+        assert!((50..150).contains(&admitted_count), "shedding oscillates: {admitted_count} of 200 writes");
+    }
     let mut change_count = 0;
     for index in 0..200 {
         let admitted_count = ticks.iter().filter(|tick| tick[index]).count();
