@@ -12,7 +12,7 @@ use anyhow::Context;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub const HISTORY_VERSION: u32 = 1;
+pub const HISTORY_VERSION: u32 = 2;
 /// The number of a fork is that of its source plus this.
 pub const FORK_NUMBER_BASE: u64 = 1_000_000_000;
 
@@ -72,6 +72,7 @@ impl Operation {
 pub enum Request {
     Create {
         ttl_seconds: Option<u64>,
+        writer_timeout_seconds: Option<u64>,
     },
     Append {
         payload: Option<Payload>,
@@ -80,6 +81,10 @@ pub enum Request {
     },
     Delete,
     Head,
+    /// Discards the bytes before `offset`.
+    Trim {
+        offset: Offset,
+    },
     /// Creates this stream from the bytes of its source before `offset`.
     Fork {
         offset: Offset,
@@ -95,6 +100,11 @@ pub enum Request {
 pub struct Payload {
     pub id: u32,
     pub length: u64,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_json: bool,
+    /// The `Stream-Seq` of every request that carries these bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stream_sequence: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -168,6 +178,10 @@ pub struct Response {
     pub syntax_error: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub next_offset: Option<Offset>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub start_offset: Option<Offset>,
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub close_reason: String,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_up_to_date: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -181,6 +195,11 @@ pub struct Response {
 }
 
 impl Response {
+    /// Returns the offset after the response's last byte, from its header or its last control event.
+    pub fn get_end_offset(&self) -> Option<Offset> {
+        self.next_offset.or(self.events.last().map(|event| event.next_offset))
+    }
+
     pub fn is_success(&self) -> bool {
         (200..300).contains(&self.status)
     }

@@ -2,9 +2,10 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::model::{Incarnation, StreamModel};
+use super::model::{Content, Incarnation, StreamModel};
 use super::report::{Promise, Report};
 use crate::history::{Operation, ReadMode, Request};
+use crate::payload::MESSAGE_END;
 
 /// Every acknowledged append is in the content, at its acknowledged offset.
 pub fn check_durability(incarnation: &Incarnation, report: &mut Report) {
@@ -46,17 +47,11 @@ pub fn check_refusals(model: &StreamModel, incarnation: &Incarnation, report: &m
 }
 
 /// Every response holds exactly the content's bytes from its cursor to its next offset.
-pub fn check_returned_bytes(
-    model: &StreamModel,
-    number: u64,
-    incarnation: &Incarnation,
-    report: &mut Report,
-) {
-    let content = model.build_content(incarnation);
+pub fn check_returned_bytes(model: &StreamModel, number: u64, content: &Content, report: &mut Report) {
+    let incarnation = &model.incarnations[&number];
     for operation in model.operations {
         let Operation { request: Request::Read { cursor, mode }, response, .. } = operation else { continue };
-        let next_offset = response.next_offset.or(response.events.last().map(|event| event.next_offset));
-        let (Some(body), Some(next_offset)) = (&response.body, next_offset) else { continue };
+        let (Some(body), Some(next_offset)) = (&response.body, response.get_end_offset()) else { continue };
         if next_offset.incarnation != number {
             continue;
         }
@@ -80,6 +75,31 @@ pub fn check_returned_bytes(
                 )
             });
         }
+    }
+}
+
+/// A read of a JSON stream is refused if, and only if, it starts inside a message.
+pub fn check_message_boundaries(model: &StreamModel, number: u64, content: &Content, report: &mut Report) {
+    let is_json = model.writes.values().any(|write| write.payload.is_json);
+    let may_be_recreated = model.list_removal_attempts().next().is_some();
+    for operation @ Operation { request, response, .. } in model.operations {
+        let Request::Read { cursor, .. } = request else { continue };
+        let is_refused = response.code == "offset_inside_message";
+        let read_incarnation = match response.get_end_offset() {
+            Some(offset) if is_json => Some(offset.incarnation),
+            _ if is_refused => cursor.get_incarnation().or((!may_be_recreated).then_some(number)),
+            _ => None,
+        };
+        let Some(position) = cursor.get_position().filter(|_| read_incarnation == Some(number)) else {
+            continue;
+        };
+        let Some(previous_byte) = content.get_bytes(position.saturating_sub(1)..position) else { continue };
+        let is_boundary = MESSAGE_END.as_bytes().ends_with(previous_byte);
+        let is_text = !is_json && !model.writes.is_empty();
+        report.check(Promise::MessageBoundaries, is_refused != (is_boundary || is_text), || {
+            let relation = if is_refused { "is not" } else { "is" };
+            (format!("position {position} {relation} inside a message"), vec![operation])
+        });
     }
 }
 

@@ -1,6 +1,7 @@
 //! Relates a fork to its source. The other checks then treat it as a stream that starts with inherited bytes.
 
-use super::model::StreamModel;
+use super::closure::find_first_close;
+use super::model::{StreamModel, list_observations};
 use super::report::{Promise, Report};
 use crate::history::{Cursor, Offset, Operation, Request};
 
@@ -15,11 +16,7 @@ pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], repor
             source.list_removal_attempts().any(|attempt| attempt.start_us <= operation.end_us);
         let may_be_closed = operation.response.status == 409
             && operation.response.code == "configuration_mismatch"
-            && operations.iter().any(|other| {
-                matches!(other.request, Request::Append { closes: true, .. })
-                    && other.start_us <= operation.end_us
-                    && !other.response.is_refusal()
-            });
+            && may_be_closed_at(operations, operation.end_us);
         report.check(Promise::Forks, !is_refused || may_be_deleted || may_be_closed, || {
             ("the fork of an existing stream was refused".into(), vec![operation])
         });
@@ -30,6 +27,13 @@ pub fn check_fork_creation(source: &StreamModel, operations: &[Operation], repor
         });
     }
     inherited_bytes.unwrap_or_default()
+}
+
+/// A close with an unknown outcome has had no effect by `time_us` if a later request finds the fork open.
+fn may_be_closed_at(operations: &[Operation], time_us: u64) -> bool {
+    let later_operations = operations.iter().filter(|operation| operation.start_us > time_us);
+    find_first_close(operations).is_some_and(|close| close.start_us <= time_us)
+        && !later_operations.flat_map(list_observations).any(|item| item.is_tail && !item.is_closed)
 }
 
 /// Inherited positions have the tokens of the source. Gives them the fork's first incarnation instead.

@@ -4,6 +4,7 @@
 //! order of its writes. Linearizability then needs no search: each response is compared with that content,
 //! and with the responses that ended before its request started.
 
+mod closure;
 mod content;
 mod forks;
 mod model;
@@ -11,8 +12,10 @@ mod order;
 mod producers;
 mod report;
 mod responses;
+mod sequences;
 #[cfg(test)]
 mod tests;
+mod trims;
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
@@ -102,6 +105,7 @@ fn check_family(
     report: &mut Report,
 ) {
     operations.sort_by_key(|operation| operation.start_us);
+    trims::resolve_start_cursors(&mut operations);
     let source = StreamModel::new(facts.run_id, stream, &operations, Vec::new());
     check_stream(facts, &source, report);
     let Some(mut operations) = fork_operations else { return };
@@ -126,12 +130,16 @@ fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
         content::check_durability(incarnation, report);
         content::check_dense_offsets(model, incarnation, report);
         content::check_refusals(model, incarnation, report);
-        content::check_returned_bytes(model, number, incarnation, report);
+        let content = model.build_content(incarnation);
+        content::check_returned_bytes(model, number, &content, report);
+        content::check_message_boundaries(model, number, &content, report);
         producers::check_retries(incarnation, report);
         producers::check_producer_order(model, incarnation, report);
         order::check_read_after_acknowledgement(incarnation, report);
         order::check_append_order(model, incarnation, report);
-        order::check_closure(model, incarnation, report);
+        closure::check_closure(model, incarnation, report);
+        sequences::check_stream_sequences(model, incarnation, report);
+        trims::check_trims(model, number, report);
         responses::measure_tail_delay(incarnation, report);
     }
     producers::check_single_copies(model, report);

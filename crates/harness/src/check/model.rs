@@ -191,7 +191,7 @@ fn is_duplicate(operation: &Operation) -> bool {
     matches!(operation.request, Request::Append { producer: Some(_), .. }) && operation.response.status == 204
 }
 
-fn list_observations(operation: &Operation) -> Vec<Observation<'_>> {
+pub fn list_observations(operation: &Operation) -> Vec<Observation<'_>> {
     let response = &operation.response;
     let is_tail = match operation.request {
         Request::Read { .. } => response.is_up_to_date || response.is_closed,

@@ -51,28 +51,11 @@ pub fn check_append_order(model: &StreamModel, incarnation: &Incarnation, report
     }
 }
 
-/// A stream is closed only on request, and then no response shows a later byte.
-pub fn check_closure(model: &StreamModel, incarnation: &Incarnation, report: &mut Report) {
-    let first_request = model.operations.iter().find(|operation| {
-        matches!(operation.request, Request::Append { closes: true, .. }) && !operation.response.is_refusal()
-    });
-    let Some(last) = incarnation.observations.iter().max_by_key(|item| item.offset.position) else { return };
-    for closure in incarnation.observations.iter().filter(|observation| observation.is_closed) {
-        let is_requested = first_request.is_some_and(|request| request.start_us <= closure.time_us);
-        report.check(Promise::Closure, is_requested, || {
-            ("no request closed it".into(), vec![closure.operation])
-        });
-        report.check(Promise::Closure, closure.offset == last.offset, || {
-            ("a byte follows the closure".into(), vec![closure.operation, last.operation])
-        });
-    }
-}
-
 impl<'a> StreamModel<'a> {
     /// Returns the requests that may remove an incarnation: deletions, and creations with a TTL.
     pub fn list_removal_attempts(&self) -> impl Iterator<Item = &'a Operation> + use<'a> {
         self.operations.iter().filter(|operation| {
-            matches!(operation.request, Request::Delete | Request::Create { ttl_seconds: Some(_) })
+            matches!(operation.request, Request::Delete | Request::Create { ttl_seconds: Some(_), .. })
                 && !operation.response.is_refusal()
         })
     }
@@ -90,7 +73,9 @@ pub fn check_lifetime(model: &StreamModel, report: &mut Report) {
             (Request::Fork { .. }, _) => None,
             _ if operation.is_stream_absent() => seen.get_value_before(operation.start_us),
             (Request::Delete, 204) => seen.get_value_before(operation.start_us),
+            _ if operation.response.code == "offset_trimmed" => None,
             (Request::Read { cursor, .. }, 410) => cursor.get_incarnation(),
+            (Request::Trim { offset }, 400 | 410) => Some(offset.incarnation),
             _ => None,
         };
         endings.extend(number.map(|number| (operation, number)));
@@ -128,7 +113,7 @@ fn check_creation_causes(model: &StreamModel, report: &mut Report) {
 fn check_ending_causes(model: &StreamModel, endings: &[(&Operation, u64)], report: &mut Report) {
     let attempts: Vec<_> = model.list_removal_attempts().collect();
     let ttl_us = attempts.iter().find_map(|attempt| match attempt.request {
-        Request::Create { ttl_seconds } => Some(ttl_seconds? * 1_000_000),
+        Request::Create { ttl_seconds, .. } => Some(ttl_seconds? * 1_000_000),
         _ => None,
     });
     let cause_times: Vec<u64> = match ttl_us {
@@ -160,7 +145,7 @@ fn find_last_renewal(incarnation: &Incarnation) -> Option<u64> {
     let renewals = operations.filter(|operation| match operation.request {
         Request::Create { .. } => operation.response.status == 201,
         Request::Append { .. } | Request::Read { .. } => operation.response.is_success(),
-        Request::Head | Request::Delete | Request::Fork { .. } => false,
+        Request::Head | Request::Delete | Request::Fork { .. } | Request::Trim { .. } => false,
     });
     renewals.map(|operation| operation.start_us).max()
 }

@@ -6,12 +6,13 @@ use super::model::{Incarnation, StreamModel, Watermark};
 use super::report::{Promise, Report};
 use crate::history::{Operation, ProducerTuple, Request};
 
-/// No payload is stored twice. Only a producer's retry can store it again in a later incarnation.
+/// No payload is stored twice. Only a client's retry can store it again in a later incarnation.
 pub fn check_single_copies(model: &StreamModel, report: &mut Report) {
     let mut positions = HashMap::new();
     for (&number, incarnation) in &model.incarnations {
         for (start, write) in model.list_stored_writes(incarnation) {
-            let earlier_start = positions.insert((write.payload.id, write.producer.map(|_| number)), start);
+            let is_retried = write.producer.is_some() || write.payload.stream_sequence.is_some();
+            let earlier_start = positions.insert((write.payload.id, is_retried.then_some(number)), start);
             report.check(Promise::ExactlyOnce, earlier_start.is_none(), || {
                 (format!("the payload is at positions {earlier_start:?} and {start}"), write.attempts.clone())
             });

@@ -34,6 +34,17 @@ pub fn check_response(operation: &Operation, report: &mut Report) {
         | (Request::Append { producer: Some(_), .. }, 409, "producer_seq_gap")
         | (Request::Append { producer: Some(_), .. } | Request::Read { .. }, 500, "storage_corrupt")
         | (Request::Read { .. }, 400, "offset_beyond_tail") => true,
+        (Request::Trim { .. }, 204, _) => response.next_offset.is_some() && response.start_offset.is_some(),
+        (Request::Read { .. }, 410, "offset_trimmed") => response.start_offset.is_some(),
+        (Request::Read { cursor, .. }, 400, "offset_inside_message") => cursor.get_position() > Some(0),
+        (Request::Append { payload: Some(payload), .. }, 409, "stream_seq_regression") => {
+            payload.stream_sequence.is_some()
+        }
+        (Request::Trim { .. }, 400, "offset_beyond_tail")
+        | (Request::Trim { .. }, 404, "stream_not_found")
+        | (Request::Trim { .. }, 410, "stream_recreated")
+        | (Request::Trim { .. }, 500, "storage_corrupt")
+        | (Request::Trim { .. }, 504, "outcome_unknown") => true,
         (Request::Read { cursor, .. }, 410, "stream_recreated") => cursor.get_incarnation().is_some(),
         // A paused node can find that an upload has been idle for too long.
         (Request::Append { .. }, 408, "body_timeout") => true,
@@ -42,6 +53,9 @@ pub fn check_response(operation: &Operation, report: &mut Report) {
     report.check(Promise::DocumentedResponses, is_documented && response.syntax_error.is_none(), || {
         ("the response is malformed or not documented for this request".into(), vec![operation])
     });
+    if matches!(request, Request::Append { payload: Some(payload), .. } if payload.is_json) {
+        report.count_event("appends of JSON messages");
+    }
     if response.is_batch_item {
         report.count_event("appends in batches");
     }

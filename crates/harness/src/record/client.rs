@@ -8,6 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -15,27 +16,42 @@ use tokio::time::{sleep, timeout};
 use super::http::{self, REQUEST_TIMEOUT};
 use super::{Recorder, sse};
 use crate::history::{Entry, Offset, Operation, Payload, ReadMode, Request, Response};
-use crate::payload::HEADER_BYTES;
+use crate::payload::{HEADER_BYTES, MESSAGE_END};
 
 /// How long a client waits before it also tries another node. The first attempt stays open.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
+const MAX_BOUNDARY_COUNT: usize = 16;
+
+/// How a stream's bytes are sent and recorded.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StreamFormat {
+    Text,
+    /// The stream may vanish before its read-back, so every read must describe its content.
+    TransientText,
+    Json,
+}
 
 pub struct StreamClient {
     pub recorder: Arc<Recorder>,
     pub stream: u64,
-    /// Set for a stream that may vanish before its read-back, so that every read must describe its content.
-    is_transient: bool,
+    pub format: StreamFormat,
     next_payload_id: AtomicU32,
     greatest_offset: Mutex<Option<Offset>>,
+    /// A sample of the responses' offsets. In a JSON stream, each is the start of a message or the tail.
+    boundaries: Mutex<Vec<Offset>>,
     rng: Mutex<StdRng>,
 }
 
 impl StreamClient {
-    pub fn new(recorder: Arc<Recorder>, stream: u64, is_transient: bool) -> Arc<Self> {
+    pub fn new(recorder: Arc<Recorder>, stream: u64, format: StreamFormat) -> Arc<Self> {
         let rng = Mutex::new(StdRng::seed_from_u64(recorder.options.seed.rotate_left(32) ^ stream));
-        let (next_payload_id, greatest_offset) = Default::default();
-        Arc::new(Self { recorder, stream, is_transient, next_payload_id, greatest_offset, rng })
+        let (next_payload_id, greatest_offset, boundaries) = Default::default();
+        Arc::new(Self { recorder, stream, format, next_payload_id, greatest_offset, boundaries, rng })
+    }
+
+    pub fn is_json(&self) -> bool {
+        self.format == StreamFormat::Json
     }
 
     pub fn lock_rng(&self) -> MutexGuard<'_, StdRng> {
@@ -61,6 +77,28 @@ impl StreamClient {
         *self.greatest_offset.lock()
     }
 
+    /// Returns an offset that is known to exist, and at which a read, fork or trim may start.
+    pub fn draw_boundary(&self) -> Option<Offset> {
+        if self.is_json() {
+            let boundaries = self.boundaries.lock().clone();
+            return boundaries.choose(&mut *self.lock_rng()).copied();
+        }
+        let tail = self.get_greatest_offset()?;
+        Some(Offset { position: self.draw_number(0..=tail.position), ..tail })
+    }
+
+    fn record_offset(&self, offset: Offset) {
+        let mut greatest_offset = self.greatest_offset.lock();
+        *greatest_offset = Some(offset).max(*greatest_offset);
+        drop(greatest_offset);
+        let index = self.draw_number(0..=MAX_BOUNDARY_COUNT as u64 - 1) as usize;
+        let mut boundaries = self.boundaries.lock();
+        match boundaries.get_mut(index) {
+            Some(boundary) => *boundary = offset,
+            None => boundaries.push(offset),
+        }
+    }
+
     /// Most payloads are small; a few span several compressed blocks.
     pub fn create_payload(&self) -> Payload {
         let max_length = match self.draw_number(0..=999) {
@@ -69,7 +107,9 @@ impl StreamClient {
             _ => 400,
         };
         let id = self.next_payload_id.fetch_add(1, Ordering::Relaxed);
-        Payload { id, length: self.draw_number(HEADER_BYTES..=max_length) }
+        let is_json = self.is_json();
+        let min_length = HEADER_BYTES + if is_json { MESSAGE_END.len() as u64 } else { 0 };
+        Payload { id, length: self.draw_number(min_length..=max_length), is_json, stream_sequence: None }
     }
 
     /// Starts one attempt. It runs to its end and is recorded even if the handle is dropped.
@@ -129,10 +169,9 @@ impl StreamClient {
         let result = self.exchange_messages(node, request).await;
         let end_us = history.get_time_us();
         let response = result.unwrap_or_else(|error| http::describe_failure(&error));
-        let offset = response.next_offset.or(response.events.last().map(|event| event.next_offset));
-        let mut greatest_offset = self.greatest_offset.lock();
-        *greatest_offset = offset.max(*greatest_offset);
-        drop(greatest_offset);
+        if let Some(offset) = response.get_end_offset() {
+            self.record_offset(offset);
+        }
         self.recorder.count_response(request, &response);
         let operation =
             Operation { stream: self.stream, node, start_us, end_us, request, response: response.clone() };
@@ -143,7 +182,7 @@ impl StreamClient {
     async fn exchange_messages(&self, node: usize, request: Request) -> anyhow::Result<Response> {
         let Recorder { history, clients, endpoints, batchers, run_id, .. } = &*self.recorder;
         let (client, endpoint) = (&clients[usize::from(self.draw_bool(0.5))], endpoints[node].as_str());
-        let mut http_request = http::build_request(endpoint, *run_id, self.stream, request);
+        let mut http_request = http::build_request(endpoint, *run_id, self.stream, self.is_json(), request);
         if matches!(request, Request::Append { .. }) && self.draw_bool(0.25) {
             let name = http::get_stream_name(*run_id, self.stream);
             match batchers[node].send_append((client, endpoint), &name, http_request).await {
@@ -152,11 +191,19 @@ impl StreamClient {
             }
         }
         let response = timeout(REQUEST_TIMEOUT, client.request(http_request)).await??;
+        let is_transient = self.format == StreamFormat::TransientText;
         let lists_headers = match request {
             Request::Read { mode: ReadMode::Sse { max_event_count, .. }, .. } if response.status() == 200 => {
-                return Ok(sse::read_events(response, max_event_count, self.is_transient, history).await);
+                return Ok(sse::read_events(
+                    response,
+                    max_event_count,
+                    self.is_json(),
+                    is_transient,
+                    history,
+                )
+                .await);
             }
-            Request::Read { mode, .. } => Some(mode == ReadMode::ReadBack || self.is_transient),
+            Request::Read { mode, .. } => Some(mode == ReadMode::ReadBack || is_transient),
             _ => None,
         };
         timeout(REQUEST_TIMEOUT, http::read_response(response, lists_headers)).await?

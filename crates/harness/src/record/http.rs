@@ -13,7 +13,7 @@ use hyper_util::rt::{TokioExecutor, TokioTimer};
 use serde_json::Value;
 
 use crate::history::{Cursor, FORK_NUMBER_BASE, Offset, ReadMode, Request, Response};
-use crate::payload::{build_payload_bytes, summarize_body};
+use crate::payload::{build_payload_bytes, decode_messages, encode_messages, summarize_body};
 
 /// Above the checker's limit, so that a late answer is seen as late.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
@@ -37,24 +37,42 @@ pub fn get_stream_name(run_id: u64, stream: u64) -> String {
     format!("harness/{run_id:x}/{stream}")
 }
 
-pub fn build_request(endpoint: &str, run_id: u64, stream: u64, request: Request) -> HttpRequest {
-    let mut url = format!("{endpoint}/v1/stream/{}", get_stream_name(run_id, stream));
+pub fn build_request(
+    endpoint: &str,
+    run_id: u64,
+    stream: u64,
+    is_json: bool,
+    request: Request,
+) -> HttpRequest {
+    let name = get_stream_name(run_id, stream);
+    let mut url = format!("{endpoint}/v1/stream/{name}");
+    let content_type = if is_json { "application/json" } else { "text/plain" };
     let (mut headers, mut body) = (Vec::new(), Vec::new());
     let method = match request {
-        Request::Create { ttl_seconds } => {
-            headers.push(("content-type", "text/plain".to_owned()));
+        Request::Create { ttl_seconds, writer_timeout_seconds } => {
+            headers.push(("content-type", content_type.to_owned()));
             headers.extend(ttl_seconds.map(|seconds| ("stream-ttl", seconds.to_string())));
+            headers
+                .extend(writer_timeout_seconds.map(|seconds| ("stream-writer-timeout", seconds.to_string())));
             Method::PUT
         }
         Request::Append { payload, producer, closes } => {
-            headers.push(("content-type", "text/plain".to_owned()));
+            headers.push(("content-type", content_type.to_owned()));
             headers.extend(closes.then(|| ("stream-closed", "true".to_owned())));
             if let Some(producer) = producer {
                 headers.push(("producer-id", format!("producer-{}", producer.id)));
                 headers.push(("producer-epoch", producer.epoch.to_string()));
                 headers.push(("producer-seq", producer.sequence.to_string()));
             }
-            body = payload.map_or(body, |payload| build_payload_bytes(run_id, stream, payload));
+            if let Some(payload) = payload {
+                headers.extend(payload.stream_sequence.map(|number| ("stream-seq", format!("{number:020}"))));
+                let bytes = build_payload_bytes(run_id, stream, payload);
+                body = if is_json { encode_messages(&bytes) } else { bytes };
+            }
+            Method::POST
+        }
+        Request::Trim { offset } => {
+            url = format!("{endpoint}/v1/trim/{name}?offset={}", format_offset(offset));
             Method::POST
         }
         Request::Fork { offset } => {
@@ -116,11 +134,15 @@ pub fn parse_head<'a>(status: u16, get_value: impl Fn(&str) -> Option<&'a str>, 
         code: problem["code"].as_str().unwrap_or_default().into(),
         is_up_to_date: get_value("stream-up-to-date") == Some("true"),
         is_closed: get_value("stream-closed") == Some("true"),
+        close_reason: get_value("stream-close-reason").unwrap_or_default().into(),
         ..Response::default()
     };
-    match get_value("stream-next-offset").map(parse_offset).transpose() {
-        Ok(offset) => response.next_offset = offset,
-        Err(error) => response.syntax_error = Some(error.to_string()),
+    let parse_header = |name| get_value(name).map(parse_offset).transpose();
+    match (parse_header("stream-next-offset"), parse_header("stream-start-offset")) {
+        (Ok(next_offset), Ok(start_offset)) => {
+            (response.next_offset, response.start_offset) = (next_offset, start_offset)
+        }
+        (Err(error), _) | (_, Err(error)) => response.syntax_error = Some(error.to_string()),
     }
     if status == 503 && get_value("retry-after").is_none() {
         response.syntax_error = Some("503 without Retry-After".into());
@@ -136,12 +158,15 @@ pub async fn read_response(
     let (parts, body) = response.into_parts();
     let (bytes, is_success) = (body.collect().await?.to_bytes(), parts.status.is_success());
     let problem = if is_success { Value::Null } else { serde_json::from_slice(&bytes).unwrap_or_default() };
-    let body =
-        lists_headers.filter(|_| is_success).map(|lists_headers| summarize_body(&bytes, lists_headers));
-    Ok(Response {
-        body,
-        ..parse_head(parts.status.as_u16(), |name| get_header(&parts.headers, name), &problem)
-    })
+    let mut response = parse_head(parts.status.as_u16(), |name| get_header(&parts.headers, name), &problem);
+    let Some(lists_headers) = lists_headers.filter(|_| is_success) else { return Ok(response) };
+    let is_array =
+        parts.status == 200 && get_header(&parts.headers, "content-type") == Some("application/json");
+    match if is_array { decode_messages(&bytes) } else { Ok(bytes.into()) } {
+        Ok(bytes) => response.body = Some(summarize_body(&bytes, lists_headers)),
+        Err(error) => response.syntax_error = Some(format!("the body is not an array of strings: {error}")),
+    }
+    Ok(response)
 }
 
 /// Describes an attempt that got no complete response. No fault explains a breach of HTTP itself.

@@ -8,13 +8,36 @@ use rand::seq::IndexedRandom;
 use tokio::time::sleep;
 
 use super::Recorder;
-use super::client::StreamClient;
+use super::client::{StreamClient, StreamFormat};
 use super::readers::{draw_probe, read_back_stream, run_probes, run_tail};
-use super::writers::{close_stream, run_plain_writer, run_producer};
-use crate::history::{FORK_NUMBER_BASE, Offset, Request};
+use super::writers::{close_stream, run_plain_writer, run_producer, run_sequenced_writer, run_trimmer};
+use crate::history::{FORK_NUMBER_BASE, Request};
 
-const CREATE_REQUEST: Request = Request::Create { ttl_seconds: None };
+const CREATE_REQUEST: Request = Request::Create { ttl_seconds: None, writer_timeout_seconds: None };
 const KEPT_REQUEST_COUNT: usize = 3;
+
+/// What happens to a stream. Every kind but the first three is a log: see [`run_log`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StreamKind {
+    Recreated,
+    Expiring,
+    Abandoned,
+    Plain,
+    ManyProducers,
+    Long,
+    Forked,
+    Trimmed,
+    Sequenced,
+}
+
+/// Returns the kind of each stream that is active at one time: `busy_count` of them, and a mostly idle one
+/// with a writer timeout for every eight.
+pub fn list_stream_kinds(busy_count: usize) -> impl Iterator<Item = StreamKind> {
+    use StreamKind::*;
+    let busy_kinds = [Plain, Recreated, Expiring, ManyProducers, Long, Forked, Trimmed, Sequenced];
+    let idle_count = busy_count / busy_kinds.len();
+    busy_kinds.into_iter().cycle().take(busy_count).chain(std::iter::repeat_n(Abandoned, idle_count))
+}
 
 /// What the recorder keeps of a stream for later audits and the final read-back.
 #[derive(Clone)]
@@ -31,14 +54,27 @@ impl FinishedStream {
     }
 }
 
-/// Runs the lifecycle that belongs to `slot_index`, so that every kind is active at all times.
-pub async fn run_lifecycle(recorder: &Arc<Recorder>, slot_index: usize, stream: u64) -> Vec<FinishedStream> {
-    let kind_index = slot_index % 8;
-    let client = StreamClient::new(recorder.clone(), stream, matches!(kind_index, 1 | 2));
+pub async fn run_lifecycle(recorder: &Arc<Recorder>, kind: StreamKind, stream: u64) -> Vec<FinishedStream> {
+    let format = match kind {
+        StreamKind::Recreated | StreamKind::Expiring => StreamFormat::TransientText,
+        _ if stream.is_multiple_of(3) => StreamFormat::Json,
+        _ => StreamFormat::Text,
+    };
+    let client = StreamClient::new(recorder.clone(), stream, format);
     let (mut acknowledged_requests, mut fork) = (Vec::new(), None);
     let run_new_log = async |producer_count, append_counts| {
         client.send_with_retries(CREATE_REQUEST).await;
-        let requests = run_log(&client, producer_count, client.draw_number(append_counts)).await;
+        let append_count = client.draw_number(append_counts);
+        let run_other_clients = async {
+            match kind {
+                StreamKind::Trimmed => run_trimmer(&client).await,
+                StreamKind::Sequenced => {
+                    join_all([(); 2].map(|()| run_sequenced_writer(&client, append_count))).await;
+                }
+                _ => {}
+            }
+        };
+        let (requests, ()) = tokio::join!(run_log(&client, producer_count, append_count), run_other_clients);
         // Deleted streams give compaction and garbage collection work next to live bytes.
         if client.draw_bool(0.25) {
             read_back_stream(&client).await;
@@ -46,23 +82,26 @@ pub async fn run_lifecycle(recorder: &Arc<Recorder>, slot_index: usize, stream: 
         }
         requests
     };
-    match kind_index {
-        1 => run_recreated_stream(&client).await,
-        2 => run_expiring_stream(&client).await,
-        3 => acknowledged_requests = run_new_log(10, 20..=200).await,
-        4 => acknowledged_requests = run_new_log(1, 1_000..=10_000).await,
-        5 => (acknowledged_requests, fork) = tokio::join!(run_new_log(1, 5..=100), run_fork(&client)),
-        _ => acknowledged_requests = run_new_log(1, 5..=200).await,
+    match kind {
+        StreamKind::Recreated => run_recreated_stream(&client).await,
+        StreamKind::Expiring => run_expiring_stream(&client).await,
+        StreamKind::Abandoned => acknowledged_requests = run_abandoned_stream(&client).await,
+        StreamKind::ManyProducers => acknowledged_requests = run_new_log(10, 20..=200).await,
+        StreamKind::Long => acknowledged_requests = run_new_log(1, 1_000..=10_000).await,
+        StreamKind::Forked => {
+            (acknowledged_requests, fork) = tokio::join!(run_new_log(1, 5..=100), run_fork(&client))
+        }
+        StreamKind::Trimmed => acknowledged_requests = run_new_log(1, 5..=500).await,
+        StreamKind::Plain | StreamKind::Sequenced => acknowledged_requests = run_new_log(1, 5..=200).await,
     }
     [FinishedStream::new(client, &acknowledged_requests)].into_iter().chain(fork).collect()
 }
 
-/// Forks `source` at any byte, while it is written, tiered or deleted, and then uses the fork as a log.
+/// Forks `source` at any byte or message, while it is written, tiered or deleted, and then uses the fork as a log.
 async fn run_fork(source: &Arc<StreamClient>) -> Option<FinishedStream> {
     source.sleep_intervals(50.0).await;
-    let tail = source.get_greatest_offset()?;
-    let offset = Offset { position: source.draw_number(0..=tail.position), ..tail };
-    let client = StreamClient::new(source.recorder.clone(), FORK_NUMBER_BASE + source.stream, false);
+    let offset = source.draw_boundary()?;
+    let client = StreamClient::new(source.recorder.clone(), FORK_NUMBER_BASE + source.stream, source.format);
     let is_created = client.send_with_retries(Request::Fork { offset }).await.is_success();
     let requests =
         if is_created { run_log(&client, 1, client.draw_number(1..=30)).await } else { Vec::new() };
@@ -115,7 +154,9 @@ async fn run_recreated_stream(client: &Arc<StreamClient>) {
 /// Renews a TTL shortly before it ends, and then watches the stream expire with HEAD, which does not renew it.
 async fn run_expiring_stream(client: &Arc<StreamClient>) {
     let ttl_seconds = client.draw_number(2..=6);
-    client.send_with_retries(Request::Create { ttl_seconds: Some(ttl_seconds) }).await;
+    client
+        .send_with_retries(Request::Create { ttl_seconds: Some(ttl_seconds), writer_timeout_seconds: None })
+        .await;
     for _ in 0..client.draw_number(0..=3) {
         sleep(Duration::from_millis(ttl_seconds * client.draw_number(100..=950))).await;
         if client.draw_bool(0.5) {
@@ -127,6 +168,23 @@ async fn run_expiring_stream(client: &Arc<StreamClient>) {
     while client.send_with_retries(Request::Head).await.is_success() && !client.recorder.is_stopping() {
         sleep(Duration::from_millis(100)).await;
     }
+}
+
+/// Appends shortly before the writer timeout ends, and then lets it close the stream under a tail.
+async fn run_abandoned_stream(client: &Arc<StreamClient>) -> Vec<Request> {
+    let seconds = client.draw_number(2..=4);
+    client
+        .send_with_retries(Request::Create { ttl_seconds: None, writer_timeout_seconds: Some(seconds) })
+        .await;
+    let write = async {
+        let mut requests = Vec::new();
+        for id in 0..client.draw_number(0..=4) as u32 {
+            sleep(Duration::from_millis(seconds * client.draw_number(100..=1_100))).await;
+            requests.extend(run_producer(client, id, 1).await);
+        }
+        requests
+    };
+    run_with_probes(client, async { tokio::join!(write, run_tail(client)).0 }).await
 }
 
 async fn run_with_probes<T>(client: &Arc<StreamClient>, task: impl Future<Output = T>) -> T {

@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use self::lifecycles::FinishedStream;
+use self::lifecycles::{FinishedStream, StreamKind, list_stream_kinds};
 use crate::history::{Entry, HISTORY_VERSION, HistoryWriter, Request, Response};
 
 /// Bounds memory and sockets while nodes do not answer.
@@ -38,7 +38,7 @@ pub struct WorkloadOptions {
     /// Seed of the clients' choices and, for `run`, of the faults
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Streams that are active at one time; 8 or more include every kind of stream
+    /// Busy streams at one time; 8 or more include every kind of stream
     #[arg(long, default_value_t = 24)]
     pub streams: usize,
     /// Mean time between the appends of one writer
@@ -104,7 +104,7 @@ impl Recorder {
             .map(|node| self.clone().monitor_node(node, is_finished.clone()))
             .collect();
         let mut clients: JoinSet<_> =
-            (0..self.options.streams).map(|slot_index| self.clone().run_slot(slot_index)).collect();
+            list_stream_kinds(self.options.streams).map(|kind| self.clone().run_slot(kind)).collect();
         clients.spawn(self.clone().run_audits());
         stop_signal.await;
 
@@ -134,11 +134,11 @@ impl Recorder {
         }
     }
 
-    async fn run_slot(self: Arc<Self>, slot_index: usize) {
+    async fn run_slot(self: Arc<Self>, kind: StreamKind) {
         while !self.is_stopping() {
             let stream = self.next_stream.fetch_add(1, Ordering::Relaxed);
             self.active_streams.lock().insert(stream);
-            let finished_streams = lifecycles::run_lifecycle(&self, slot_index, stream).await;
+            let finished_streams = lifecycles::run_lifecycle(&self, kind, stream).await;
             self.active_streams.lock().remove(&stream);
             self.finished_streams.lock().extend(finished_streams);
         }

@@ -25,10 +25,12 @@ pub async fn run_tail(client: &Arc<StreamClient>) {
         let response = client.run_attempt(Request::Read { cursor, mode }).await;
         let last_event = response.events.last();
         let is_closed = response.is_closed || last_event.is_some_and(|event| event.is_closed);
-        if is_closed || !(response.is_success() || response.is_retryable()) {
+        if response.code == "offset_trimmed" {
+            offset = None;
+        } else if is_closed || !(response.is_success() || response.is_retryable()) {
             return;
         }
-        offset = response.next_offset.or(last_event.map(|event| event.next_offset)).or(offset);
+        offset = response.get_end_offset().or(offset);
         client.sleep_intervals(if response.is_success() { 2.0 } else { 5.0 }).await;
     }
 }
@@ -37,7 +39,12 @@ pub async fn run_tail(client: &Arc<StreamClient>) {
 pub fn draw_probe(client: &StreamClient) -> Request {
     let Some(tail) = client.get_greatest_offset() else { return Request::Head };
     let max_distance = if client.draw_bool(0.5) { tail.position } else { tail.position.min(500) };
-    let position = tail.position - client.draw_number(0..=max_distance);
+    let mut position = tail.position - client.draw_number(0..=max_distance);
+    // Most other positions of a JSON stream are inside a message, and must be refused.
+    if client.is_json() && client.draw_bool(0.7) {
+        let boundary = client.draw_boundary().filter(|boundary| boundary.incarnation == tail.incarnation);
+        position = boundary.map_or(position, |boundary| boundary.position);
+    }
     let cursor = match client.draw_number(0..=9) {
         0..=2 => return Request::Head,
         3 => Cursor::Now,
@@ -56,7 +63,7 @@ pub async fn run_probes(client: &Arc<StreamClient>) {
     }
 }
 
-/// Reads the whole stream, page by page.
+/// Reads all retained bytes, page by page.
 pub async fn read_back_stream(client: &Arc<StreamClient>) {
     let mut cursor = Cursor::Start;
     loop {
@@ -65,7 +72,8 @@ pub async fn read_back_stream(client: &Arc<StreamClient>) {
             _ if response.status == 410 && cursor != Cursor::Start => Cursor::Start,
             (Some(offset), Some(body)) if !response.is_up_to_date && !response.is_closed => {
                 // Pages overlap, so that each payload header is whole in one of them.
-                let overlap = if body.length >= HEADER_BYTES { HEADER_BYTES - 1 } else { 0 };
+                let overlap =
+                    if body.length >= HEADER_BYTES && !client.is_json() { HEADER_BYTES - 1 } else { 0 };
                 Cursor::Token(Offset { position: offset.position.saturating_sub(overlap), ..offset })
             }
             _ => return,

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::http::{get_header, parse_offset};
 use crate::history::{HistoryWriter, Response, TailEvent};
-use crate::payload::summarize_body;
+use crate::payload::{decode_messages, summarize_body};
 
 /// Three of the server's 15 s comment intervals.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
@@ -20,6 +20,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 #[derive(Default)]
 struct EventReader {
     is_base64: bool,
+    is_json: bool,
     unparsed_bytes: Vec<u8>,
     stream_bytes: Vec<u8>,
     /// The prefix of `stream_bytes` that a control event has followed. A client discards the rest.
@@ -43,10 +44,14 @@ impl EventReader {
         let lines = list_values("data:");
         match list_values("event:")[..] {
             [] if lines.is_empty() => {}
-            ["data"] if self.is_base64 => {
-                BASE64_STANDARD.decode_vec(lines.concat(), &mut self.stream_bytes)?
+            ["data"] => {
+                let data = if self.is_base64 {
+                    BASE64_STANDARD.decode(lines.concat())?
+                } else {
+                    lines.join("\n").into()
+                };
+                self.stream_bytes.extend(if self.is_json { decode_messages(&data)? } else { data });
             }
-            ["data"] => self.stream_bytes.extend(lines.join("\n").bytes()),
             ["control"] => {
                 let control: Value = serde_json::from_str(&lines.join("\n"))?;
                 let token = control["streamNextOffset"].as_str().context("no streamNextOffset")?;
@@ -69,11 +74,13 @@ impl EventReader {
 pub async fn read_events(
     response: http::Response<Incoming>,
     max_event_count: u32,
+    is_json: bool,
     lists_headers: bool,
     history: &HistoryWriter,
 ) -> Response {
     let is_base64 = get_header(response.headers(), "stream-sse-data-encoding") == Some("base64");
-    let (mut reader, mut body) = (EventReader { is_base64, ..EventReader::default() }, response.into_body());
+    let (mut reader, mut body) =
+        (EventReader { is_base64, is_json, ..EventReader::default() }, response.into_body());
     let mut response = Response { status: 200, ..Response::default() };
     while reader.events.len() < max_event_count as usize && response.syntax_error.is_none() {
         response.code = match timeout(IDLE_TIMEOUT, body.frame()).await {

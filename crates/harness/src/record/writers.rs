@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use super::client::StreamClient;
-use super::readers::draw_probe;
-use crate::history::{ProducerTuple, Request, Response};
+use super::readers::{draw_probe, read_back_stream};
+use crate::history::{Payload, ProducerTuple, Request, Response};
 
 /// Sends new bytes for `tuple` until they are stored or refused for good. After a 503 it sends other
 /// bytes, so that the checker can tell if a refused append was stored.
@@ -65,6 +65,37 @@ pub async fn run_plain_writer(client: &Arc<StreamClient>, append_count: u64) {
             return;
         }
         client.sleep_intervals(1.0).await;
+    }
+}
+
+/// Appends with `Stream-Seq` and without producer headers, so that only the sequence stops a second copy.
+/// Its numbers repeat and step back, and those of concurrent writers overtake each other.
+pub async fn run_sequenced_writer(client: &Arc<StreamClient>, append_count: u64) {
+    for _ in 0..append_count {
+        let payload = client.create_payload();
+        let stream_sequence = Some(u64::from(payload.id) + client.draw_number(0..=4));
+        let payload = Some(Payload { stream_sequence, ..payload });
+        let request = Request::Append { payload, producer: None, closes: false };
+        if client.send_with_retries(request).await.is_closed || client.recorder.is_stopping() {
+            return;
+        }
+        if client.draw_bool(0.1) {
+            client.start_attempt(request).await;
+        }
+        client.sleep_intervals(1.0).await;
+    }
+}
+
+/// Trims until the stream is closed. It reads the bytes first, because the checker needs the whole content.
+pub async fn run_trimmer(client: &Arc<StreamClient>) {
+    loop {
+        client.sleep_intervals(25.0).await;
+        let Some(offset) = client.draw_boundary() else { return };
+        read_back_stream(client).await;
+        let response = client.send_with_retries(Request::Trim { offset }).await;
+        if response.is_closed || !response.is_success() {
+            return;
+        }
     }
 }
 

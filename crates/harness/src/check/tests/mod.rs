@@ -1,5 +1,7 @@
 //! Each test shows that a valid history passes, and that a small change to it violates one promise.
 
+mod features;
+
 use super::*;
 use crate::history::{Cursor, Offset, Payload, ProducerTuple, Response, TailEvent};
 use crate::payload::{build_payload_bytes, summarize_body};
@@ -15,17 +17,26 @@ struct History {
     fork_operations: Option<Vec<Operation>>,
     incarnation: u64,
     time_us: u64,
+    is_json: bool,
 }
 
 impl History {
     fn create(ttl_seconds: Option<u64>) -> Self {
-        Self { operations: Vec::new(), fork_operations: None, incarnation: 0, time_us: 0 }
+        Self { operations: Vec::new(), fork_operations: None, incarnation: 0, time_us: 0, is_json: false }
             .add_create(ttl_seconds)
     }
 
     /// Payloads 0 and 1 are stored, by sequence numbers 0 and 1 of epoch 0.
     fn create_with_two_appends() -> Self {
         Self::create(None).add_append(0, Some((0, 0)), 200, 1).add_append(1, Some((0, 1)), 200, 2)
+    }
+
+    fn build_payload(&self, id: u32) -> Payload {
+        Payload { id, length: LENGTH, is_json: self.is_json, stream_sequence: None }
+    }
+
+    fn mark_last_closed(self, reason: &str) -> Self {
+        self.change_last(|item| (item.response.is_closed, item.response.close_reason) = (true, reason.into()))
     }
 
     fn add_operation(mut self, request: Request, status: u16, code: &str, end: Option<u64>) -> Self {
@@ -48,13 +59,12 @@ impl History {
 
     fn add_create(mut self, ttl_seconds: Option<u64>) -> Self {
         self.incarnation += 1;
-        self.add_operation(Request::Create { ttl_seconds }, 201, "", Some(0))
+        self.add_operation(Request::Create { ttl_seconds, writer_timeout_seconds: None }, 201, "", Some(0))
     }
 
     fn add_append(self, id: u32, producer: Option<(u64, u64)>, status: u16, end: u64) -> Self {
         let producer = producer.map(|(epoch, sequence)| ProducerTuple { id: 0, epoch, sequence });
-        let request =
-            Request::Append { payload: Some(Payload { id, length: LENGTH }), producer, closes: false };
+        let request = Request::Append { payload: Some(self.build_payload(id)), producer, closes: false };
         let code = match status {
             403 => "stale_epoch",
             409 => "producer_seq_gap",
@@ -70,7 +80,7 @@ impl History {
 
     fn add_read(self, mode: ReadMode, ids: &[u32]) -> Self {
         let bytes: Vec<_> =
-            ids.iter().flat_map(|&id| build_payload_bytes(0, 0, Payload { id, length: LENGTH })).collect();
+            ids.iter().flat_map(|&id| build_payload_bytes(0, 0, self.build_payload(id))).collect();
         let request = Request::Read { cursor: Cursor::Start, mode };
         self.add_operation(request, 200, "", Some(ids.len() as u64)).change_last(|operation| {
             let response = &mut operation.response;
@@ -87,11 +97,11 @@ impl History {
 
     fn add_close(self, end: u64) -> Self {
         let request = Request::Append { payload: None, producer: None, closes: true };
-        self.add_operation(request, 204, "", Some(end)).change_last(|item| item.response.is_closed = true)
+        self.add_operation(request, 204, "", Some(end)).mark_last_closed("completed")
     }
 
     fn add_read_back(self, ids: &[u32]) -> Self {
-        self.add_read(ReadMode::ReadBack, ids).change_last(|item| item.response.is_closed = true)
+        self.add_read(ReadMode::ReadBack, ids).mark_last_closed("completed")
     }
 
     /// Closes the stream, and reads back the payloads `ids`.
@@ -297,7 +307,11 @@ fn allow_repeated_fork_to_conflict_only_after_a_close() {
         history.build_report(&RunFacts::default()).list_violated_promises().contains(&Promise::Forks)
     };
     let add_conflict = |fork: History| fork.add_operation(request, 409, "configuration_mismatch", None);
-    let add_close = |fork: History| fork.add_operation(close, 204, "", Some(1));
+    let add_close = |fork: History| fork.add_close(1);
+    let ambiguous = add_conflict(fork.clone().add_operation(close, 504, "outcome_unknown", None));
+    assert!(!is_violated(ambiguous.clone()));
+    assert!(is_violated(ambiguous.clone().add_head(Some(1))));
+    assert!(!is_violated(ambiguous.add_head(Some(1)).change_last(|concurrent| concurrent.start_us -= 2)));
     assert!(!is_violated(add_conflict(add_close(fork.clone()))));
     assert!(is_violated(add_close(add_conflict(fork.clone()).advance_time(SECOND_US))));
     assert!(is_violated(add_conflict(fork.clone().add_operation(close, 403, "stale_epoch", None))));
