@@ -50,7 +50,7 @@ def print_sample(label, cluster):
     node = cluster["nodes"][0]
     resident_bytes = int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) << 10
     sizes = [resident_bytes] + [measure_directory_bytes(Path(node["data_dir"]) / name) for name in ["wal", "hot", "rows"]]
-    stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats"))
+    stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats?exclude=/references/"))
     cells = [f"{size / MIB:.1f}" for size in [*sizes, stats["stored_bytes"]]]
     print("|", " | ".join([label, *cells, str(stats["object_count"])]), "|", flush=True)
     return stats["object_count"]

@@ -4,11 +4,10 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterDescriptor;
-use tailwater_storage::Disk;
+use tailwater_storage::{Disk, FileFormat};
 use tailwater_types::NodeId;
 
 use crate::NodeError;
-use crate::file_format::FileFormat;
 
 const PATH: &str = "identity";
 const BACKUP_PATH: &str = "identity.backup";

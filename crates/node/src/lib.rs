@@ -15,7 +15,6 @@ mod control;
 mod dispatch;
 mod erasure;
 mod error;
-mod file_format;
 mod forced_recovery;
 mod founding;
 mod identity;

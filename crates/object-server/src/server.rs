@@ -75,7 +75,9 @@ impl ObjectServer {
     async fn handle_request(&self, mut request: Request<Incoming>) -> Result<Response<Body>, HttpError> {
         Ok(match (request.method(), request.uri().path()) {
             (&Method::PUT, "/_faults") => self.replace_faults(request.into_body()).await,
-            (&Method::GET, "/_stats") => build_json_response(StatusCode::OK, &self.get_stats()),
+            (&Method::GET, "/_stats") => {
+                build_json_response(StatusCode::OK, &self.get_stats(request.uri().query()))
+            }
             (_, "/_faults" | "/_stats") => {
                 build_error_response(StatusCode::METHOD_NOT_ALLOWED, "use PUT /_faults or GET /_stats")
             }
@@ -101,8 +103,11 @@ impl ObjectServer {
         }
     }
 
-    fn get_stats(&self) -> serde_json::Value {
-        let (object_count, stored_bytes) = self.operations.store.get_usage();
+    fn get_stats(&self, query: Option<&str>) -> serde_json::Value {
+        let (object_count, stored_bytes) = match query.and_then(|query| query.strip_prefix("exclude=")) {
+            Some(excluded_text) => self.operations.store.get_usage_without(excluded_text),
+            None => self.operations.store.get_usage(),
+        };
         let counts = &self.operations.counts;
         json!({
             "object_count": object_count,

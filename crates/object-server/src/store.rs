@@ -139,6 +139,13 @@ impl Store {
         let index = self.index.read();
         (index.objects.len(), index.stored_bytes)
     }
+
+    /// Like [`Self::get_usage`], without the objects whose key contains `excluded_text`.
+    pub fn get_usage_without(&self, excluded_text: &str) -> (usize, u64) {
+        let index = self.index.read();
+        let objects = index.objects.iter().filter(|((_, key), _)| !key.contains(excluded_text));
+        objects.fold((0, 0), |(count, bytes), (_, info)| (count + 1, bytes + info.size))
+    }
 }
 
 #[cfg(test)]

@@ -68,6 +68,17 @@ pub fn is_object_referenced(rows: &(impl RowSource + ?Sized), key: ObjectKey) ->
     Ok(rows.get(&keys::build_reference_key(key))?.is_some())
 }
 
+/// Returns the keys in the manifest and in the delete queue, in ascending order.
+pub fn list_referenced_keys(rows: &(impl RowSource + ?Sized)) -> io::Result<Vec<ObjectKey>> {
+    let start = RowKey::new(keys::REFERENCE_TAG);
+    let end = RowKey::new(keys::REFERENCE_TAG).build_upper_bound();
+    let decode_row = |(key, _): &(Bytes, Bytes)| {
+        let [epoch, term, attempt] = keys::decode_numbers(key)?;
+        Ok(ObjectKey { epoch: epoch.try_into().map_err(io::Error::other)?, term, attempt })
+    };
+    rows.scan(&start..&end, usize::MAX)?.iter().map(decode_row).collect()
+}
+
 /// Returns up to `limit` entries of the delete queue, from the one at `first_index`.
 pub fn list_queued_deletions(
     rows: &(impl RowSource + ?Sized),

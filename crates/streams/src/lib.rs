@@ -39,7 +39,7 @@ pub use descriptor::{Lifecycle, StreamDescriptor};
 pub use epoch::MAX_EPOCH;
 pub use garbage::{
     ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,
-    list_objects, list_queued_deletions, list_tombstones,
+    list_objects, list_queued_deletions, list_referenced_keys, list_tombstones,
 };
 pub use header::{GroupHeader, TieringStatus};
 pub use lookup::{RowSource, find_object, list_tombstone_segments, locate_range, locate_receipt};

@@ -45,7 +45,7 @@ impl ClusterOptions {
 /// The object store's `/_stats`. Request counts start at zero with each run of its process.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 pub struct StoreStats {
-    /// Number of stored objects.
+    /// Number of stored objects, without the groups' reference lists.
     pub object_count: u64,
     /// Total size of the stored objects.
     pub stored_bytes: u64,
@@ -283,7 +283,8 @@ impl TestCluster {
 
     /// Returns the object store's counters.
     pub fn get_store_stats(&self) -> StoreStats {
-        fetch_json(&self.object_store, "/_stats").expect("cannot get the object store's stats")
+        fetch_json(&self.object_store, "/_stats?exclude=/references/")
+            .expect("cannot get the object store's stats")
     }
 
     /// Sends SIGKILL to the object store, and waits until it has ended.

@@ -13,6 +13,8 @@ use parking_lot::Mutex;
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
 
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a listing, a batch DELETE, or a reference list.
+pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 /// The transfer rate below which a request for a whole object times out.
 const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 /// S3's limit for one LIST response, and for one batch DELETE.
@@ -47,6 +49,8 @@ pub(crate) fn get_transfer_timeout(byte_count: u64) -> Duration {
 pub(crate) enum RequestError {
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    #[error("the segments are already in a committed object")]
+    Superseded,
     #[error(transparent)]
     Store(#[from] object_store::Error),
 }
@@ -115,6 +119,13 @@ impl Bucket {
         Ok(live_key)
     }
 
+    /// Returns an attempt number that is above all earlier ones, and that no upload will have.
+    pub fn allocate_attempt(&self) -> u64 {
+        let attempts = &mut *self.attempts.lock();
+        attempts.last_attempt += 1;
+        attempts.last_attempt
+    }
+
     /// Returns the highest attempt number below all of the group's current and future uploads.
     pub fn get_last_finished_attempt(&self, group: GroupId) -> u64 {
         let attempts = self.attempts.lock();
@@ -136,15 +147,19 @@ impl Bucket {
 
     /// Succeeds only if none of `keys` exists afterwards.
     pub async fn delete_objects(&self, group: GroupId, keys: &[ObjectKey]) -> Result<(), RequestError> {
-        let paths: Vec<_> =
-            keys.iter().map(|&key| Ok(format_object_path(self.cluster_id, group, key))).collect();
+        self.delete_paths(keys.iter().map(|&key| format_object_path(self.cluster_id, group, key)).collect())
+            .await
+    }
+
+    /// Succeeds only if none of `paths` exists afterwards.
+    pub async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), RequestError> {
         // Every result is consumed, so that one failing key does not keep the others.
-        let results = self.store.delete_stream(stream::iter(paths).boxed());
+        let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
         let request = results.fold(Ok(()), async |outcome, result| match result {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => outcome,
             Err(error) => Err(error),
         });
-        send_request(3 * BASE_TIMEOUT, request).await
+        send_request(LIST_TIMEOUT, request).await
     }
 
     /// Lists about one response's worth of objects after `offset`. Foreign files are omitted.
@@ -171,7 +186,7 @@ impl Bucket {
             let next_offset = entries.last().filter(|_| is_full).map(|entry| entry.location.clone());
             Ok((entries, next_offset))
         };
-        let (entries, next_offset) = send_request(3 * BASE_TIMEOUT, request).await?;
+        let (entries, next_offset) = send_request(LIST_TIMEOUT, request).await?;
         let parse_entry = |entry: &ObjectMeta| {
             let (cluster_id, entry_group, key) = parse_object_path(&entry.location)?;
             ((cluster_id, entry_group, key.epoch) == (self.cluster_id, group, epoch))

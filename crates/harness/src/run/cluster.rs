@@ -324,8 +324,9 @@ impl Cluster {
         peaks.fold(self.ended_peak_memory_bytes, u64::max)
     }
 
+    /// Omits the groups' reference lists, which stay in the bucket.
     pub fn get_store_stats(&self) -> Option<Value> {
-        serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats")?).ok()
+        serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats?exclude=/references/")?).ok()
     }
 
     pub fn set_store_faults(&self, faults: &Value) -> anyhow::Result<()> {

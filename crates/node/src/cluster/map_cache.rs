@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, ClusterMap, GroupPlacement};
+use tailwater_storage::{FileFormat, compute_checksum};
 use tailwater_types::{Bytes, GroupId, Priority};
 use tokio::time::sleep;
 
 use crate::Node;
-use crate::file_format::{FileFormat, compute_checksum};
 use crate::worker::ShardContext;
 
 const PATH: &str = "cluster-map";

@@ -9,12 +9,12 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tailwater_storage::FileFormat;
 use tailwater_types::{ClusterId, EpochStart, GroupId};
 use tokio::time::{sleep, timeout};
 
 use super::RecoveryError;
 use crate::Node;
-use crate::file_format::FileFormat;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, damage_message: "it is damaged" };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tailwater_node::*;
 use tailwater_router::RouterHandle;
 use tailwater_storage::{MemoryDisk, MemoryMarker, MemoryRowStore};
+use tailwater_tiering::LifecycleConfig;
 use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
@@ -144,6 +145,7 @@ pub struct Launcher {
     /// Nodes with different prefixes have different addresses and seeds.
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
+    pub lifecycle: LifecycleConfig,
     network: Network,
     pub object_store: Arc<InMemory>,
     start_time: Instant,
@@ -166,7 +168,7 @@ impl Launcher {
             worker_count: self.worker_count,
             memory_budget_bytes: 256 << 20,
             hot_budget_bytes: 1 << 30,
-            lifecycle: Default::default(),
+            lifecycle: self.lifecycle,
             flush_interval: self.flush_interval,
             hot_retention: Duration::ZERO,
             wal_file_bytes: 64 << 10,
@@ -269,6 +271,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             worker_count: 2,
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),
+            lifecycle: LifecycleConfig::default(),
             network: Network::default(),
             object_store: Arc::default(),
             start_time: Instant::now(),

@@ -13,10 +13,10 @@ use crate::{build_name, check_streams, create_streams};
 
 /// The stream groups and the metadata group.
 const GROUP_COUNT: usize = 9;
-const STREAM_COUNT: usize = 24;
+pub const STREAM_COUNT: usize = 24;
 
 /// Only the nodes 1 and 2 hold an append to each stream, and as many more streams. Only node 3 runs.
-async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
+pub async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
     lose_majority_after_uploads(launcher, 0).await
 }
 
@@ -46,7 +46,7 @@ async fn lose_majority_after_uploads(
     (machines, survivor)
 }
 
-async fn recover_groups(process: &Process) -> u32 {
+pub async fn recover_groups(process: &Process) -> u32 {
     let plan = process.node.plan_recovery().await.unwrap();
     assert_eq!(plan.groups.len(), GROUP_COUNT);
     process.node.force_recovery(&plan.plan_id).await.unwrap()
@@ -62,7 +62,7 @@ async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
     }
 }
 
-async fn get_stream_info(process: &Process, index: usize) -> StreamInfo {
+pub async fn get_stream_info(process: &Process, index: usize) -> StreamInfo {
     let (name, start) = (build_name(index), ReadStart::Tail);
     let request = ReadRequest { name, start, max_bytes: 0, renews_ttl: false, subscribes: false };
     process.wait_for_router().await.read(request).await.unwrap().unwrap().info
@@ -196,7 +196,7 @@ fn plan_nothing_while_quorum_can_form() {
     });
 }
 
-async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
+pub async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
     launcher.address_prefix = "b";
     let processes = launcher.start_nodes(&Default::default());
     processes[0].node.restore_cluster(None, None).await.unwrap();

@@ -6,6 +6,7 @@ mod failover;
 mod forced_recovery;
 mod membership;
 mod pipelining;
+mod restore;
 
 use std::time::Duration;
 

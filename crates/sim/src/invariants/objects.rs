@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use object_store::path::Path;
 use tailwater_replica_store::GroupView;
 use tailwater_streams::find_object;
-use tailwater_tiering::format_object_path;
+use tailwater_tiering::{format_object_path, parse_object_path};
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, SegmentId};
 
 use super::{ClusterState, Invariant, require};
@@ -51,10 +51,11 @@ impl Invariant for Objects {
         }
         if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
             require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
-            // The cluster's own records are directly under its ID.
             let prefix = Path::from(cluster_id.to_string());
-            let mut group_paths =
-                bucket.objects.keys().filter(|path| path.prefix_matches(&prefix) && path.parts().count() > 2);
+            let mut group_paths = bucket
+                .objects
+                .keys()
+                .filter(|path| path.prefix_matches(&prefix) && parse_object_path(path).is_some());
             let orphan = group_paths.find(|path| !referenced_paths.contains(*path));
             require!(orphan.is_none(), "{orphan:?} is an orphan");
         }

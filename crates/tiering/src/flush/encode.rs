@@ -28,6 +28,12 @@ pub(crate) fn is_checkpointed(context: &TieringContext, group: GroupId, segment:
     context.replicas.open_view(group).get_header().is_some_and(|header| segment < header.open_segment)
 }
 
+/// Returns whether the last checkpoint has the commit of `segment`. Performs no I/O.
+pub(super) fn is_committed(context: &TieringContext, group: GroupId, segment: SegmentId) -> bool {
+    let view = context.replicas.open_view(group);
+    view.get_header().is_some_and(|header| segment < header.first_uncommitted_segment)
+}
+
 /// Encodes consecutive segments from `first_segment`, until their decoded size reaches `target_bytes`.
 /// Blocks on disk.
 pub(super) fn encode_object(

@@ -12,7 +12,7 @@ use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
 use tokio::sync::SemaphorePermit;
 use tokio::time::sleep;
 
-use super::encode::{EncodedObject, encode_object, is_checkpointed};
+use super::encode::{EncodedObject, encode_object, is_checkpointed, is_committed};
 use crate::budget::{ConcurrencyLimit, MemoryBudget, Reservation};
 use crate::host::propose_command;
 use crate::transfer::MAX_PUT_ATTEMPTS;
@@ -66,7 +66,10 @@ impl Uploader {
             });
             let uploads = encodings.map(async |upload| {
                 let upload = upload?;
-                context.upload_object(led_group, upload.object.identity, &upload.object.segment).await.ok()
+                let EncodedObject { identity, segment } = &upload.object;
+                // A second copy with a key above a reference list's fence could hold erased bytes.
+                let is_superseded = || is_committed(context, led_group.group, identity.first_segment);
+                context.upload_object(led_group, *identity, segment, is_superseded).await.ok()
             });
             let mut uploads = pin!(uploads.buffered(MAX_UPLOADS_PER_GROUP));
             while let Some(result) = uploads.next().await {

@@ -2,7 +2,7 @@
 //!
 //! A round takes all tombstones of the uploaded segments, so an object is rewritten once however many
 //! of its streams have gone. [`ErasurePhase`] lists the steps. Their order keeps a stream's deletion
-//! marker in the bucket until no object has the stream's bytes.
+//! marker in the bucket until no object that a restore would use has the stream's bytes.
 
 use std::mem;
 use std::sync::Arc;
@@ -42,6 +42,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                 self.erase_content(Some(header.first_uncommitted_segment)).await
             }
             ErasurePhase::Deletion { queue_end } if header.delete_queue.start >= queue_end => {
+                self.task.publish_orphans().await?;
                 self.task.sweep_all_pages().await?;
                 self.erasure.phase = ErasurePhase::Markers;
                 self.erase_markers().await
@@ -73,6 +74,10 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
 
     /// Continues the round, or starts one for tombstones before `new_round_end`.
     async fn erase_content(&mut self, new_round_end: Option<SegmentId>) -> Result<()> {
+        if new_round_end.is_some() {
+            // A restore must be able to tell the round's gaps from unfinished uploads.
+            self.task.publish_references().await?;
+        }
         let progress = self.erase_objects(new_round_end).await?;
         let phase = ErasurePhase::Deletion { queue_end: self.queue_end };
         self.save_progress(ErasureProgress { phase, next_segment: SegmentId(0), ..progress }).await

@@ -10,6 +10,7 @@ mod erasure;
 mod erasure_plan;
 mod expiry;
 mod merge;
+mod references;
 mod restore;
 mod restore_plan;
 mod rewrite;
@@ -56,7 +57,7 @@ enum MaintenanceError {
     #[error("object {key:?} is corrupt: {cause}")]
     Corrupt { key: ObjectKey, cause: SegmentError },
     #[error("{0}")]
-    RecoveryRecord(String),
+    Metadata(String),
 }
 
 type Result<T, E = MaintenanceError> = std::result::Result<T, E>;

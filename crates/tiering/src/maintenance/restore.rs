@@ -12,7 +12,9 @@ use tailwater_streams::{Command, RestoreProgress, RestoredRun};
 use tailwater_types::{ObjectDescriptor, ObjectKey, Priority, RestoreSource};
 use tokio::time::sleep;
 
-use super::restore_plan::{choose_objects, remove_discarded_objects};
+use super::restore_plan::{
+    choose_objects, has_gap, remove_discarded_objects, remove_objects_after_missing_upload,
+};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::bucket::{Bucket, get_transfer_timeout};
@@ -40,8 +42,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     async fn restore_group(&self, bucket: &Bucket, source: RestoreSource) -> Result<()> {
         let objects = self.list_source_objects(bucket, source).await?;
         let RestoreProgress { next_segment, mut next_run_index, .. } = self.get_header().restore;
-        for object in objects.into_iter().filter(|object| object.first_segment >= next_segment) {
+        for &object in objects.iter().filter(|object| object.first_segment >= next_segment) {
             self.restore_object(bucket, object, std::mem::take(&mut next_run_index)).await?;
+        }
+        if let Some(last) = objects.last().filter(|_| has_gap(&objects)) {
+            // A restore of this cluster must not take the inherited gaps for unfinished uploads.
+            self.wait_for_header(|header| header.restore.next_segment > last.last_segment).await;
+            self.publish_references().await?;
         }
         self.commit_command(Command::FinishRestore { used_epoch_count: source.count_used_epochs() }).await
     }
@@ -66,15 +73,29 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 }
             }
         }
+        let references = self.load_references(bucket).await?;
+        entries.retain(|&(key, _)| !references.is_orphan(key));
+        // An operator replaces a damaged object with an empty one, to restore the objects after it.
+        let skipped_count = entries.extract_if(.., |(_, byte_count)| *byte_count == 0).count();
         let reads = stream::iter(entries).map(|(key, byte_count)| {
             self.retry_request(async move || self.read_descriptor(bucket, key, byte_count).await)
         });
         let mut objects = reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await?;
+        let mut committed_end = references.first_uncommitted_segment;
         if source.last_epoch > 0 {
             let starts = self.host.load_epoch_starts(source.cluster_id, self.led_group.group).await;
-            remove_discarded_objects(&mut objects, &starts.map_err(MaintenanceError::RecoveryRecord)?);
+            let starts = starts.map_err(MaintenanceError::Metadata)?;
+            remove_discarded_objects(&mut objects, &starts);
+            committed_end = starts.iter().map(|start| start.first_segment).fold(committed_end, Ord::max);
         }
-        Ok(choose_objects(objects))
+        let mut objects = choose_objects(objects);
+        if skipped_count == 0
+            && let Some(segment) = remove_objects_after_missing_upload(&mut objects, committed_end)
+        {
+            let group = self.led_group.group;
+            tracing::warn!(%group, %segment, "a segment is in no object; restoring only the earlier ones");
+        }
+        Ok(objects)
     }
 
     /// Builds an object's manifest entry from its footer.
@@ -132,7 +153,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             footer_byte_count,
             footer_checksum,
         };
-        let upload = async { Ok(self.context.upload_object(self.led_group, identity, &segment).await?) };
+        let upload =
+            async { Ok(self.context.upload_object(self.led_group, identity, &segment, || false).await?) };
         let (uploaded, run_count) =
             futures::try_join!(upload, self.restore_runs(object, input, first_run_index))?;
         self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;

@@ -7,7 +7,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use tailwater_types::{EpochStart, ObjectDescriptor};
+use tailwater_types::{EpochStart, ObjectDescriptor, SegmentId};
 
 /// Removes the objects of the histories that forced recoveries have discarded.
 ///
@@ -23,13 +23,40 @@ pub(super) fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, star
     }
 }
 
+/// Returns whether some segment before the end of `objects`, which are disjoint and ascending, is in none.
+pub(super) fn has_gap(objects: &[ObjectDescriptor]) -> bool {
+    objects.last().is_some_and(|last| count_segments(objects) <= last.last_segment.0)
+}
+
+/// Ends `objects` at the first missing segment from `committed_end`, and returns that segment.
+///
+/// Uploads overlap, so a later one may have landed without an earlier one. Its streams would have a gap.
+/// Earlier gaps come from erasure, and those of earlier epochs from a forced recovery.
+pub(super) fn remove_objects_after_missing_upload(
+    objects: &mut Vec<ObjectDescriptor>,
+    committed_end: SegmentId,
+) -> Option<SegmentId> {
+    let (last_epoch, mut next_segment) =
+        (objects.iter().map(|object| object.key.epoch).max()?, committed_end);
+    let index = objects.iter().position(|object| {
+        let follows_gap = object.first_segment > next_segment && object.key.epoch == last_epoch;
+        if !follows_gap {
+            next_segment = next_segment.max(SegmentId(object.last_segment.0 + 1));
+        }
+        follows_gap
+    })?;
+    objects.truncate(index);
+    Some(next_segment)
+}
+
+fn count_segments(objects: &[ObjectDescriptor]) -> u64 {
+    objects.iter().map(|object| object.last_segment.0 + 1 - object.first_segment.0).sum()
+}
+
 /// Returns objects with disjoint segment ranges, in ascending order.
 pub(super) fn choose_objects(mut objects: Vec<ObjectDescriptor>) -> Vec<ObjectDescriptor> {
     objects.sort_unstable_by_key(|object| Reverse(object.key));
     let newest_objects = choose_newest_objects(&objects);
-    let count_segments = |objects: &[ObjectDescriptor]| -> u64 {
-        objects.iter().map(|object| object.last_segment.0 + 1 - object.first_segment.0).sum()
-    };
     // A repeated upload can be newer than a merge that it overlaps. A newer epoch, however, overrules.
     let is_single_epoch = objects.iter().all(|object| object.key.epoch == objects[0].key.epoch);
     let exact_cover = find_exact_cover(objects).filter(|_| is_single_epoch);
@@ -71,7 +98,7 @@ fn find_exact_cover(mut objects: Vec<ObjectDescriptor>) -> Option<Vec<ObjectDesc
 
 #[cfg(test)]
 mod tests {
-    use tailwater_types::{ObjectKey, SegmentId};
+    use tailwater_types::ObjectKey;
 
     use super::*;
 

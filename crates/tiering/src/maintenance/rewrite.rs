@@ -92,7 +92,7 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
                 let (first_segment, last_segment) =
                     (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
                 let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
-                let uploaded = context.upload_object(led_group, identity, &segment).await?;
+                let uploaded = context.upload_object(led_group, identity, &segment, || false).await?;
                 context.metrics.rewritten_bytes.add(segment.byte_count);
                 Some(uploaded)
             }

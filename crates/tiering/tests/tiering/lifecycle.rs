@@ -6,7 +6,9 @@ use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_streams::{ApplyResult, Command, RowSource, list_objects};
-use tailwater_tiering::{LifecycleConfig, StoredReadError, TieringConfig, format_object_path};
+use tailwater_tiering::{
+    LifecycleConfig, StoredReadError, TieringConfig, format_object_path, parse_object_path,
+};
 use tailwater_types::*;
 
 use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
@@ -31,12 +33,17 @@ async fn start_with_object() -> TestNode {
     node
 }
 
-async fn list_paths(node: &TestNode) -> Vec<Path> {
+async fn list_all_paths(node: &TestNode) -> Vec<Path> {
     node.store.objects.list(None).map_ok(|object| object.location).try_collect().await.unwrap()
 }
 
+/// Omits the reference lists.
+async fn list_paths(node: &TestNode) -> Vec<Path> {
+    list_all_paths(node).await.into_iter().filter(|path| parse_object_path(path).is_some()).collect()
+}
+
 async fn is_secret_stored(node: &TestNode) -> bool {
-    for path in list_paths(node).await {
+    for path in list_all_paths(node).await {
         let bytes = node.store.objects.get(&path).await.unwrap().bytes().await.unwrap();
         if bytes.windows(SECRET.len()).any(|window| window == SECRET) {
             return true;
@@ -219,7 +226,7 @@ async fn expire_on_time_despite_abandoned_uploads_and_leave_no_row_or_object() {
     node.run_with_checkpoints(20).await;
     assert_eq!(node.get_metrics().expired_streams.get_value(), 1500);
     node.run_with_checkpoints(60).await;
-    assert_eq!(list_paths(&node).await, []);
+    assert_eq!((list_paths(&node).await, list_all_paths(&node).await.len()), (vec![], 1));
     assert_eq!(node.shard.open_view().scan(&[][..]..&[u8::MAX][..], 10).unwrap(), []);
 }
 

@@ -1,22 +1,27 @@
-//! The layout of a node's small files: a magic, a version (u32), one encoded value, and a CRC32C of all that.
+//! The layout of small files and objects: a magic, a version (u32), one encoded value, and a CRC32C of all that.
 
 use crc_fast::CrcAlgorithm;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tailwater_types::codec;
 
-pub(crate) struct FileFormat {
+/// Identifies one kind of file.
+pub struct FileFormat {
+    /// The first bytes.
     pub magic: [u8; 4],
+    /// The only version that is accepted.
     pub version: u32,
     /// The error for a wrong checksum.
     pub damage_message: &'static str,
 }
 
-pub(crate) fn compute_checksum(content: &[u8]) -> u32 {
+/// Returns the CRC32C of `content`.
+pub fn compute_checksum(content: &[u8]) -> u32 {
     crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, content) as u32
 }
 
 impl FileFormat {
+    /// Returns the content of a file that holds `value`.
     pub fn encode(&self, value: &impl Serialize) -> Vec<u8> {
         let mut content = [self.magic, self.version.to_le_bytes()].concat();
         codec::encode_into(value, &mut content);
@@ -24,6 +29,7 @@ impl FileFormat {
         content
     }
 
+    /// Returns the value in `content`, or why it cannot be used.
     pub fn decode<T: DeserializeOwned>(&self, content: &[u8]) -> Result<T, String> {
         let (version, body) = content
             .split_last_chunk()

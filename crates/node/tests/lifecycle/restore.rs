@@ -1,0 +1,143 @@
+//! `cluster restore` from a bucket that has late, missing or unreferenced objects.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+use tailwater_tiering::parse_object_path;
+use tailwater_types::*;
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Process, run_test, wait_until};
+use crate::failover::build_append;
+use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster};
+use crate::{build_name, check_streams, create_streams};
+
+/// Covers a seal, a checkpoint, an upload and its commit.
+const UPLOAD_DELAY: Duration = Duration::from_secs(6);
+
+fn enable_frequent_erasure(launcher: &mut Launcher) {
+    let (lifecycle, interval) = (&mut launcher.lifecycle, Duration::from_millis(500));
+    (lifecycle.compaction_interval, lifecycle.gc_interval, lifecycle.gc_grace) =
+        (interval, interval, interval);
+}
+
+/// Returns the objects that hold segments of `epoch`.
+async fn copy_objects(launcher: &Launcher, epoch: u32) -> BTreeMap<Path, Bytes> {
+    let listing: Vec<_> = launcher.object_store.list(None).try_collect().await.unwrap();
+    let mut objects = BTreeMap::new();
+    for path in listing.into_iter().map(|object| object.location) {
+        if parse_object_path(&path).is_some_and(|(_, _, key)| key.epoch == epoch) {
+            let bytes = launcher.object_store.get(&path).await.unwrap().bytes().await.unwrap();
+            objects.insert(path, bytes);
+        }
+    }
+    objects
+}
+
+/// Deletes the first `count` streams, and waits until `epoch` has no object, and so no deletion marker.
+async fn erase_streams(launcher: &Launcher, process: &Process, count: usize, epoch: u32) {
+    let router = process.wait_for_router().await;
+    for name in (0..count).map(build_name) {
+        router.write(name, Operation::Delete).await.unwrap();
+    }
+    sleep(UPLOAD_DELAY).await;
+    wait_until(async || copy_objects(launcher, epoch).await.is_empty()).await;
+}
+
+async fn check_streams_absent(process: &Process, count: usize) {
+    let router = process.wait_for_router().await;
+    for name in (0..count).map(build_name) {
+        let result = router.write(name.clone(), Operation::Delete).await;
+        assert_eq!(result, Ok(Outcome::Rejected(Rejection::NotFound)), "{name} exists");
+    }
+}
+
+#[test]
+fn ignore_put_that_lands_after_its_streams_are_erased() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(UPLOAD_DELAY).await;
+        let late_objects = copy_objects(&launcher, 0).await;
+        assert!(!late_objects.is_empty());
+        erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        for (path, bytes) in late_objects {
+            launcher.object_store.put(&path, bytes.into()).await.unwrap();
+        }
+        let processes = restore_cluster(&mut launcher).await;
+        check_streams_absent(&processes[0], STREAM_COUNT).await;
+
+        // The restored cluster inherits the gaps that erasure has left.
+        let source_id = processes[0].node.get_descriptor().unwrap().cluster_id;
+        drop(processes);
+        let processes = launcher.start_nodes(&Default::default());
+        processes[0].node.restore_cluster(Some(source_id), None).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        for index in STREAM_COUNT..2 * STREAM_COUNT {
+            let info = get_stream_info(&processes[0], index).await;
+            assert_eq!((info.start_offset, info.tail_offset), (0, build_name(index).as_str().len() as u64));
+        }
+    });
+}
+
+#[test]
+fn ignore_orphans_from_before_a_forced_recovery() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        drop(survivor);
+        enable_frequent_erasure(&mut launcher);
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        survivor.wait_for_router().await;
+        recover_groups(&survivor).await;
+        erase_streams(&launcher, &survivor, STREAM_COUNT, 1).await;
+        drop(survivor);
+        assert!(!copy_objects(&launcher, 0).await.is_empty());
+        let processes = restore_cluster(&mut launcher).await;
+        check_streams_absent(&processes[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+/// Uploads each stream in three objects, and returns the middle object of each group.
+async fn upload_three_objects(launcher: &mut Launcher) -> Vec<Path> {
+    let (_machines, processes) = launcher.create_cluster().await;
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    let (router, mut listings) = (processes[0].wait_for_router().await, Vec::new());
+    for _ in 0..2 {
+        sleep(UPLOAD_DELAY).await;
+        listings.push(copy_objects(launcher, 0).await);
+        for name in (0..STREAM_COUNT).map(build_name) {
+            assert!(matches!(router.write(name, build_append("more")).await, Ok(Outcome::Appended(_))));
+        }
+    }
+    sleep(UPLOAD_DELAY).await;
+    listings[1].keys().filter(|path| !listings[0].contains_key(path)).cloned().collect()
+}
+
+#[test]
+fn end_restore_at_upload_that_a_later_one_overtook() {
+    run_test(async |mut launcher| {
+        for path in upload_three_objects(&mut launcher).await {
+            launcher.object_store.delete(&path).await.unwrap();
+        }
+        check_streams(&restore_cluster(&mut launcher).await[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn continue_restore_after_object_that_was_replaced_with_empty_one() {
+    run_test(async |mut launcher| {
+        for path in upload_three_objects(&mut launcher).await {
+            launcher.object_store.put(&path, Bytes::new().into()).await.unwrap();
+        }
+        let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
+        let gap_end = (build_name(0).as_str().len() + "more".len()) as u64;
+        assert_eq!((info.start_offset, info.tail_offset), (gap_end, gap_end + "more".len() as u64));
+    });
+}
