@@ -12,6 +12,9 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
     let one_campaign = Budget { campaign_count: 1, ..loss };
     let rejoin = Budget { proposal_count: 2, state_loss_count: 2, ..one_campaign };
     let replacement = Budget { membership_step_count: 1, power_loss_count: 1, ..one_campaign };
+    let forced =
+        Budget { campaign_count: 2, membership_step_count: 1, forced_recovery_count: 1, ..Budget::default() };
+    let create_forced_model = |budget| RestartModel::create(3, budget).with_deposed_leader();
     vec![
         (
             "restart/delayed-votes",
@@ -71,6 +74,12 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
             "restart/replace-delayed",
             RestartModel::create_replacement(2, Budget { campaign_count: 0, delay_count: 1, ..replacement }),
         ),
+        ("forced/state-loss", create_forced_model(Budget { state_loss_count: 1, ..forced })),
+        ("forced/two-recoveries", create_forced_model(Budget { forced_recovery_count: 2, ..forced })),
+        ("forced/delayed", create_forced_model(Budget { delay_count: 1, ..forced })),
+        ("forced/power-loss", create_forced_model(Budget { power_loss_count: 1, ..forced })),
+        ("forced/unsynced", create_forced_model(Budget { crash_count: 1, ..forced })),
+        ("forced/snapshots", create_forced_model(Budget { checkpoint_count: 1, ..forced })),
     ]
 }
 

@@ -1,4 +1,4 @@
-//! The restart protocol, checked on real replicas.
+//! The restart protocol and forced recovery, checked on real replicas.
 //!
 //! The network is one queue. Its oldest message is delivered, dropped (without limit) or delayed
 //! (within a budget), and a delayed message may arrive at any later step. Timers, clients and faults
@@ -6,6 +6,7 @@
 //! proposal before its sync. Whenever the queue is empty, a fair schedule must be able to recover.
 
 use stateright::{Model, Property};
+use tailwater_raft::get_epoch;
 use tailwater_types::NodeId;
 
 use crate::cluster::{Cluster, Envelope, Fault, Weakness};
@@ -35,6 +36,8 @@ pub struct Budget {
     pub checkpoint_count: u8,
     /// Steps of the membership change.
     pub membership_step_count: u8,
+    /// Runs of `cluster recover` that reach one or two nodes. The others keep running.
+    pub forced_recovery_count: u8,
 }
 
 /// A group that starts from [`RestartModel::cluster`] and moves toward the voters `target`.
@@ -57,6 +60,7 @@ pub struct RestartState {
     cluster: Cluster,
     delayed_messages: Vec<Envelope>,
     budget: Budget,
+    last_epoch: u32,
 }
 
 /// A step of [`RestartModel`].
@@ -77,6 +81,7 @@ pub enum RestartAction {
     LosePower,
     BackUp(NodeId),
     Checkpoint(NodeId),
+    ForceRecovery(NodeId, NodeId),
 }
 
 const FAULTS: [Fault; 5] = [
@@ -101,6 +106,7 @@ impl Budget {
             DeliverAndCrash | ProposeAndCrash(_) | Restart(_, Fault::Crash) => &mut self.crash_count,
             Restart(_, Fault::Reboot) => &mut self.reboot_count,
             Restart(_, Fault::Rollback { .. } | Fault::Wipe) => &mut self.state_loss_count,
+            ForceRecovery(..) => &mut self.forced_recovery_count,
             LosePower => &mut self.power_loss_count,
             BackUp(_) => &mut self.backup_count,
             Checkpoint(_) => &mut self.checkpoint_count,
@@ -136,6 +142,15 @@ impl RestartModel {
         self
     }
 
+    /// Like [`Self::with_leader`], but node 0 then appends an entry that reaches nobody, and crashes.
+    pub fn with_deposed_leader(self) -> Self {
+        let mut model = self.with_leader();
+        model.cluster.propose_command(NodeId(0), "uncommitted");
+        model.cluster.network.clear();
+        model.cluster.restart_node(NodeId(0), Fault::Crash);
+        model
+    }
+
     /// Sets [`RestartModel::allows_detected_majority_loss`].
     pub fn with_detected_majority_loss(self) -> Self {
         Self { allows_detected_majority_loss: true, ..self }
@@ -149,6 +164,12 @@ impl RestartModel {
 
     /// The fault model: the nodes that have lost state and are not verified again are a minority.
     fn is_fault_allowed(&self, cluster: &Cluster, id: NodeId, fault: Fault) -> bool {
+        if self.budget.forced_recovery_count > 0 {
+            // A survivor is the only voter at first, so its loss would need another recovery.
+            let has_recovered = get_epoch(cluster.get_replica(id).get_term()) > 0;
+            return !fault.loses_state()
+                || !(has_recovered || fault == Fault::Rollback { is_detected: false });
+        }
         if self.allows_detected_majority_loss {
             return fault != Fault::Rollback { is_detected: false };
         }
@@ -171,6 +192,8 @@ impl RestartModel {
             actions.push(Campaign(id));
         }
         actions.push(BackUp(id));
+        actions
+            .extend(cluster.list_nodes().filter(|other| *other >= id).map(|other| ForceRecovery(id, other)));
         let is_allowed = |fault: &Fault| self.is_fault_allowed(cluster, id, *fault);
         actions.extend(FAULTS.into_iter().filter(is_allowed).map(|fault| Restart(id, fault)));
     }
@@ -179,6 +202,7 @@ impl RestartModel {
         if !state.cluster.network.is_empty()
             || state.cluster.weakness.is_some()
             || self.allows_detected_majority_loss
+            || (self.budget.forced_recovery_count > 0 && state.last_epoch == 0)
         {
             return true;
         }
@@ -204,6 +228,7 @@ impl Model for RestartModel {
             cluster: self.cluster.clone(),
             delayed_messages: Vec::new(),
             budget: self.budget,
+            last_epoch: 0,
         }]
     }
 
@@ -222,7 +247,7 @@ impl Model for RestartModel {
 
     fn next_state(&self, state: &RestartState, action: RestartAction) -> Option<RestartState> {
         use RestartAction::*;
-        let RestartState { mut cluster, mut delayed_messages, mut budget } = state.clone();
+        let RestartState { mut cluster, mut delayed_messages, mut budget, mut last_epoch } = state.clone();
         if let Some(counter) = budget.get_counter(action) {
             *counter -= 1;
         }
@@ -255,8 +280,14 @@ impl Model for RestartModel {
             LosePower => cluster.list_nodes().for_each(|id| cluster.restart_node(id, Fault::Reboot)),
             BackUp(id) => cluster.back_up_disk(id),
             Checkpoint(id) => cluster.write_checkpoint(id, u64::MAX),
+            ForceRecovery(first, second) => {
+                last_epoch += 1;
+                let reachable_nodes: Vec<_> =
+                    cluster.list_nodes().filter(|id| [first, second].contains(id)).collect();
+                cluster.force_recovery(&reachable_nodes, last_epoch)?
+            }
         }
-        Some(RestartState { cluster, delayed_messages, budget })
+        Some(RestartState { cluster, delayed_messages, budget, last_epoch })
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -88,3 +88,18 @@ fn require_run_id_in_verification() {
     cluster.network.extend([verification.clone().unwrap(), verification.unwrap()]);
     assert_rule_is_necessary(model, Weakness::IgnoreRunId);
 }
+
+#[test]
+fn require_erasure_and_truncation_in_forced_recovery() {
+    let budget =
+        Budget { campaign_count: 2, membership_step_count: 1, forced_recovery_count: 1, ..Budget::default() };
+    for weakness in [Weakness::IgnoreEpoch, Weakness::KeepUncommittedEntries] {
+        assert_rule_is_necessary(RestartModel::create(3, budget).with_deposed_leader(), weakness);
+    }
+}
+
+#[test]
+fn survive_two_forced_recoveries_with_state_loss() {
+    let budget = Budget { proposal_count: 0, forced_recovery_count: 2, ..create_budget() };
+    assert_holds(RestartModel::create(3, budget).with_deposed_leader());
+}

@@ -4,8 +4,11 @@
 //! their commit index. The upper 32 bits of a term are therefore its *epoch*, which only a forced
 //! recovery increases, and a replica erases itself before it takes part in a later epoch.
 
-use tailwater_types::{Bytes, LogPosition, Membership, Payload, RaftBody, RaftMessage, Term, Trust};
+use tailwater_types::{
+    Bytes, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, Term, Trust,
+};
 
+use crate::quorum::has_any_majority;
 use crate::replica::Role;
 use crate::{Replica, SavedReplica};
 
@@ -14,6 +17,15 @@ const EPOCH_SHIFT: u32 = 32;
 /// Returns the epoch of `term`.
 pub fn get_epoch(term: Term) -> u32 {
     (term >> EPOCH_SHIFT) as u32
+}
+
+/// Returns whether a later leader may have committed other entries in place of the uncommitted ones of the
+/// most complete reachable log, which has `membership`. `get_trust` is `None` for an unreachable node.
+///
+/// A survivor must then drop them, or an offset that clients have read would get other bytes.
+pub fn may_be_overwritten(membership: &Membership, get_trust: impl Fn(NodeId) -> Option<Trust>) -> bool {
+    let is_sole_voter = matches!(crate::get_members(membership)[..], [node] if get_trust(node).is_some());
+    !is_sole_voter && has_any_majority(membership, |node| matches!(get_trust(node), None | Some(Trust::Lost)))
 }
 
 /// What a replica's owner does with a message before [`Replica::receive`].
@@ -31,13 +43,19 @@ pub enum EpochCheck {
 
 impl Replica {
     /// Makes this replica the only voter, in the first term of `epoch`, with `command` as its last entry.
-    pub fn force_recovery(&mut self, epoch: u32, command: Bytes) {
+    ///
+    /// Given `committed_index`, it first drops the entries after both that and its own commit index.
+    pub fn force_recovery(&mut self, epoch: u32, committed_index: Option<LogIndex>, command: Bytes) {
         assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
         self.adopt_term(Term::from(epoch) << EPOCH_SHIFT);
         self.update_hard_state(|hard_state| {
             (hard_state.trust, hard_state.has_voted) = (Trust::Verified, true);
             (hard_state.removed_at, hard_state.vote_floor) = (None, LogPosition::default());
         });
+        let last_kept_index = committed_index.map(|index| index.max(self.commit_index));
+        if let Some(index) = last_kept_index.filter(|&index| index < self.log.get_last().index) {
+            self.log.truncate_after(index);
+        }
         let membership = Membership { voters: [self.node][..].into(), ..Membership::default() };
         self.append_payload(Payload::Membership(Box::new(membership)));
         self.append_payload(Payload::Command(command));

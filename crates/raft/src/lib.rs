@@ -35,7 +35,7 @@ mod replica;
 mod saved;
 mod verification;
 
-pub use forced::{EpochCheck, get_epoch};
+pub use forced::{EpochCheck, get_epoch, may_be_overwritten};
 pub use leader::FollowerStatus;
 pub use log::Log;
 pub use quorum::{can_elect_unanimously, get_members, has_quorum, is_member, is_voter};

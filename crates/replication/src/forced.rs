@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::{EpochCheck, get_epoch};
 use tailwater_streams::{Command, LogRecord};
 use tailwater_types::{
-    GroupId, LogPosition, Membership, NodeId, RaftBody, RaftMessage, SegmentId, Trust, codec,
+    GroupId, LogIndex, LogPosition, Membership, NodeId, RaftBody, RaftMessage, SegmentId, Trust, codec,
 };
 
 use crate::group::{Context, Group};
@@ -19,6 +19,8 @@ pub struct ReplicaReport {
     pub epoch: u32,
     /// The last entry of the log.
     pub last: LogPosition,
+    /// The last index that it knows to be committed.
+    pub commit_index: LogIndex,
     /// The replica's trust.
     pub trust: Trust,
     /// The membership in effect.
@@ -60,6 +62,7 @@ impl Shard {
             group: group.id,
             epoch: get_epoch(group.replica.get_term()),
             last: group.replica.get_log().get_last(),
+            commit_index: group.replica.get_commit_index(),
             trust: group.replica.get_hard_state().trust,
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
@@ -73,7 +76,14 @@ impl Shard {
     /// Makes this node the only voter of `id` and starts `epoch`, in one WAL batch.
     ///
     /// Does nothing unless the replica's log still reaches `expected_last` and the group has no leader here.
-    pub fn force_recovery(&mut self, id: GroupId, epoch: u32, expected_last: LogPosition) {
+    /// See [`tailwater_raft::Replica::force_recovery`] for `committed_index`.
+    pub fn force_recovery(
+        &mut self,
+        id: GroupId,
+        epoch: u32,
+        expected_last: LogPosition,
+        committed_index: Option<LogIndex>,
+    ) {
         if self.groups.get_mut(id).is_none() {
             self.open_group(RecoveredGroup::create_empty(id));
         }
@@ -87,8 +97,9 @@ impl Shard {
             return;
         }
         let record = LogRecord { time: context.get_time(), command: Command::StartEpoch { epoch } };
-        group
-            .call_replica(context, |replica, _| replica.force_recovery(epoch, codec::encode(&record).into()));
+        group.call_replica(context, |replica, _| {
+            replica.force_recovery(epoch, committed_index, codec::encode(&record).into())
+        });
         group.timers = crate::leadership::Timers::new(context.now);
     }
 

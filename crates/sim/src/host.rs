@@ -117,6 +117,7 @@ impl Host {
         let parts = node.recover()?;
         self.check_trust(parts.trust);
         machine.last_sync_time.set(Instant::now());
+        node.fence_outdated_replicas().await;
         let wal =
             Rc::new(WalDriver { committer: RefCell::new(parts.wal_committer), submitted: Notify::new() });
         let mut routers = Vec::new();

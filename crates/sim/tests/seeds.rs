@@ -125,6 +125,14 @@ fn restore_cluster_under_faults() {
 }
 
 #[test]
+fn force_recovery_under_faults() {
+    let coverage = assert_seeds_pass("forced-recovery", 0..60).coverage;
+    for path in ["recovery forced", "recovery without loss", "recovery interrupted", "discarded bytes"] {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}
+
+#[test]
 fn wake_fifty_thousand_readers() {
     assert_seeds_pass("fan-out", 0..1);
 }

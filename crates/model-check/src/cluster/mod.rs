@@ -3,6 +3,7 @@
 //! The caller decides every delivery, sync and fault. [`Cluster`] is a plain value, so scenario
 //! tests, randomized tests and the model checker all use it. It checks safety after every call.
 
+mod forced;
 mod history;
 mod node;
 mod recovery;
@@ -13,7 +14,7 @@ use std::sync::Arc;
 
 pub use history::{History, Violation};
 pub use node::{Fault, Node};
-use tailwater_raft::{Environment, Replica, SavedReplica};
+use tailwater_raft::{Environment, Replica, SavedReplica, get_epoch};
 use tailwater_types::{Bytes, LogIndex, NodeId, RaftBody, RaftMessage};
 pub use weakness::Weakness;
 
@@ -190,6 +191,9 @@ impl Cluster {
             weakness.rewrite_delivery(&mut envelope, self);
         }
         let Envelope { source, destination, message } = envelope;
+        if !self.admit_epoch(source, destination, &message) {
+            return;
+        }
         if matches!(message.body, RaftBody::SnapshotRequired { .. }) {
             let snapshot = self.get_node(source).get_disk().clone();
             self.get_node_mut(destination).fetched_snapshot = Some(snapshot);
@@ -230,7 +234,8 @@ impl Cluster {
     pub fn install_snapshot(&mut self, id: NodeId) -> bool {
         let node = Arc::make_mut(&mut self.nodes[id.0 as usize]);
         let Some(snapshot) = node.fetched_snapshot.take().filter(|_| !node.is_frozen()) else { return false };
-        let is_accepted = node.replica.restore_snapshot(snapshot);
+        let is_same_epoch = get_epoch(snapshot.hard_state.term) == get_epoch(node.replica.get_term());
+        let is_accepted = is_same_epoch && node.replica.restore_snapshot(snapshot);
         if is_accepted {
             node.queue_replacement();
             if self.syncs_immediately {
@@ -257,7 +262,8 @@ impl Cluster {
 
     /// Starts a read on a leader. It must observe everything committed so far, if it completes.
     pub fn start_read(&mut self, id: NodeId) {
-        let required_index = self.history.get_commit_index();
+        let required_index =
+            self.history.get_committed_log(self.get_replica(id).get_term()).len() as LogIndex;
         self.get_node_mut(id).start_read(required_index);
         self.call_replica(id, |_, _| ());
     }

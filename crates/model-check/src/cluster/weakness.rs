@@ -21,6 +21,10 @@ pub enum Weakness {
     IgnoreRunId,
     /// Replicas that are known to have lost state do not say so.
     HideLostState,
+    /// Replicas treat a later epoch like any later term.
+    IgnoreEpoch,
+    /// The survivor of a forced recovery always keeps its uncommitted entries.
+    KeepUncommittedEntries,
 }
 
 impl Weakness {

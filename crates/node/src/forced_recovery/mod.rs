@@ -14,7 +14,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
-use tailwater_types::{ClusterId, EpochStart, GroupId, LogPosition, NodeId};
+use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
 use self::plan::Reports;
@@ -35,7 +35,7 @@ pub enum RecoveryError {
     #[error("the cluster has changed since plan {0:?} was made; review the new plan")]
     PlanChanged(String),
     /// The record of recoveries cannot be read or written. Retry.
-    #[error("cannot use the object `recoveries` in the object store: {0}")]
+    #[error("cannot use `recoveries/` in the object store: {0}")]
     ObjectStore(String),
     /// Some groups were not recovered. Retry.
     #[error("{0} groups still have no leader; run the recovery again")]
@@ -57,8 +57,8 @@ pub(crate) struct RecoveryRequest {
     cluster_id: ClusterId,
     node_id: NodeId,
     epoch: u32,
-    /// The groups in which the receiver becomes the only voter, each with its expected last entry.
-    forced_groups: Vec<(GroupId, LogPosition)>,
+    /// The groups in which the receiver becomes the only voter.
+    forced_groups: Vec<GroupRecovery>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -89,7 +89,7 @@ impl Node {
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
             record.last_epoch =
                 (last_epoch < MAX_EPOCH).then(|| last_epoch + 1).ok_or(RecoveryError::EpochsExhausted)?;
-            self.save_recovery_record(&record).await?;
+            self.save_recovery_record(&mut record).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
             reports = self.force_groups(record.last_epoch, &plan.groups).await?;
         }
@@ -109,7 +109,7 @@ impl Node {
             }
         }
         if record != saved_record {
-            self.save_recovery_record(&record).await?;
+            self.save_recovery_record(&mut record).await?;
         }
         match count_pending_groups(&plan.groups, record.last_epoch, &reports) {
             0 => Ok(record.last_epoch),
@@ -135,7 +135,7 @@ impl Node {
         let cluster_id = self.get_descriptor().ok_or(RecoveryError::NodeStarting(own_node))?.cluster_id;
         let call_node = |node_id: NodeId| async move {
             let own_groups = groups.iter().filter(|group| group.survivor == node_id);
-            let forced_groups = own_groups.map(|group| (group.group, group.last_entry)).collect();
+            let forced_groups = own_groups.cloned().collect();
             let request = RecoveryRequest { cluster_id, node_id, epoch, forced_groups };
             if node_id == own_node {
                 return Some((node_id, self.handle_recovery_request(request).await));
@@ -170,10 +170,10 @@ impl Node {
         let Some(descriptor) = descriptor.filter(|_| self.shared.get().is_some()) else {
             return RecoveryResponse::Starting;
         };
-        for (group, last) in forced_groups.into_iter().filter(|(group, _)| group.0 <= descriptor.group_count)
-        {
+        for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= descriptor.group_count) {
+            let GroupRecovery { group, last_entry, committed_index, .. } = planned;
             self.notify_worker(self.get_worker(group), move |context| {
-                context.shard.force_recovery(group, epoch, last)
+                context.shard.force_recovery(group, epoch, last_entry, committed_index)
             });
         }
         RecoveryResponse::Replicas(

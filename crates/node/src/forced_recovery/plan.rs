@@ -5,9 +5,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
-use tailwater_raft::{can_elect_unanimously, get_members, has_quorum, is_voter};
+use tailwater_raft::{can_elect_unanimously, get_members, has_quorum, is_voter, may_be_overwritten};
 use tailwater_replication::ReplicaReport;
-use tailwater_types::{GroupId, LogPosition, NodeId, Trust};
+use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Trust};
 
 /// The replicas of each reachable node.
 pub(super) type Reports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
@@ -30,8 +30,10 @@ pub struct GroupRecovery {
     pub group: GroupId,
     /// The node that becomes the only voter.
     pub survivor: NodeId,
-    /// The last entry that is kept. With index zero no replica survives, and the group starts empty.
+    /// The survivor's last entry. With index zero no replica survives, and the group starts empty.
     pub last_entry: LogPosition,
+    /// Present if later entries are dropped, because the missing voters may have committed other ones.
+    pub committed_index: Option<LogIndex>,
     /// The voters that are unreachable or have lost data.
     pub missing_voters: Vec<NodeId>,
 }
@@ -47,7 +49,7 @@ impl RecoveryPlan {
         let mut hasher = DefaultHasher::new();
         unreachable_nodes.hash(&mut hasher);
         // A leader that has lost its quorum may still extend its log, which does not change the plan.
-        for GroupRecovery { group, survivor, last_entry, missing_voters } in &groups {
+        for GroupRecovery { group, survivor, last_entry, missing_voters, .. } in &groups {
             (group, survivor, last_entry.index == 0, missing_voters).hash(&mut hasher);
         }
         Self { plan_id: format!("{:016x}", hasher.finish()), unreachable_nodes, groups }
@@ -68,7 +70,13 @@ fn plan_group(
         let survivor =
             placed_voters.iter().copied().find(|node| reports.contains_key(node)).unwrap_or(own_node);
         let missing_voters = placed_voters.to_vec();
-        return Some(GroupRecovery { group, survivor, last_entry: LogPosition::default(), missing_voters });
+        return Some(GroupRecovery {
+            group,
+            survivor,
+            last_entry: LogPosition::default(),
+            committed_index: None,
+            missing_voters,
+        });
     };
     // An unreachable node has no trust. A reachable one without a current replica has lost it.
     let get_trust = |node| {
@@ -84,5 +92,9 @@ fn plan_group(
     let is_missing =
         |node: &NodeId| is_voter(membership, *node) && matches!(get_trust(*node), None | Some(Trust::Lost));
     let missing_voters = get_members(membership).into_iter().filter(is_missing).collect();
-    Some(GroupRecovery { group, survivor, last_entry: best.last, missing_voters })
+    let replicas = reports.values().filter_map(|replicas| replicas.get(&group));
+    let commit_indexes =
+        replicas.filter(|replica| replica.epoch == best.epoch).map(|replica| replica.commit_index);
+    let committed_index = commit_indexes.max().filter(|_| may_be_overwritten(membership, get_trust));
+    Some(GroupRecovery { group, survivor, last_entry: best.last, committed_index, missing_voters })
 }

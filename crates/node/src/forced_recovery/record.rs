@@ -1,13 +1,17 @@
-//! The object `<cluster ID>/recoveries`, which outlives every disk.
+//! The record in `<cluster ID>/recoveries/`, which outlives every disk.
 //!
 //! It keeps an epoch from being used twice, lets an old voter fence itself at startup even if it cannot
 //! reach the survivor, and tells a restore which objects belong to a discarded history.
+//!
+//! Each version is an object of its own, created only if it is absent. So neither a late PUT nor a
+//! concurrent command can replace a version, or reserve an epoch again.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
 use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
 use tailwater_types::{ClusterId, EpochStart, GroupId};
@@ -24,6 +28,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecoveryRecord {
+    /// The number of saved versions, this one included.
+    version_count: u32,
     /// Saved before any replica uses the epoch.
     pub last_epoch: u32,
     /// The epoch of each recovered group. Saved once the group has a leader in it.
@@ -32,7 +38,7 @@ pub(super) struct RecoveryRecord {
     pub epoch_starts: BTreeMap<GroupId, Vec<EpochStart>>,
 }
 
-fn build_record_path(cluster_id: ClusterId) -> Path {
+fn build_record_prefix(cluster_id: ClusterId) -> Path {
     Path::from(format!("{cluster_id}/recoveries"))
 }
 
@@ -59,19 +65,33 @@ impl Node {
     }
 
     async fn load_record_of(&self, cluster_id: ClusterId) -> Result<RecoveryRecord, RecoveryError> {
-        let fetch =
-            async { self.environment.object_store.get(&build_record_path(cluster_id)).await?.bytes().await };
-        match timeout(REQUEST_TIMEOUT, fetch).await.map_err(RecoveryError::from_store)? {
-            Err(object_store::Error::NotFound { .. }) => Ok(RecoveryRecord::default()),
-            result => {
-                FORMAT.decode(&result.map_err(RecoveryError::from_store)?).map_err(RecoveryError::from_store)
-            }
+        let store = &self.environment.object_store;
+        let fetch = async {
+            let listing = store.list(Some(&build_record_prefix(cluster_id))).map_ok(|object| object.location);
+            let Some(path) = listing.try_collect::<Vec<_>>().await?.into_iter().max() else {
+                return Ok(None);
+            };
+            store.get(&path).await?.bytes().await.map(Some)
+        };
+        let result = timeout(REQUEST_TIMEOUT, fetch).await.map_err(RecoveryError::from_store)?;
+        match result.map_err(RecoveryError::from_store)? {
+            Some(bytes) => FORMAT.decode(&bytes).map_err(RecoveryError::from_store),
+            None => Ok(RecoveryRecord::default()),
         }
     }
 
-    pub(super) async fn save_recovery_record(&self, record: &RecoveryRecord) -> Result<(), RecoveryError> {
-        let path = build_record_path(self.get_cluster_id());
-        let put = self.environment.object_store.put(&path, FORMAT.encode(record).into());
+    /// Fails if another version was saved after `record` was loaded.
+    pub(super) async fn save_recovery_record(
+        &self,
+        record: &mut RecoveryRecord,
+    ) -> Result<(), RecoveryError> {
+        record.version_count += 1;
+        let path = build_record_prefix(self.get_cluster_id()).join(format!("{:010}", record.version_count));
+        let put = self.environment.object_store.put_opts(
+            &path,
+            FORMAT.encode(record).into(),
+            PutMode::Create.into(),
+        );
         timeout(REQUEST_TIMEOUT, put)
             .await
             .map_err(RecoveryError::from_store)?

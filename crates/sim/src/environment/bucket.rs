@@ -166,7 +166,13 @@ impl ObjectStore for BucketClient {
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
         // Every node writes the catalog object, with the same content.
         let is_catalog = path.filename() == Some("cluster.json");
-        verify!("object key reuse", is_new || is_catalog, "node {} sent a second PUT for {path}", self.node);
+        let is_conditional = options.mode == object_store::PutMode::Create;
+        verify!(
+            "object key reuse",
+            is_new || is_catalog || is_conditional,
+            "node {} sent a second PUT for {path}",
+            self.node
+        );
         self.bucket.lock_state().pending_puts.insert(path.clone(), self.node);
         let pending_put = PendingPut(self.bucket.clone(), path.clone());
         self.send_request(async move {

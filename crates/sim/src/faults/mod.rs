@@ -70,8 +70,13 @@ const FAULTS: &[Fault] = list_faults![
 
 /// Injects a random subset of the faults, each with a random weight, until faults end.
 pub(crate) async fn inject_random_faults(cluster: Rc<Cluster>) {
+    inject_matching_faults(cluster, |_| true).await;
+}
+
+/// Like [`inject_random_faults`], with only the faults whose name satisfies `is_allowed`.
+pub(crate) async fn inject_matching_faults(cluster: Rc<Cluster>, is_allowed: fn(&str) -> bool) {
     let probability = draw_option(&[0.15, 0.4, 0.8]);
-    let enabled_faults = FAULTS.iter().filter(|_| draw_chance(probability));
+    let enabled_faults = FAULTS.iter().filter(|fault| is_allowed(fault.name) && draw_chance(probability));
     let weighted_faults: Vec<_> =
         enabled_faults.flat_map(|fault| std::iter::repeat_n(fault, draw_magnitude(1, 8) as usize)).collect();
     let draw_gap = || cluster.settings.max_fault_gap.mul_f64(draw_range(0.0..1.0));

@@ -16,9 +16,9 @@ const CHECK: &str = "replicas agree";
 
 #[derive(Default)]
 pub(super) struct Agreement {
-    /// The first digest of each checkpointed state, and the node that held it.
-    states: FxHashMap<(GroupId, LogIndex), (u64, NodeId)>,
-    segments: FxHashMap<(GroupId, SegmentId), (u64, NodeId)>,
+    /// The first digest of each checkpointed state, and the node that held it. Epochs may conflict.
+    states: FxHashMap<(GroupId, u32, LogIndex), (u64, NodeId)>,
+    segments: FxHashMap<(GroupId, u32, SegmentId), (u64, NodeId)>,
     /// The index and the open segment that were last compared for each replica.
     progress: FxHashMap<(GroupId, RunId), (LogIndex, SegmentId)>,
 }
@@ -31,13 +31,16 @@ impl Agreement {
     fn compare_view(&mut self, process: &Process, group: GroupId, view: &GroupView) {
         let (node, index) = (process.node_id, get_checkpointed_index(view));
         let header = view.get_header().cloned().unwrap_or_default();
+        let position = view.get_raft_state().and_then(|state| decode_applied_position(state).ok());
+        let epoch = position.map_or(0, |position| tailwater_raft::get_epoch(position.term));
         let previous =
             self.progress.insert((group, process.run_id), (index, header.open_segment)).unwrap_or_default();
         if previous.0 != index
             && let Ok(rows) = view.scan(&[][..]..&[u8::MAX][..], usize::MAX)
         {
             let digest = xxh3_64(&codec::encode(&(&header, rows)));
-            let (first_digest, first_node) = *self.states.entry((group, index)).or_insert((digest, node));
+            let (first_digest, first_node) =
+                *self.states.entry((group, epoch, index)).or_insert((digest, node));
             if first_node != node {
                 count_path("replica states compared");
             }
@@ -52,7 +55,8 @@ impl Agreement {
             && let Ok(Some(runs)) = view.read_segment(segment)
         {
             let digest = xxh3_64(&codec::encode(&runs));
-            let (first_digest, first_node) = *self.segments.entry((group, segment)).or_insert((digest, node));
+            let (first_digest, first_node) =
+                *self.segments.entry((group, epoch, segment)).or_insert((digest, node));
             verify!(
                 CHECK,
                 digest == first_digest,

@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use rustc_hash::FxHashMap;
+use tailwater_raft::get_epoch;
 use tailwater_types::{GroupId, LogIndex, Message, NodeId, RaftBody, RunId, Term, VotePhase};
 use tokio::time::Instant;
 
@@ -21,7 +22,8 @@ pub(super) struct Consensus {
     votes: FxHashMap<(GroupId, Term, NodeId), NodeId>,
     /// When the first vote of each term was requested.
     election_times: FxHashMap<(GroupId, Term), Instant>,
-    committed_terms: FxHashMap<(GroupId, LogIndex), Term>,
+    /// By epoch, because a forced recovery may discard committed entries.
+    committed_terms: FxHashMap<(GroupId, u32, LogIndex), Term>,
     /// The [`Process::distrust_count`] of each run that has asked to rejoin.
     rejoining_runs: FxHashMap<RunId, u32>,
     /// The [`Process::distrust_count`] at which each replica was last verified.
@@ -43,8 +45,8 @@ impl Consensus {
         );
     }
 
-    fn check_committed(&mut self, group: GroupId, index: LogIndex, term: Term) {
-        let first_term = *self.committed_terms.entry((group, index)).or_insert(term);
+    fn check_committed(&mut self, group: GroupId, epoch: u32, index: LogIndex, term: Term) {
+        let first_term = *self.committed_terms.entry((group, epoch, index)).or_insert(term);
         verify!(
             "committed entries stay",
             first_term == term,
@@ -83,9 +85,9 @@ impl Invariant for Consensus {
                     "the leader of group {group} in term {term} committed index {commit_index} of an earlier term"
                 );
                 let terms = std::iter::once(previous.term).chain(entries.iter().map(|entry| entry.term));
-                (previous.index..=*commit_index)
-                    .zip(terms)
-                    .for_each(|(index, term)| self.check_committed(group, index, term));
+                (previous.index..=*commit_index).zip(terms).for_each(|(index, term)| {
+                    self.check_committed(group, get_epoch(message.term), index, term)
+                });
                 if sender.distrust_count > 0 {
                     // Winning a unanimous election verifies the winner.
                     self.record_verification(group, node, sender.distrust_count);
@@ -117,6 +119,8 @@ impl Invariant for Consensus {
                     .get_node()
                     .get_descriptor()
                     .is_some_and(|descriptor| descriptor.replica_count == 1) => {}
+            // So does the survivor of a forced recovery.
+            RaftBody::VoteResponse { is_granted: false, .. } if get_epoch(term) > 0 => {}
             RaftBody::AppendResponse { .. } | RaftBody::VoteResponse { .. } => {
                 self.check_verified(sender, group)
             }

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod fan_out;
+mod forced_recovery;
 mod forks;
 mod large_cluster;
 mod leader_change;
@@ -43,6 +44,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
+    Scenario { name: "forced-recovery", run: || forced_recovery::run_forced_recovery().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
 ];
 
