@@ -10,6 +10,7 @@ use tailwater_types::{
 };
 
 use crate::command::ApplyResult;
+use crate::expiry::MAX_CLOCK_SPREAD_MS;
 use crate::keys;
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
@@ -17,8 +18,6 @@ use crate::transition::Transition;
 /// A soft-deleted stream keeps its bytes this long after the deletion or the last read of a copy in progress.
 /// Complete forks have their own bytes.
 const SOFT_DELETE_GRACE_SECONDS: u32 = 30;
-/// A timer that starts further in the future than this may have been started by a wrong clock.
-const MAX_CLOCK_SPREAD_MS: u64 = 10_000;
 
 /// Where a fork came from.
 #[derive(Debug, Serialize, Deserialize)]

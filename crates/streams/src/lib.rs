@@ -14,6 +14,7 @@ mod changes;
 mod command;
 mod descriptor;
 mod epoch;
+mod expiry;
 mod extension;
 mod fork;
 mod garbage;
@@ -37,6 +38,7 @@ pub use changes::{CapturedChanges, GroupChanges};
 pub use command::{Applied, ApplyResult, Command, LogRecord, ReceiptQuery};
 pub use descriptor::{Lifecycle, StreamDescriptor};
 pub use epoch::MAX_EPOCH;
+pub use expiry::{MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME};
 pub use garbage::{
     ExpiryIndex, ExpiryPosition, is_object_referenced, list_expiry_candidates, list_garbage_keys,
     list_objects, list_queued_deletions, list_referenced_keys, list_tombstones,

@@ -221,9 +221,12 @@ impl StreamRow {
     /// Moves the deadline to one `Stream-TTL` plus 10% after `time`, so that most reads need no renewal.
     pub fn renew_deadline(&mut self, time: QuorumTime) {
         if let Expiry::IdleSeconds(seconds) = self.expiry {
-            let deadline = time.get_latest().saturating_add(seconds.saturating_mul(1100));
-            self.idle_deadline = self.idle_deadline.max(deadline);
+            self.idle_deadline = self.idle_deadline.max(Self::get_idle_deadline(time.get_latest(), seconds));
         }
+    }
+
+    pub fn get_idle_deadline(renewal_time: UnixMillis, ttl_seconds: u64) -> UnixMillis {
+        renewal_time.saturating_add(ttl_seconds.saturating_mul(1100))
     }
 
     pub fn get_heap_bytes(&self) -> usize {

@@ -83,26 +83,13 @@ impl Transition<'_> {
     pub fn renew_stream(&mut self, row: &mut Option<StreamRow>) -> bool {
         self.remove_if_expired(row, None);
         let Some(stream) = row else { return false };
-        stream.renew_deadline(self.time);
+        self.renew_expiry(stream);
         if stream.get_visibility() == Visibility::SoftDeleted {
             // A fork is still copying, so the timer that discards the bytes restarts.
             stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
         }
         self.is_row_changed = true;
         true
-    }
-
-    /// Returns whether the stream was removed. Otherwise brings its expiry index row up to date.
-    pub fn expire_stream(&mut self, row: &mut Option<StreamRow>, retention_ms: Option<u64>) -> bool {
-        let is_removed = self.remove_if_expired(row, retention_ms);
-        if let Some(stream) = row
-            && stream.check_visibility().is_ok()
-            && stream.indexed_time != stream.get_index_time()
-        {
-            self.writes.delete_row(&stream.build_expiry_key());
-            self.add_expiry_row(stream);
-        }
-        is_removed
     }
 
     /// Appends `data`, and records the lifecycle of `stream` in the open segment.
@@ -212,12 +199,6 @@ impl Transition<'_> {
         self.add_tombstone(stream, byte_count, kind);
         self.writes.delete_row(&stream.build_expiry_key());
         self.header.stream_count -= 1;
-    }
-
-    pub fn add_expiry_row(&mut self, stream: &mut StreamRow) {
-        stream.indexed_time = stream.get_index_time();
-        self.writes.put_row(&stream.build_expiry_key(), self.name);
-        self.is_row_changed = true;
     }
 
     pub fn add_tombstone(&mut self, stream: &StreamRow, byte_count: u64, kind: TombstoneKind) {

@@ -133,3 +133,34 @@ fn keep_node_with_another_bucket_out_of_cluster() {
         assert_eq!(processes[0].node.get_cluster_status().await.nodes.len(), 3);
     });
 }
+
+#[test]
+fn stay_unready_after_restart_during_rejoin_with_outdated_map() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        let machine = Machine::default();
+        let process = launcher.start_node(4, &machine).unwrap();
+        process.wait_for_router().await;
+        // The cached map of this copy gives the node no replica.
+        let old_machine = machine.copy_disk();
+        wait_until(async || {
+            let status = processes[0].node.get_cluster_status().await;
+            status.groups_to_move == Some(0)
+                && status.nodes.iter().filter(|node| node.replica_count > 0).count() == 4
+        })
+        .await;
+        drop(process);
+
+        launcher.add_faults(|faults| faults.cut_links.extend((1..=3).flat_map(|id| [(id, 4), (4, id)])));
+        // The first start detects the rollback. The second finds a WAL that matches the marker.
+        for start_index in 0..2 {
+            let process = launcher.start_node(4, &old_machine).unwrap();
+            sleep(Duration::from_secs(3)).await;
+            assert!(!process.is_ready().await, "the node is ready in start {start_index}");
+        }
+        launcher.clear_faults();
+        let process = launcher.start_node(4, &old_machine).unwrap();
+        wait_until(async || process.is_ready().await).await;
+        assert!(!process.node.list_group_statuses().await.is_empty());
+    });
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_tiering::parse_object_path;
+use tailwater_tiering::{format_object_path, parse_object_path};
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -139,5 +139,24 @@ fn continue_restore_after_object_that_was_replaced_with_empty_one() {
         let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
         let gap_end = (build_name(0).as_str().len() + "more".len()) as u64;
         assert_eq!((info.start_offset, info.tail_offset), (gap_end, gap_end + "more".len() as u64));
+    });
+}
+
+#[test]
+fn restore_objects_beyond_first_page_of_listing() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        sleep(UPLOAD_DELAY).await;
+        let (path, bytes) = copy_objects(&launcher, 0).await.pop_first().unwrap();
+        create_streams(&processes[0], 1..2 * STREAM_COUNT).await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        let (cluster_id, group, _) = parse_object_path(&path).unwrap();
+        for attempt in 0..1500 {
+            let path = format_object_path(cluster_id, group, ObjectKey { attempt, ..ObjectKey::default() });
+            launcher.object_store.put(&path, bytes.clone().into()).await.unwrap();
+        }
+        check_streams(&restore_cluster(&mut launcher).await[0], 2 * STREAM_COUNT).await;
     });
 }

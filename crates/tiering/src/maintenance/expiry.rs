@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tailwater_streams::{Command, ExpiryIndex, list_expiry_candidates};
+use tailwater_streams::{
+    Command, ExpiryIndex, MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME, list_expiry_candidates,
+};
 use tailwater_types::{StreamId, UnixMillis};
 use tokio::time::sleep;
 
@@ -27,6 +29,7 @@ pub(super) struct ExpiryCursors {
     deadline: UnixMillis,
     retention: UnixMillis,
     pass_count: u64,
+    has_skipped_suspects: bool,
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
@@ -38,13 +41,21 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         if cursors.pass_count == PASSES_PER_FULL_PASS {
             *cursors = ExpiryCursors::default();
         }
-        let now = self.host.get_time().earliest;
+        let time = self.host.get_time();
+        // While the clocks disagree, a check could not correct a suspect deadline.
+        let checks_suspects = time.spread_ms <= MAX_CLOCK_SPREAD_MS;
+        if !checks_suspects {
+            cursors.has_skipped_suspects = true;
+        } else if cursors.has_skipped_suspects {
+            *cursors = ExpiryCursors::default();
+        }
+        let min_time = SUSPECT_INDEX_TIME + u64::from(!checks_suspects);
         for (index, delay_ms, cursor) in [
             (ExpiryIndex::Deadline, 0, &mut cursors.deadline),
             (ExpiryIndex::Retention, self.get_retention_ms(), &mut cursors.retention),
         ] {
-            if let Some(last_time) = now.checked_sub(delay_ms) {
-                *cursor = self.expire_range(index, *cursor, last_time).await?;
+            if let Some(last_time) = time.earliest.checked_sub(delay_ms) {
+                *cursor = self.expire_range(index, min_time.max(*cursor), last_time).await?;
             }
         }
         Ok(())

@@ -242,3 +242,79 @@ async fn overlap_uploads_of_a_hot_group_and_bound_its_segments() {
     node.drain_to_store().await;
     node.verify_streams().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn expire_streams_that_were_written_while_one_clock_was_far_ahead() {
+    let mut node = start_node(LifecycleConfig { retention: 60 * SECOND, ..Default::default() });
+    let Operation::Create(create) = build_create("x".into()) else { unreachable!() };
+    let create_with_ttl = Operation::Create(Create { expiry: Expiry::IdleSeconds(55), ..create });
+    node.shard.apply_named_operation("renewed", create_with_ttl.clone());
+    node.run_with_checkpoints(5).await;
+    node.shard.clock_error_ms.set(100 * 86_400_000);
+    node.append_bytes(1);
+    node.shard.apply_named_operation("created", build_create("x".into()));
+    node.shard.apply_named_operation("created with TTL", create_with_ttl);
+    node.shard.apply_command(GROUP, Command::Renew { name: StreamName::parse("renewed").unwrap() });
+    // The lower bound might be the wrong one, so the periods start when the clocks agree.
+    node.run_with_checkpoints(100).await;
+    node.shard.clock_error_ms.set(0);
+    node.run_with_checkpoints(59).await;
+    assert_eq!(node.get_metrics().expired_streams.get_value(), 0);
+    node.run_with_checkpoints(6).await;
+    assert_eq!(node.get_metrics().expired_streams.get_value(), 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_delete_queue_of_several_pages_while_deletes_partly_fail() {
+    let lifecycle = LifecycleConfig {
+        compaction_interval: 60 * SECOND,
+        gc_interval: 1500 * SECOND,
+        ..Default::default()
+    };
+    let mut node = TestNode::start(1, TieringConfig { lifecycle, ..build_config() });
+    node.store.state.lock().failed_delete_count = usize::MAX;
+    while node.shard.open_view().get_header().is_none_or(|header| header.delete_queue.end < 1100) {
+        node.append_bytes(10);
+        node.run_with_checkpoints(1).await;
+    }
+    node.run_with_checkpoints(400).await;
+    node.store.state.lock().failed_delete_count = 1500;
+    node.run_with_checkpoints(1510).await;
+    let header = node.shard.open_view().get_header().cloned().unwrap();
+    assert_eq!((node.store.state.lock().failed_delete_count, header.delete_queue.is_empty()), (0, true));
+    assert_eq!(list_paths(&node).await.len() as u64, header.object_count);
+    node.verify_streams().await;
+}
+
+/// Zeros compress so well that a few merged objects cover more than 2^32 offsets.
+#[tokio::test(start_paused = true)]
+async fn merge_and_erase_offset_span_beyond_32_bits() {
+    const APPEND_BYTES: u64 = 8 << 20;
+    const APPEND_COUNT: u64 = (1 << 32) / APPEND_BYTES + 2;
+    let lifecycle = LifecycleConfig { compaction_interval: 1000 * SECOND, ..Default::default() };
+    let mut node = TestNode::start(1, TieringConfig { lifecycle, ..build_config() });
+    let mut data = vec![0; APPEND_BYTES as usize];
+    for sequence in 0..APPEND_COUNT {
+        data[..8].copy_from_slice(&sequence.to_le_bytes());
+        node.send_append(GROUP, sequence, data.clone().into());
+        node.drain_to_store().await;
+    }
+    for start_sequence in [0, (1 << 31) / APPEND_BYTES + 1] {
+        let start = OffsetToken { stream_id: StreamId(0), offset: start_sequence * APPEND_BYTES };
+        node.shard.apply_operation(GROUP, Operation::Trim(start));
+        node.run_with_checkpoints(3000).await;
+        let object_count = node.shard.open_view().get_header().unwrap().object_count;
+        assert!(object_count <= 3, "{object_count} objects remain");
+        for sequence in start_sequence..APPEND_COUNT {
+            let page =
+                node.reader.read(GROUP, node.plan_stored_read(GROUP, sequence * APPEND_BYTES, 8)).await;
+            assert_eq!(page.unwrap().data, sequence.to_le_bytes()[..]);
+        }
+    }
+    assert!(node.get_metrics().erased_objects.get_value() > 0);
+    let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, APPEND_COUNT - 2, "retry".into()) else {
+        panic!("no query")
+    };
+    let expected_outcome = query.build_outcome((APPEND_COUNT - 1) * APPEND_BYTES);
+    assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
+}

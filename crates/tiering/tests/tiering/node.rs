@@ -34,6 +34,8 @@ pub struct Shard {
     /// Commits and replacements of objects apply after this delay.
     pub commit_delay: Cell<Duration>,
     pub ignores_checkpoint_requests: Cell<bool>,
+    /// How far the upper time bound is ahead.
+    pub clock_error_ms: Cell<u64>,
 }
 
 impl Shard {
@@ -42,7 +44,10 @@ impl Shard {
     }
 
     fn get_time(&self) -> QuorumTime {
-        QuorumTime { earliest: 1_800_000_000_000 + self.start.elapsed().as_millis() as u64, spread_ms: 0 }
+        QuorumTime {
+            earliest: 1_800_000_000_000 + self.start.elapsed().as_millis() as u64,
+            spread_ms: self.clock_error_ms.get(),
+        }
     }
 
     fn run_with_rows<T>(&self, operation: impl Fn(&mut StateMachines) -> Result<T, RowMiss>) -> T {
@@ -201,6 +206,7 @@ impl TestNode {
             lost_reply_count: RefCell::new(0),
             commit_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
+            clock_error_ms: Cell::new(0),
         });
         for group in shard.list_groups() {
             shard.machines.borrow_mut().open_group(group, None);

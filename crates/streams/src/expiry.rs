@@ -1,0 +1,73 @@
+//! The expiry index, and the correction of deadlines that a wrong clock has put far ahead.
+//!
+//! A deadline counts from the upper time bound, which is one clock's if only two are known. A *suspect*
+//! deadline is indexed as due, and the first check at which the clocks agree starts it again.
+
+use tailwater_types::{Expiry, UnixMillis};
+
+use crate::rows::StreamRow;
+use crate::transition::Transition;
+
+/// Time bounds that are further apart than this may include a wrong clock.
+pub const MAX_CLOCK_SPREAD_MS: u64 = 10_000;
+/// The time under which the expiry index lists the streams with a suspect deadline.
+pub const SUSPECT_INDEX_TIME: UnixMillis = 0;
+
+impl StreamRow {
+    /// Returns whether the expiry counts from a time after `time`.
+    fn is_renewed_after(&self, time: UnixMillis) -> bool {
+        match self.expiry {
+            Expiry::Retention => self.lifecycle.last_append_time > time,
+            Expiry::IdleSeconds(seconds) => self.idle_deadline > Self::get_idle_deadline(time, seconds),
+            Expiry::At(_) => false,
+        }
+    }
+}
+
+impl Transition<'_> {
+    /// Moves the deadline after a read or an append. The index follows lazily, unless the time is suspect.
+    #[inline]
+    pub fn renew_expiry(&mut self, stream: &mut StreamRow) {
+        stream.renew_deadline(self.time);
+        if self.time.spread_ms > MAX_CLOCK_SPREAD_MS {
+            self.update_expiry_row(stream);
+        }
+    }
+
+    /// Returns whether the stream was removed. Otherwise brings its expiry index row up to date.
+    pub fn expire_stream(&mut self, row: &mut Option<StreamRow>, retention_ms: Option<u64>) -> bool {
+        let is_removed = self.remove_if_expired(row, retention_ms);
+        let Some(stream) = row else { return is_removed };
+        // Every upper bound is after the last renewal, so the correction cannot make the stream expire early.
+        let latest_time = self.time.get_latest();
+        if stream.indexed_time == SUSPECT_INDEX_TIME
+            && stream.is_renewed_after(latest_time.saturating_add(MAX_CLOCK_SPREAD_MS))
+        {
+            stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.min(latest_time);
+            stream.idle_deadline = 0;
+            stream.renew_deadline(self.time);
+            self.is_row_changed = true;
+        }
+        self.update_expiry_row(stream);
+        is_removed
+    }
+
+    pub fn add_expiry_row(&mut self, stream: &mut StreamRow) {
+        stream.indexed_time = self.choose_index_time(stream);
+        self.writes.put_row(&stream.build_expiry_key(), self.name);
+        self.is_row_changed = true;
+    }
+
+    fn update_expiry_row(&mut self, stream: &mut StreamRow) {
+        if stream.check_visibility().is_ok() && stream.indexed_time != self.choose_index_time(stream) {
+            self.writes.delete_row(&stream.build_expiry_key());
+            self.add_expiry_row(stream);
+        }
+    }
+
+    /// The margin is twice that of a correction, so a deadline that was checked at agreeing clocks is not suspect.
+    fn choose_index_time(&self, stream: &StreamRow) -> UnixMillis {
+        let is_suspect = stream.is_renewed_after(self.time.earliest.saturating_add(2 * MAX_CLOCK_SPREAD_MS));
+        if is_suspect { SUSPECT_INDEX_TIME } else { stream.get_index_time() }
+    }
+}
