@@ -16,6 +16,8 @@ const PEER_RETENTION: Duration = Duration::from_secs(60);
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 /// Added to the upper time bound, which is computed once a tick from delayed heartbeats.
 const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
+/// Heartbeats that are delayed by up to this long cannot make a deadline early.
+const MAX_HEARTBEAT_DELAY_MS: u64 = 8_000;
 
 #[derive(Debug)]
 struct Peer {
@@ -147,7 +149,10 @@ impl PeerTable {
         }
         clocks.push(wall_time);
         clocks.sort_unstable();
-        let (earliest, latest) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        let (earliest, upper_median) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
+        // A delayed heartbeat makes a correct clock look slow, so the upper bound also covers nearby faster ones.
+        let is_nearby = |clock: &&UnixMillis| **clock <= upper_median.saturating_add(MAX_HEARTBEAT_DELAY_MS);
+        let latest = *clocks.iter().rfind(is_nearby).unwrap_or(&upper_median);
         Some(QuorumTime { earliest, spread_ms: (latest - earliest).saturating_add(CLOCK_SLACK_MS) })
     }
 }

@@ -179,6 +179,9 @@ async fn run_abandoned_stream(client: &Arc<StreamClient>) -> Vec<Request> {
     let write = async {
         let mut requests = Vec::new();
         for id in 0..client.draw_number(0..=4) as u32 {
+            if client.recorder.is_stopping() {
+                break;
+            }
             sleep(Duration::from_millis(seconds * client.draw_number(100..=1_100))).await;
             requests.extend(run_producer(client, id, 1).await);
         }

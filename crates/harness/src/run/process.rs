@@ -6,6 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::ptr::null_mut;
+use std::time::Duration;
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
@@ -59,6 +60,17 @@ impl Process {
         let log = fs::read_to_string(&self.log_path).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    /// Returns how long each worker thread has been runnable without a CPU, as the kernel reports it.
+    pub fn list_worker_wait_times(&self) -> Vec<Duration> {
+        let read_wait_time = |task: fs::DirEntry| {
+            let read_file = |name| fs::read_to_string(task.path().join(name)).ok();
+            read_file("comm").filter(|name| name.starts_with("worker"))?;
+            read_file("schedstat")?.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
+        };
+        let tasks = fs::read_dir(format!("/proc/{}/task", self.get_pid())).into_iter().flatten();
+        tasks.flatten().filter_map(read_wait_time).collect()
     }
 
     /// Stops the threads whose name starts with `prefix`, as a hung system call would. Returns their count.

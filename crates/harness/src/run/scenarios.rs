@@ -14,11 +14,15 @@ use super::bench::{Bench, summarize_report};
 use super::cluster::Cluster;
 use super::faults::{Fault, FaultInjector};
 use super::network::{Host, LinkFault};
+use super::process::Process;
 use crate::record::Recorder;
 
 /// Time for `tailwater bench` to create its streams.
 const SETUP_SECONDS: u64 = 10;
 const MIB: u64 = 1 << 20;
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+/// A worker that waits this long for a CPU within one sample can miss its peers' 700 ms timeout, like a paused one.
+const MAX_CPU_WAIT: Duration = Duration::from_millis(300);
 const HOT_BYTES: &[u8] = b"written during the stall";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -213,18 +217,38 @@ impl ScenarioRun<'_> {
         let arguments =
             format!("--viral-readers {readers} --viral-blocked-ratio 0.05 --viral-late-ratio 0.1");
         let mut bench = self.start_bench(duration, &arguments)?;
+        let mut longest_wait = Duration::ZERO;
         while bench.is_running() {
-            sleep(Duration::from_secs(2));
-            self.record_resource_use();
+            longest_wait = longest_wait.max(self.measure_cpu_wait());
         }
+        self.record_resource_use();
         let viral = &self.finish_bench(bench)?["viral"];
         let (delivery_count, p99_ms) = (&viral["delivered_appends"], &viral["delivery"]["p99_ms"]);
         self.recorder
             .history
             .write_note(format!("{delivery_count} deliveries to the readers, p99 {p99_ms} ms"));
         let campaign_count = self.sum_metric("raft_campaigns_total")? - earlier_campaign_count;
-        ensure!(campaign_count == 0, "the fan-out triggered {campaign_count} campaigns");
+        let longest_wait = longest_wait.max(self.measure_cpu_wait());
+        let summary =
+            format!("{campaign_count} campaigns; a worker waited up to {longest_wait:.0?} for a CPU");
+        ensure!(campaign_count == 0 || longest_wait >= MAX_CPU_WAIT, "the fan-out triggered {summary}");
+        self.recorder.history.write_note(summary);
         Ok(())
+    }
+
+    /// Sleeps for one sample. Returns the longest time for which a worker, or this thread, was kept from running.
+    fn measure_cpu_wait(&self) -> Duration {
+        let list_wait_times = || -> Vec<_> {
+            self.injector.cluster.nodes.iter().flatten().flat_map(Process::list_worker_wait_times).collect()
+        };
+        let (earlier_times, start_time) = (list_wait_times(), Instant::now());
+        sleep(CPU_SAMPLE_INTERVAL);
+        let own_wait = start_time.elapsed() - CPU_SAMPLE_INTERVAL;
+        let waits = list_wait_times()
+            .into_iter()
+            .zip(earlier_times)
+            .map(|(time, earlier)| time.saturating_sub(earlier));
+        waits.fold(own_wait, Duration::max)
     }
 
     fn measure_failover(&mut self) -> anyhow::Result<()> {

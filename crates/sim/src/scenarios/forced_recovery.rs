@@ -207,7 +207,9 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
         let info = loop {
             match history.read_stream(&client, &name).await {
                 Ok(info) => break info.filter(|info| info.stream_id == stream_id),
-                Err(error) => verify!("read-back", Instant::now() < deadline, "{name}: {error:?}"),
+                Err(error) => {
+                    verify!("read-back", Instant::now() < deadline, "{name}: {error:?}");
+                }
             }
             sleep(RETRY_DELAY).await;
         };

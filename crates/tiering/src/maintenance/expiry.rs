@@ -42,8 +42,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             *cursors = ExpiryCursors::default();
         }
         let time = self.host.get_time();
-        // While the clocks disagree, a check could not correct a suspect deadline.
-        let checks_suspects = time.spread_ms <= MAX_CLOCK_SPREAD_MS;
+        // While the clocks disagree, a check cannot correct a suspect deadline, so only full passes make one.
+        let checks_suspects = time.spread_ms <= MAX_CLOCK_SPREAD_MS || cursors.pass_count == 0;
         if !checks_suspects {
             cursors.has_skipped_suspects = true;
         } else if cursors.has_skipped_suspects {
