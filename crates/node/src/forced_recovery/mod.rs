@@ -77,11 +77,18 @@ impl Node {
     }
 
     /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
-    pub async fn force_recovery(&self, plan_id: &str) -> Result<u32, RecoveryError> {
+    ///
+    /// `keeps_uncommitted` saves the last appends of a survivor that has restarted since it got them. It is off by
+    /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
+    /// See journal/forced-recovery.md.
+    pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {
         let mut reports = self.exchange_reports(0, &[]).await?;
-        let plan = RecoveryPlan::compute(&self.get_map(), &reports, self.config.node_id);
+        let mut plan = RecoveryPlan::compute(&self.get_map(), &reports, self.config.node_id);
         if plan.plan_id != plan_id {
             return Err(RecoveryError::PlanChanged(plan_id.into()));
+        }
+        if keeps_uncommitted {
+            plan.groups.iter_mut().for_each(|group| group.committed_index = None);
         }
         let mut record = self.load_recovery_record().await?;
         if !plan.groups.is_empty() {

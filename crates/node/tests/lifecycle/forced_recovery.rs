@@ -27,7 +27,8 @@ async fn lose_majority_after_uploads(
 ) -> ([Machine; 3], Process) {
     let (machines, mut processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
-    sleep(Duration::from_secs(1)).await;
+    // Only a checkpoint tells a restarted node which of its entries are committed.
+    sleep(Duration::from_secs(6)).await;
     processes.pop();
     let router = processes[0].wait_for_router().await;
     for index in 0..=upload_count {
@@ -49,7 +50,7 @@ async fn lose_majority_after_uploads(
 pub async fn recover_groups(process: &Process) -> u32 {
     let plan = process.node.plan_recovery().await.unwrap();
     assert_eq!(plan.groups.len(), GROUP_COUNT);
-    process.node.force_recovery(&plan.plan_id).await.unwrap()
+    process.node.force_recovery(&plan.plan_id, false).await.unwrap()
 }
 
 /// Checks that the streams at `indexes` hold only their names, and take no more bytes.
@@ -93,7 +94,7 @@ fn recover_from_dead_majority_and_erase_returning_voters() {
         assert!(
             plan.groups.iter().all(|group| group.survivor == NodeId(3) && group.missing_voters.len() == 2)
         );
-        assert!(matches!(survivor.node.force_recovery("0").await, Err(RecoveryError::PlanChanged(_))));
+        assert!(matches!(survivor.node.force_recovery("0", false).await, Err(RecoveryError::PlanChanged(_))));
 
         assert_eq!(recover_groups(&survivor).await, 1);
         assert_eq!(get_stream_info(&survivor, 0).await.close_reason, Some(CloseReason::Failed));
@@ -102,7 +103,7 @@ fn recover_from_dead_majority_and_erase_returning_voters() {
         assert!(get_stream_info(&survivor, STREAM_COUNT).await.stream_id.0 > 10_000_000_000_000);
         let empty_plan = survivor.node.plan_recovery().await.unwrap();
         assert!(empty_plan.groups.is_empty());
-        assert_eq!(survivor.node.force_recovery(&empty_plan.plan_id).await.unwrap(), 1);
+        assert_eq!(survivor.node.force_recovery(&empty_plan.plan_id, false).await.unwrap(), 1);
 
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         wait_until_replicated(&[&returned[0], &returned[1], &survivor]).await;
@@ -170,7 +171,7 @@ fn finish_recovery_after_power_loss_at_any_moment() {
         run_test(async |mut launcher| {
             let (machines, survivor) = lose_majority(&mut launcher).await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-            let recovery = survivor.node.force_recovery(&plan_id);
+            let recovery = survivor.node.force_recovery(&plan_id, false);
             tokio::time::timeout(Duration::from_millis(delay_ms), recovery).await.ok();
             drop(survivor);
             machines[2].disk.lose_power(delay_ms);
@@ -179,11 +180,53 @@ fn finish_recovery_after_power_loss_at_any_moment() {
             let survivor = launcher.start_node(3, &machines[2]).unwrap();
             survivor.wait_for_router().await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-            survivor.node.force_recovery(&plan_id).await.unwrap();
+            survivor.node.force_recovery(&plan_id, false).await.unwrap();
             check_streams(&survivor, STREAM_COUNT).await;
             check_streams_closed(&survivor, 0..STREAM_COUNT).await;
         });
     }
+}
+
+#[test]
+fn keep_uncommitted_entries_of_lone_survivor_only_on_request() {
+    for keeps_uncommitted in [false, true] {
+        run_test(async |mut launcher| {
+            let (_machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            sleep(Duration::from_secs(1)).await;
+            // Node 3 appends to the groups that it leads. The others replace those entries.
+            launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (2, 3), (3, 1), (3, 2)]));
+            for (process, data) in [(&processes[2], "stale"), (&processes[0], "acknowledged")] {
+                let router = process.wait_for_router().await;
+                let appends =
+                    (0..STREAM_COUNT).map(|index| router.write(build_name(index), build_append(data)));
+                futures::future::join_all(appends).await;
+            }
+            processes.drain(..2);
+            let plan_id = processes[0].node.plan_recovery().await.unwrap().plan_id;
+            processes[0].node.force_recovery(&plan_id, keeps_uncommitted).await.unwrap();
+            let mut has_stale_bytes = false;
+            for index in 0..STREAM_COUNT {
+                let tail_offset = get_stream_info(&processes[0], index).await.tail_offset;
+                has_stale_bytes |= tail_offset > build_name(index).as_str().len() as u64;
+            }
+            assert_eq!(has_stale_bytes, keeps_uncommitted);
+        });
+    }
+}
+
+#[test]
+fn lose_nothing_while_majority_of_disks_is_intact() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        drop(processes);
+        machines.iter().for_each(|machine| machine.marker.clear_position());
+        let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(2)).await;
+        recover_groups(&processes[0]).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
 }
 
 #[test]

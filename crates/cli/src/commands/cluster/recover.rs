@@ -18,6 +18,9 @@ pub(super) struct RecoverArgs {
     /// Carry out the plan with this ID, which an earlier run has shown, without asking
     #[arg(long, value_name = "PLAN_ID")]
     confirm: Option<String>,
+    /// Also keep the survivors' entries that may never have been committed. An offset can then get other bytes
+    #[arg(long)]
+    keep_uncommitted: bool,
 }
 
 impl ClusterClient {
@@ -33,7 +36,10 @@ impl ClusterClient {
         }
         // An empty plan still finishes an interrupted recovery.
         let request = self.agent.post(&url).content_type("application/json");
-        let body = read_body(request.send(json!({ "plan_id": plan.plan_id }).to_string()));
+        let body =
+            read_body(request.send(
+                json!({ "plan_id": plan.plan_id, "keep_uncommitted": args.keep_uncommitted }).to_string(),
+            ));
         let result: Value = serde_json::from_str(&body.with_context(|| format!("POST {url} failed"))?)?;
         Ok(match plan.groups.len() {
             0 => "Every group can elect a leader. There is nothing to recover.".into(),
