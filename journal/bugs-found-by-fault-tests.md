@@ -21,7 +21,7 @@ No run has shown a lost, duplicated, reordered, stale or wrong byte.
 
 ## Failures on starved CPUs
 
-Starvation is the likely cause of each, but it is an inference.
+Starvation is measured for `fan-out` (below). For the others it is an inference.
 
 | Run | Failure | Evidence |
 |---|---|---|
@@ -38,6 +38,12 @@ path, which was a wrong lead. Repeating the test gave the same failure in 1 of 1
 The balancer counted the metadata group as an idle stream group. A difference of a few requests a second then moved one
 leader away from the coordinator, and 7 plus the metadata group against 9 was within the margin for ever. The metadata group
 now weighs nothing, and a load below the idle cost counts as idle. A planner test reproduces the case without timing.
+
+`fan-out` failed again, with 2,271 campaigns, when it ran at `nice 10` on two busy cores. The kernel's scheduler statistics
+showed workers that were runnable for 770 to 850 ms of a second and ran for 40 to 60 ms. No worker ran for more than 130 ms in
+any second, so the fan-out did not keep them from sending heartbeats. Peers cannot tell such a node from a paused one. On the
+same cores at normal priority there was no campaign. `upload-failover` at `nice 5` on two such cores emptied the
+bucket in 118 s, so the failure was not reproduced. Its timeout now applies to progress: see [test changes](test-changes.md).
 
 ## In the harness
 

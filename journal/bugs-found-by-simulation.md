@@ -73,8 +73,6 @@ Found by later runs:
   one is noticed only if the log later ends directly before it, and the node then counts as lost.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.
-- **Bug 16 has a remainder,** by reasoning: retention and `Stream-TTL` also start at the upper bound and are not
-  corrected, so a clock that is far ahead can delay an expiry.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
 

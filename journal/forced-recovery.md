@@ -4,7 +4,7 @@
 
 A group whose quorum is gone for good stays unavailable by design. The way out must not give an offset two meanings, and
 must survive the return of the old voters. The options were reasoned about and the chosen ones tested with whole nodes in
-memory and as processes. The protocol is not model-checked, and the simulator does not run it.
+memory and as processes. The model check and the simulator came later: see the last section.
 
 ## Membership
 
@@ -55,3 +55,32 @@ reproduces it. The options were reasoned about, not measured:
 | Ignore old objects after the newest epoch's last one | Wrong: that object can be a merge of early segments |
 | Mark flushed objects in their key or footer | The mark is lost when a merge spans both epochs |
 | Record each group's first uncommitted segment in `recoveries` | Chosen. If the command is interrupted before this step, it must be run again |
+
+## Model check and simulation
+
+The [restart model](restart-protocol.md) got one more action: force the most complete log of any one or two nodes, while the
+others keep running. It uses the real replicas, and keeps a committed log for each epoch. Two properties are new: an epoch
+inherits no entry that differs from a committed one, and nothing is lost if an intact majority was reachable.
+
+`cargo run --release -p tailwater-model-check forced` checks larger bounds than the tests do.
+
+Without erasure on a later epoch, the shortest counterexample has 13 steps. Preparing the model showed two holes.
+
+**An offset got other bytes.** The survivor kept its whole log. If it was a deposed leader, the others had replaced its last
+entries, and clients had read the replacements. The model finds this in 11 steps.
+
+| Option | Result |
+|---|---|
+| Keep the whole log | Wrong bytes. It remains as `--keep-uncommitted` |
+| Always drop what is not known to be committed | Loses acknowledged appends in the most common case, one dead node and one reboot |
+| Keep the entries, under new stream IDs | Not built. Rows and objects are keyed by ID, and plain byte positions would still conflict |
+| Drop them only if the missing and lost voters are a majority | Chosen. Otherwise a reachable voter would hold the replacement, and so have the better log |
+
+A follower learns of a commit with the next append or heartbeat, up to 0.5 s later, and only checkpoints save the commit index.
+Five tests lost their last acknowledged entries under the new rule. That cost is why the switch exists. An undetected rollback beside a dead voter still defeats the rule.
+
+**A late PUT could free an epoch.** The record of recoveries was one object, so the PUT of a command that had timed out
+could replace a newer version, and two concurrent commands could reserve the same epoch. Each version is now its own object,
+written with `If-None-Match`. This was found by reading, and has no test of its own.
+
+The simulator's `forced-recovery` scenario runs the whole command under load and random faults.

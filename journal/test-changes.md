@@ -36,8 +36,8 @@ test's first commit, so only the result could be checked.
 A run of `random` reported that the fork of an existing stream was refused. Four `PUT`s had waited 13-16 s at a node that was
 cut off. Meanwhile the fork was created through another node and closed, and the protocol requires 409 for a `PUT` on a
 closed stream, so the check was wrong. It now accepts that answer only after a close that was not refused. A second model
-reviewed the change and asked for that last condition. One gap remains: a close with an unknown outcome excuses the 409 even
-if a later response shows the fork open.
+reviewed the change and asked for that last condition. A close with an unknown outcome no longer excuses the 409 if a later
+request finds the fork open.
 
 ## Stricter simulator checks
 
@@ -59,3 +59,18 @@ Not yet checked by a second model.
   that both are zero, which equals its old condition.
 - The large-cluster scenarios also check that one coordinator succeeds the lost one, and that status calls no more groups
   unavailable than had a replica on a lost node.
+
+## Changes for restore, forced recovery and slow machines
+
+No second model has compared these yet.
+
+| Change | Effect |
+|---|---|
+| The harness's workload has JSON streams, trims, `Stream-Seq` and writer timeouts | Stricter. A third of the logs are JSON. Two of the three plain logs in each eight streams also have a trimmer or sequenced writers. The timeout's check allows 0.5 s of clock skew |
+| `fan-out` accepts campaigns if a worker, or the harness, waited 300 ms for a CPU in a sample of 500 ms | **Weaker on a starved machine**, where it failed without a fault of the server. Elsewhere it is unchanged, and so is the simulated `fan-out` |
+| The harness's 3 minutes for an empty bucket start again at each new minimum of the object count | It fails on every leak as before, but no longer bounds the total time |
+| Counts of objects omit the [reference lists](restore.md) | They are metadata that stays. A tiering test requires that a group keeps exactly one |
+| The simulator compares committed entries and replica states within an epoch, and exempts refusals of votes and appends after a forced recovery from the rejoin invariant | No change in epoch 0. The survivor is a sole voter, which rejoins without a message |
+| The simulator allows a repeated conditional PUT | It cannot replace an object |
+| The survivor in the tests of `cluster recover` stops 6 s after its last entries, not 1 s | The product changed: it [keeps only known commits](forced-recovery.md). New tests cover the uncommitted entries in both modes |
+| The process test of a dead majority passes `--keep-uncommitted` | The same product change. Its assertions are unchanged |

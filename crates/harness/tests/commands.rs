@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::process::Command;
 
-const START_LINE: &str = r#"{"start":{"version":1,"run_id":1,"unix_time_ms":0,"endpoints":[]}}"#;
+const START_LINE: &str = r#"{"start":{"version":2,"run_id":1,"unix_time_ms":0,"endpoints":[]}}"#;
 const END_LINE: &str = r#"{"end":{"time_us":1}}"#;
 
 fn assert_check_fails(path: &Path, lines: &[&str], expected_message: &str) {
@@ -21,6 +21,6 @@ fn refuse_empty_truncated_or_unknown_history() {
     assert_check_fails(&path, &[START_LINE, END_LINE], "no acknowledged append");
     assert_check_fails(&path, &[START_LINE], "no end entry");
     assert_check_fails(&path, &[START_LINE, &END_LINE[..9]], "invalid or truncated history at line 2");
-    let start_line = START_LINE.replace(r#""version":1"#, r#""version":2"#);
-    assert_check_fails(&path, &[&start_line, END_LINE], "unsupported history version 2");
+    let start_line = START_LINE.replace(r#""version":2"#, r#""version":3"#);
+    assert_check_fails(&path, &[&start_line, END_LINE], "unsupported history version 3");
 }

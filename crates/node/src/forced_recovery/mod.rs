@@ -78,7 +78,7 @@ impl Node {
 
     /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
     ///
-    /// `keeps_uncommitted` saves the last appends of a survivor that has restarted since it got them. It is off by
+    /// `keeps_uncommitted` saves the last appends, whose commit the survivor has not learned of. It is off by
     /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
     /// See journal/forced-recovery.md.
     pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {

@@ -173,3 +173,31 @@ fn refuse_foreign_or_damaged_data_directory() {
         assert!(matches!((&mut process.task).await.unwrap(), Err(NodeError::WrongCluster { .. })));
     });
 }
+
+#[test]
+fn acknowledge_overwritten_append_only_after_its_retry() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[2], 0..20).await;
+        let append_to_streams = async |process: &Process, data| {
+            let router = process.wait_for_router().await;
+            let appends = (0..20).map(|index| router.write(build_name(index), failover::build_append(data)));
+            futures::future::join_all(appends).await
+        };
+        // Node 3 logs its appends in the groups that it leads. Their next leaders use the same indexes.
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (2, 3), (3, 1), (3, 2)]));
+        let overwrite_and_heal = async {
+            assert!(append_to_streams(&processes[0], "first").await.iter().all(Result::is_ok));
+            launcher.clear_faults();
+        };
+        let (results, ()) = tokio::join!(append_to_streams(&processes[2], "second"), overwrite_and_heal);
+        let router = processes[1].wait_for_router().await;
+        for (name, result) in (0..).map(build_name).zip(results) {
+            let Ok(Outcome::Appended(acknowledgement)) = result else { panic!("{result:?}") };
+            let (expected_data, start) = (format!("{name}firstsecond"), ReadStart::Beginning);
+            assert_eq!(acknowledgement.end.offset, expected_data.len() as u64);
+            let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+            assert_eq!(router.read(request).await.unwrap().unwrap().data, expected_data);
+        }
+    });
+}

@@ -120,7 +120,9 @@ impl Invariant for Consensus {
                     .get_descriptor()
                     .is_some_and(|descriptor| descriptor.replica_count == 1) => {}
             // So does the survivor of a forced recovery.
-            RaftBody::VoteResponse { is_granted: false, .. } if get_epoch(term) > 0 => {}
+            RaftBody::VoteResponse { is_granted: false, .. }
+            | RaftBody::AppendResponse { rejected_index: Some(_), .. }
+                if get_epoch(term) > 0 => {}
             RaftBody::AppendResponse { .. } | RaftBody::VoteResponse { .. } => {
                 self.check_verified(sender, group)
             }

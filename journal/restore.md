@@ -1,0 +1,44 @@
+# What a restore may use
+
+## Problem
+
+A restore took every object in a group's prefix, and relied on deletion markers. That gave two wrong answers.
+
+1. **A deleted stream returned.** Erasure removes the marker once it has swept the prefix. A PUT that lands later, or an
+   orphan of an epoch that the sweep spares, then holds the stream without its marker.
+2. **A stream lost its first bytes.** A group has up to 8 uploads in flight. If the cluster is lost when a later one has
+   landed without an earlier one, the streams have a gap. The restore took every gap for a trim, as erasure leaves such
+   gaps. This was found while reasoning about the first problem.
+
+## Options
+
+They were reasoned about, not measured.
+
+| Option | Verdict |
+|---|---|
+| Keep the markers for ever | They hold names, and grow without bound |
+| Wait longer before removing a marker | No store bounds the delay of a PUT, and old epochs remain |
+| Confirm each object with a second PUT | Doubles the largest part of the bill |
+| Publish the manifest before a marker is removed | Nearly right. A survivor of a forced recovery can refer to objects that a later manifest had only queued for deletion |
+| Publish the sweep's own criterion: the fence, and the keys in the manifest and the delete queue | Chosen |
+
+The *reference list* is a copy of one checkpoint. What it calls an orphan, the sweep could delete at any time, so ignoring
+it is safe by the argument that the [tiering model](tiering-model.md) checks. The list itself is not in that model.
+
+- Before the markers go, the leader raises the fence above all its uploads and publishes a list. Earlier terms and epochs are
+  below that fence. Later merges read only erased objects.
+- One upload could still hold erased bytes above the fence: the retry of a flush whose commit had an unknown result. A flush
+  now takes no new key once the checkpoint shows its segments as committed.
+- A list also has the first uncommitted segment, and one is published when a round starts. Erasure makes gaps only below it,
+  so a gap above it is a missing upload, and the restore ends there.
+- Each list has a new path, so a late PUT of an older one replaces nothing.
+
+The price is two PUTs, one LIST and one DELETE for each round, and one small object for each group that stays in an
+otherwise empty bucket. It holds object keys only.
+
+## What remains
+
+A group that `cluster recover` started empty ignores its earlier objects after its first erasure round. They are not
+deleted, because they may be the only copy. The same reason keeps the sweep out of earlier epochs.
+
+The tests are in `crates/node/tests/lifecycle/restore.rs`.
