@@ -41,7 +41,8 @@ impl AddressBook {
         self.0.read().iter().filter(|(id, _)| **id != own_id).map(|(_, address)| address.clone()).collect()
     }
 
-    pub(crate) fn count_nodes(&self) -> usize {
+    /// Returns the number of nodes that have an address, including this one.
+    pub fn count_nodes(&self) -> usize {
         self.0.read().len()
     }
 

@@ -4,8 +4,13 @@
 //! a packet and a WAL sync cost about the same for one message as for a hundred, so a busy thread
 //! sleeps until its cycle has lasted a minimum time. That minimum follows the thread's utilization
 //! and is zero under light load. See `journal/worker-pacing.md`.
+//!
+//! A node of a large cluster has so many connections that a write to each of them in every cycle
+//! would overload its network. It keeps the short cycle, and writes to each connection less often.
 
+use std::cell::Cell;
 use std::pin::{Pin, pin};
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
@@ -24,6 +29,17 @@ const HIGH_UTILIZATION: f64 = 0.3;
 const LOW_UTILIZATION: f64 = 0.2;
 /// The worker gets its turn after this long, even if connection tasks have more work.
 const MAX_TASK_TIME: Duration = Duration::from_millis(2);
+/// The interval of a [`WriteSchedule`], in minimum cycles. It ends just before the second cycle begins.
+const WRITE_INTERVAL_CYCLES: f64 = 1.75;
+
+/// What a thread's cycle and its peer sender tell each other.
+#[derive(Default)]
+pub(crate) struct WriteSchedule {
+    /// The minimum time between the writes to one connection.
+    pub interval: Cell<Duration>,
+    /// Set while the worker needs another turn to write to a peer.
+    pub has_deferred_write: Cell<bool>,
+}
 
 /// Chooses the minimum cycle from the utilization.
 struct Pacer {
@@ -51,7 +67,11 @@ impl Pacer {
                 _ => self.step_index * 3 / 4,
             };
         }
-        (self.max_cycle * self.step_index / STEP_COUNT).saturating_sub(now - start)
+        self.get_min_cycle().saturating_sub(now - start)
+    }
+
+    fn get_min_cycle(&self) -> Duration {
+        self.max_cycle * self.step_index / STEP_COUNT
     }
 }
 
@@ -100,28 +120,69 @@ impl<F: Future + Unpin> Phase<F> {
         let deadline = Instant::now() + MAX_TASK_TIME;
         while self.poll_if_woken() {
             if Instant::now() >= deadline {
-                return self.recorder.is_woken.load(Ordering::Acquire);
+                return self.is_woken();
             }
         }
         false
     }
+
+    fn is_woken(&self) -> bool {
+        self.recorder.is_woken.load(Ordering::Acquire)
+    }
 }
 
-/// Runs `tasks` and `worker` in cycles, and never completes. Neither of them may complete. They
-/// must be all that the thread runs, because it blocks for up to `max_cycle` at a time.
-pub(crate) async fn run_cycles(tasks: LocalSet, worker: impl Future, max_cycle: Duration) {
-    let _spawn_guard = tasks.enter();
+/// The tasks of a worker thread.
+pub(crate) struct TaskSets {
+    /// Peer connections, and whatever the worker spawns.
+    pub peers: LocalSet,
+    pub clients: LocalSet,
+}
+
+/// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete. They must be
+/// all that the thread runs, because it blocks for up to `max_cycle` at a time. Without `paces_writes`,
+/// the interval of `schedule` stays zero.
+pub(crate) async fn run_cycles(
+    tasks: TaskSets,
+    worker: impl Future,
+    max_cycle: Duration,
+    schedule: Rc<WriteSchedule>,
+    paces_writes: bool,
+) {
+    let _spawn_guard = tasks.peers.enter();
     let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
-    let mut tasks = Phase::new(tasks, runtime_waker.clone());
+    let mut peers = Phase::new(tasks.peers, runtime_waker.clone());
+    let mut clients = Phase::new(tasks.clients, runtime_waker.clone());
     let worker = pin!(worker);
     let mut worker = Phase::new(worker, runtime_waker);
     let mut pacer = Pacer::new(max_cycle, Instant::now());
-    poll_fn(|_| {
+    let mut next_client_time = Instant::now();
+    poll_fn(|context| {
         let start = Instant::now();
-        tasks.poll_until_idle();
-        worker.poll_if_woken();
-        let has_more_work = tasks.poll_until_idle();
+        let mut has_more_work = peers.poll_until_idle();
+        let interval = schedule.interval.get();
+        if interval.is_zero() {
+            clients.poll_until_idle();
+            worker.poll_if_woken();
+            has_more_work |= clients.poll_until_idle();
+        } else {
+            worker.poll_if_woken();
+            if start >= next_client_time {
+                // Between two turns, a connection sends all its responses and events with one write.
+                has_more_work |= clients.poll_until_idle();
+                next_client_time = if has_more_work { start } else { start + interval };
+                worker.poll_if_woken();
+            }
+        }
+        if schedule.has_deferred_write.get() {
+            worker.waker.wake_by_ref();
+        }
+        if clients.is_woken() {
+            context.waker().wake_by_ref();
+        }
         let pause = pacer.finish_cycle(start, Instant::now());
+        if paces_writes {
+            schedule.interval.set(pacer.get_min_cycle().mul_f64(WRITE_INTERVAL_CYCLES));
+        }
         if !has_more_work && !pause.is_zero() {
             std::thread::sleep(pause);
         }

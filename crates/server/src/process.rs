@@ -22,7 +22,7 @@ use crate::listeners::{accept_clients, accept_peers, bind_listener};
 use crate::memory::{ReleaseFreeMemory, start_memory_monitor};
 use crate::settings::LogFormat;
 use crate::transport::{PeerSecurity, TransportMetrics};
-use crate::worker_thread::{WorkerHandle, start_worker_thread};
+use crate::worker_thread::{WorkerHandle, start_worker_threads};
 use crate::{Settings, quarantine, wiring};
 
 /// The libraries log routine work, such as each flush of the row store, at the level `info`.
@@ -200,10 +200,7 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
             runtime.block_on(service.run())
         })?);
     }
-    let mut workers = Vec::new();
-    for worker in parts.workers {
-        workers.push(start_worker_thread(server.clone(), worker)?);
-    }
+    let workers = start_worker_threads(&server, parts.workers)?;
     server.workers.get_or_init(|| workers);
     server.phase.send_replace(Phase::Serving);
     tracing::info!(%cluster_id, worker_count = server.settings.worker_count, "serving");

@@ -96,6 +96,8 @@ pub struct Settings {
     /// Zero never ends an SSE response.
     pub(crate) sse_rotation_interval: Duration,
     pub(crate) max_batch_delay: Duration,
+    /// `None` lets the size of the cluster decide.
+    pub(crate) shares_connections: Option<bool>,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
     pub(crate) peer_advertise: Option<String>,
@@ -173,6 +175,7 @@ impl Settings {
                 .map_or(DEFAULT_BATCH_DELAY, Into::into),
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 60)?,
             peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
+            shares_connections: values.take("peer.share_connections")?,
             peer_advertise: values.take("peer.advertise")?,
             security: SecuritySettings::parse(values)?,
             log_format: values.take("log.format")?.unwrap_or(LogFormat::Text),

@@ -1,6 +1,8 @@
 //! A worker thread: the node's worker loop, a gateway and peer connections on one runtime.
 
 use std::io;
+use std::ops::Range;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -8,6 +10,8 @@ use futures::FutureExt;
 use rustix::process::{Resource, getrlimit};
 use tailwater_gateway::{AdminHandler, Gateway, GatewayConfig, GatewayMetrics};
 use tailwater_node::{Worker, WorkerParts};
+use tailwater_router::RouterHandle;
+use tailwater_types::WorkerIndex;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
@@ -15,10 +19,10 @@ use tokio::task::{LocalSet, spawn_local};
 use crate::admin::handle_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
 use crate::client_tls::accept_tls_client;
-use crate::pacing::run_cycles;
+use crate::pacing::{TaskSets, WriteSchedule, run_cycles};
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
-use crate::transport::{InboundConnection, OutboundConfig, TcpPeerSender, receive_connections};
+use crate::transport::{InboundConnection, LinkTable, OutboundConfig, TcpPeerSender, receive_connections};
 
 /// Accepted connections that may wait for one worker.
 const CONNECTION_QUEUE_LENGTH: usize = 1024;
@@ -26,6 +30,12 @@ const CONNECTION_QUEUE_LENGTH: usize = 1024;
 const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Clients may use this share of the limit on open files. The rest is for peers and storage.
 const CLIENT_FILE_PERCENT: u64 = 90;
+
+/// By default, workers share their peer connections if the node has this many peers. With fewer, the
+/// packets saved are not worth handing Raft messages from the reading worker to another.
+const MIN_SHARING_PEER_COUNT: usize = 8;
+/// Sharing also needs this many peers for each worker, because one worker reads each connection.
+const MIN_SHARING_PEERS_PER_WORKER: usize = 2;
 
 /// One tail is allowed for each this many bytes of the memory budget. A tail uses about a quarter.
 const BUDGET_BYTES_PER_TAIL: u64 = 16 << 10;
@@ -62,7 +72,40 @@ impl WorkerHandle {
     }
 }
 
-pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io::Result<WorkerHandle> {
+/// Starts one thread for each of `workers`.
+pub(crate) fn start_worker_threads(
+    server: &Arc<Server>,
+    workers: Vec<WorkerParts>,
+) -> io::Result<Vec<WorkerHandle>> {
+    let peer_count = server.node.get_addresses().count_nodes().saturating_sub(1);
+    let shares_connections = (server.settings.shares_connections)
+        .unwrap_or(peer_count >= MIN_SHARING_PEER_COUNT.max(MIN_SHARING_PEERS_PER_WORKER * workers.len()));
+    tracing::debug!(peer_count, shares_connections, "starting the workers");
+    let shared_links = shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex));
+    workers
+        .into_iter()
+        .map(|parts| start_worker_thread(server.clone(), parts, shared_links.clone()))
+        .collect()
+}
+
+fn build_link_table(server: &Server, workers: Range<WorkerIndex>) -> Arc<LinkTable> {
+    LinkTable::new(OutboundConfig {
+        cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
+        node_id: server.settings.node_id,
+        max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes * workers.len(),
+        workers,
+        addresses: server.node.get_addresses().clone(),
+        mailboxes: server.node.get_mailboxes().clone(),
+        security: server.get_peer_security(),
+        metrics: server.transport_metrics.clone(),
+    })
+}
+
+fn start_worker_thread(
+    server: Arc<Server>,
+    parts: WorkerParts,
+    shared_links: Option<Arc<LinkTable>>,
+) -> io::Result<WorkerHandle> {
     let (peer_connections, peer_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let handle = WorkerHandle { peer_connections, client_connections, counters: Arc::default() };
@@ -72,36 +115,36 @@ pub(crate) fn start_worker_thread(server: Arc<Server>, parts: WorkerParts) -> io
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
         enable_allocation_cache();
-        let max_cycle = server.settings.max_batch_delay;
-        let run_worker = async move {
+        runtime.block_on(async {
+            let tasks = TaskSets { peers: LocalSet::new(), clients: LocalSet::new() };
             let worker = Worker::new(parts);
-            let gateway = Gateway::new(
-                worker.get_router(),
-                build_gateway_config(&server),
-                build_admin_handler(&server),
-            );
-            counters.gateway_metrics.get_or_init(|| gateway.get_metrics());
-            let sender = TcpPeerSender::new(OutboundConfig {
-                cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
-                node_id: server.settings.node_id,
-                worker: index,
-                max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes,
-                addresses: server.node.get_addresses().clone(),
-                mailboxes: server.node.get_mailboxes().clone(),
-                security: server.get_peer_security(),
-                metrics: server.transport_metrics.clone(),
-            });
-            spawn_local(receive_connections(peer_receiver, server.node.get_mailboxes().clone(), index));
-            spawn_local(serve_clients(client_receiver, gateway.clone(), counters, server.clone()));
-            spawn_local(async move {
-                server.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await.ok();
-                gateway.begin_drain();
-            });
-            worker.run(sender).await;
-        };
-        runtime.block_on(run_cycles(LocalSet::new(), run_worker, max_cycle));
+            start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
+            let mailboxes = server.node.get_mailboxes().clone();
+            tasks.peers.spawn_local(receive_connections(peer_receiver, mailboxes, index));
+            let (schedule, paces_writes) = (Rc::<WriteSchedule>::default(), shared_links.is_some());
+            let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1));
+            let worker = worker.run(TcpPeerSender::new(links, schedule.clone()));
+            run_cycles(tasks, worker, server.settings.max_batch_delay, schedule, paces_writes).await;
+        });
     })?;
     Ok(handle)
+}
+
+fn start_gateway(
+    tasks: &LocalSet,
+    router: RouterHandle,
+    streams: mpsc::Receiver<std::net::TcpStream>,
+    counters: Arc<WorkerCounters>,
+    server: Arc<Server>,
+) {
+    let _spawn_guard = tasks.enter();
+    let gateway = Gateway::new(router, build_gateway_config(&server), build_admin_handler(&server));
+    counters.gateway_metrics.get_or_init(|| gateway.get_metrics());
+    spawn_local(serve_clients(streams, gateway.clone(), counters, server.clone()));
+    spawn_local(async move {
+        server.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await.ok();
+        gateway.begin_drain();
+    });
 }
 
 async fn serve_clients(

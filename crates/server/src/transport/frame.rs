@@ -20,6 +20,8 @@ const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
 /// An empty buffer that is larger than this is released.
 const MAX_IDLE_BUFFER_BYTES: usize = 512 << 10;
+/// The capacity that a writer keeps after its frames were taken. A worker has one such writer for each peer.
+const MAX_SOURCE_BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) fn build_protocol_error(cause: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
@@ -65,6 +67,21 @@ impl FrameWriter {
             header[4..].copy_from_slice(&compute_checksum(payload).to_le_bytes());
             self.complete_offset = self.buffer.len();
         }
+    }
+
+    /// Completes and takes all frames of `source`, of which nothing may have been sent. This writer must
+    /// have no open frame.
+    pub fn take_frames(&mut self, source: &mut Self) {
+        assert!(source.sent_offset == 0 && self.complete_offset == self.buffer.len());
+        source.finish_frame();
+        if self.buffer.is_empty() {
+            std::mem::swap(self, source);
+        } else {
+            self.buffer.extend_from_slice(source.get_unsent_bytes());
+            self.complete_offset = self.buffer.len();
+            source.advance(source.buffer.len());
+        }
+        source.buffer.shrink_to(MAX_SOURCE_BUFFER_BYTES);
     }
 
     /// Returns the unsent bytes of complete frames.

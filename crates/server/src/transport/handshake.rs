@@ -23,9 +23,10 @@ const MAX_HANDSHAKE_BYTES: usize = 1 << 20;
 pub(crate) struct LinkHeader {
     pub cluster_id: ClusterId,
     pub source: NodeId,
+    /// The sending worker, or any one of those that share the connection.
     pub source_worker: WorkerIndex,
     pub destination: NodeId,
-    /// Whether this worker may have lost earlier messages to `destination`.
+    /// Whether earlier messages of those workers to `destination` may have been lost.
     pub follows_loss: bool,
 }
 

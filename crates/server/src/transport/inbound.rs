@@ -11,7 +11,10 @@ use tokio::task::JoinHandle;
 
 use super::frame::{FrameReader, MAX_FRAME_BYTES, build_protocol_error};
 use super::handshake::{HelloResponse, LinkHeader, write_handshake};
-use super::stream::{PeerStream, move_to_current_runtime};
+use super::stream::{PeerStream, delay_acknowledgements, move_to_current_runtime};
+
+/// The kernel returns to immediate acknowledgements after a pause, so they are delayed again this often.
+const DELAYED_ACK_READ_COUNT: u32 = 8;
 
 /// A message connection whose handshake is valid and not yet answered.
 pub(crate) struct InboundConnection {
@@ -59,8 +62,13 @@ async fn read_messages(
     move_to_current_runtime(&mut stream)?;
     write_handshake(&mut stream, &HelloResponse::Ok(Bytes::new())).await?;
     let mut reader = FrameReader::new(MAX_FRAME_BYTES);
+    let mut read_count = 0u32;
     loop {
         reader.fill_buffer(&mut stream).await?;
+        read_count = read_count.wrapping_add(1);
+        if read_count.is_multiple_of(DELAYED_ACK_READ_COUNT) {
+            delay_acknowledgements(&stream);
+        }
         while let Some(payload) = reader.take_frame()? {
             if payload.is_empty() {
                 dispatcher.flush();

@@ -1,11 +1,12 @@
 //! The peer transport: TCP connections that carry frames of messages. See `docs/formats/wire.md`.
 //!
-//! A message connection carries data in one direction, from one worker to one node. A control
-//! connection carries one request and its response.
+//! A message connection carries data in one direction, from one worker or from all workers of a node
+//! to another node. A control connection carries one request and its response.
 
 mod frame;
 mod handshake;
 mod inbound;
+mod link;
 mod listener;
 mod outbound;
 mod stream;
@@ -16,8 +17,9 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub(crate) use inbound::{InboundConnection, receive_connections};
+pub(crate) use link::{LinkTable, OutboundConfig};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
-pub(crate) use outbound::{OutboundConfig, TcpPeerSender};
+pub(crate) use outbound::TcpPeerSender;
 use socket2::{SockRef, TcpKeepalive};
 pub(crate) use stream::PeerSecurity;
 use tokio::net::TcpStream;

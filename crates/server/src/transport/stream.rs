@@ -54,3 +54,15 @@ pub(super) fn move_to_current_runtime(stream: &mut PeerStream) -> io::Result<()>
     *socket = TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())?;
     Ok(())
 }
+
+/// Linux otherwise answers nearly every packet of a one-directional connection with a packet of its own.
+pub(super) fn delay_acknowledgements(stream: &PeerStream) {
+    let socket = match stream {
+        Either::Left(socket) => socket,
+        Either::Right(stream) => stream.get_ref().0,
+    };
+    #[cfg(target_os = "linux")]
+    if let Err(error) = socket2::SockRef::from(socket).set_tcp_quickack(false) {
+        tracing::debug!(%error, "cannot clear TCP_QUICKACK on a peer connection");
+    }
+}

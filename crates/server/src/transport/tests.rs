@@ -1,5 +1,6 @@
 //! The transport between two nodes on loopback.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -13,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use super::*;
+use crate::pacing::WriteSchedule;
 
 const CLUSTER: ClusterId = ClusterId(7);
 const SENDER: NodeId = NodeId(1);
@@ -46,19 +48,28 @@ async fn start_receiver() -> (String, Mailboxes) {
 }
 
 fn create_sender(cluster_id: ClusterId, address: &str) -> (TcpPeerSender, Mailboxes) {
-    let (addresses, mailboxes) = (AddressBook::default(), Mailboxes::new(1));
+    let (table, mailboxes) = create_link_table(cluster_id, address, 1);
+    (TcpPeerSender::new(table, Rc::default()), mailboxes)
+}
+
+fn create_link_table(
+    cluster_id: ClusterId,
+    address: &str,
+    worker_count: WorkerIndex,
+) -> (Arc<LinkTable>, Mailboxes) {
+    let (addresses, mailboxes) = (AddressBook::default(), Mailboxes::new(worker_count.into()));
     addresses.set_address(RECEIVER, address);
     let config = OutboundConfig {
         cluster_id,
         node_id: SENDER,
-        worker: 0,
+        workers: 0..worker_count,
         max_queued_bytes: 16 << 20,
         addresses,
         mailboxes: mailboxes.clone(),
         security: PeerSecurity::default(),
         metrics: Arc::default(),
     };
-    (TcpPeerSender::new(config), mailboxes)
+    (LinkTable::new(config), mailboxes)
 }
 
 /// Waits for `event_count` events of `worker`. A link reset is returned as `None`.
@@ -180,13 +191,86 @@ async fn close_idle_connection_without_link_reset() {
         // The clock is paused only while it skips ahead, so that no timeout overtakes the sockets.
         while sender.is_connected(RECEIVER) {
             tokio::time::pause();
-            tokio::time::advance(outbound::IDLE_TIMEOUT / 100).await;
+            tokio::time::advance(link::IDLE_TIMEOUT / 100).await;
             tokio::time::resume();
         }
         sender.send(RECEIVER, build_message(2));
         sender.flush();
         assert_eq!(wait_for_events(&mailboxes, 0, 1).await, [Some(build_message(2))]);
         assert_eq!(wait_for_events(&sender_mailboxes, 0, 0).await, []);
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn keep_order_of_each_thread_on_shared_connection() {
+    const MESSAGE_COUNT: u32 = 20_000;
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (table, _) = create_link_table(CLUSTER, &address, 2);
+        // The link's task needs this `LocalSet`; the threads only write.
+        table.open_link(RECEIVER);
+        let threads = [0, 1].map(|worker| {
+            let mut groups = (worker..MESSAGE_COUNT).step_by(2);
+            let table = table.clone();
+            std::thread::spawn(move || {
+                let mut sender = TcpPeerSender::new(table, Rc::default());
+                for batch_length in 0..200 {
+                    groups
+                        .by_ref()
+                        .take(batch_length)
+                        .for_each(|group| sender.send(RECEIVER, build_message(group)));
+                    sender.flush();
+                }
+            })
+        });
+        for worker in 0..2 {
+            let groups = (u32::from(worker)..MESSAGE_COUNT).step_by(2);
+            let expected_messages: Vec<_> = groups.map(|group| Some(build_message(group))).collect();
+            assert!(wait_for_events(&mailboxes, worker, expected_messages.len()).await == expected_messages);
+        }
+        threads.into_iter().for_each(|thread| thread.join().unwrap());
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn report_failure_of_shared_connection_to_every_sender() {
+    let test = async {
+        let (address, _) = start_receiver().await;
+        let (table, mailboxes) = create_link_table(ClusterId(8), &address, 2);
+        let mut sender = TcpPeerSender::new(table, Rc::default());
+        sender.send(RECEIVER, build_message(0));
+        sender.flush();
+        for worker in 0..2 {
+            assert_eq!(wait_for_events(&mailboxes, worker, 1).await, [None]);
+        }
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn defer_write_until_any_sender_finds_it_due() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (table, _) = create_link_table(CLUSTER, &address, 2);
+        let schedule = Rc::<WriteSchedule>::default();
+        schedule.interval.set(Duration::from_secs(3600));
+        let mut paced_sender = TcpPeerSender::new(table.clone(), schedule.clone());
+        for (group, is_deferred) in [(0, false), (2, true)] {
+            paced_sender.send(RECEIVER, build_message(group));
+            paced_sender.flush();
+            assert_eq!(schedule.has_deferred_write.get(), is_deferred);
+        }
+        let mut other_sender = TcpPeerSender::new(table, Rc::default());
+        other_sender.send(RECEIVER, build_message(4));
+        other_sender.flush();
+        paced_sender.flush();
+        assert!(!schedule.has_deferred_write.get());
+        assert_eq!(
+            wait_for_events(&mailboxes, 0, 3).await,
+            [0, 2, 4].map(|group| Some(build_message(group)))
+        );
     };
     LocalSet::new().run_until(test).await;
 }

@@ -1,0 +1,254 @@
+//! The queue and the outgoing connection to one node.
+
+use std::io;
+use std::ops::Range;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::{Context, Poll, Waker, ready};
+use std::time::{Duration, Instant};
+
+use futures::future::poll_fn;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tailwater_node::{AddressBook, Mailboxes};
+use tailwater_types::{ClusterId, NodeId, WorkerIndex};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{sleep, timeout};
+
+use super::TransportMetrics;
+use super::frame::{EMPTY_FRAME, FrameWriter};
+use super::handshake::{Hello, LinkHeader, connect_to_peer};
+use super::stream::{PeerSecurity, PeerStream};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
+const MAX_RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// A connection without a message for this long is closed, so that open connections follow the traffic.
+pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How often a link checks for idleness and releases an empty buffer.
+const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+
+/// What all links of a [`LinkTable`] share.
+pub(crate) struct OutboundConfig {
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
+    /// The workers that send through these links.
+    pub workers: Range<WorkerIndex>,
+    /// A connection that has more unsent bytes than this when a frame is added is dropped.
+    /// So is the fullest connection when all together have more than twice this.
+    pub max_queued_bytes: usize,
+    pub addresses: AddressBook,
+    pub mailboxes: Mailboxes,
+    pub security: PeerSecurity,
+    pub metrics: Arc<TransportMetrics>,
+}
+
+/// The links of one worker, or of all workers of a node.
+pub(crate) struct LinkTable {
+    pub(super) config: OutboundConfig,
+    links: Mutex<FxHashMap<NodeId, Arc<Mutex<Link>>>>,
+}
+
+impl LinkTable {
+    pub fn new(config: OutboundConfig) -> Arc<Self> {
+        Arc::new(Self { config, links: Mutex::default() })
+    }
+
+    /// Returns the link to `destination`. The task of a new link runs on the caller's `LocalSet`.
+    pub(super) fn open_link(self: &Arc<Self>, destination: NodeId) -> Arc<Mutex<Link>> {
+        let start_link = || {
+            let link = Arc::default();
+            tokio::task::spawn_local(run_link(Arc::clone(&link), destination, self.clone()));
+            link
+        };
+        self.links.lock().entry(destination).or_insert_with(start_link).clone()
+    }
+
+    /// Keeps the memory for stalled peers independent of their number.
+    pub(super) fn limit_total_bytes(&self) {
+        let links = self.links.lock();
+        let get_queued_bytes = |link: &&Arc<Mutex<Link>>| link.lock().get_queued_byte_count();
+        let limit = 2 * self.config.max_queued_bytes;
+        while links.values().map(|link| get_queued_bytes(&link)).sum::<usize>() > limit
+            && let Some(link) = links.values().max_by_key(get_queued_bytes)
+        {
+            link.lock().discard_queue(limit);
+        }
+    }
+}
+
+/// Shared by the sending workers, which also write to the socket, and by the link's task.
+#[derive(Default)]
+pub(super) struct Link {
+    writer: FrameWriter,
+    stream: Option<PeerStream>,
+    /// Set when a write fails or the queue overflows. No frame is queued until the task resets the link.
+    error: Option<io::Error>,
+    /// Whether frames were added since the last call of [`Self::start_write`].
+    pub has_new_frames: bool,
+    pub last_write_time: Option<Instant>,
+    /// Idle checks since the last frame.
+    idle_check_count: u32,
+    task_waker: Option<Waker>,
+}
+
+impl Link {
+    #[cfg(test)]
+    pub fn is_connected(&self) -> bool {
+        self.stream.is_some()
+    }
+
+    pub fn get_queued_byte_count(&self) -> usize {
+        self.writer.get_queued_byte_count()
+    }
+
+    /// Moves all of `frames` to the queue, unless that holds more than `limit_bytes`.
+    pub fn add_frames(&mut self, frames: &mut FrameWriter, limit_bytes: usize) {
+        if self.get_queued_byte_count() > limit_bytes {
+            self.discard_queue(limit_bytes);
+        }
+        if self.error.is_some() {
+            return *frames = FrameWriter::default();
+        }
+        self.writer.take_frames(frames);
+        (self.has_new_frames, self.idle_check_count) = (true, 0);
+    }
+
+    /// Writes as much as the socket accepts. The link's task connects if necessary, and writes the rest.
+    pub fn start_write(&mut self, now: Instant, metrics: &TransportMetrics) {
+        (self.has_new_frames, self.last_write_time) = (false, Some(now));
+        let Some(waker) = self.task_waker.take() else { return };
+        if self.stream.is_none() {
+            waker.wake_by_ref();
+        } else if let Poll::Ready(Err(error)) = self.poll_send(&mut Context::from_waker(&waker), metrics) {
+            self.error = Some(error);
+            waker.wake_by_ref();
+        }
+        self.task_waker = Some(waker);
+    }
+
+    fn discard_queue(&mut self, limit_bytes: usize) {
+        self.error = Some(io::Error::other(format!("send queue exceeds {limit_bytes} bytes")));
+        self.writer = FrameWriter::default();
+        if let Some(waker) = &self.task_waker {
+            waker.wake_by_ref();
+        }
+    }
+
+    fn reset_state(&mut self) {
+        *self = Self { task_waker: self.task_waker.take(), ..Self::default() };
+    }
+
+    /// Writes queued frames until the socket would block.
+    fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
+        let Some(stream) = &mut self.stream else { return Poll::Pending };
+        while !self.writer.get_unsent_bytes().is_empty() {
+            let byte_count =
+                ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
+            self.writer.advance(byte_count);
+            metrics.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+            metrics.write_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Pin::new(stream).poll_flush(context)
+    }
+
+    /// Continues blocked writes, and resolves when the connection has failed.
+    fn poll_failure(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Error> {
+        if let Some(error) = self.error.take() {
+            return Poll::Ready(error);
+        }
+        if let Poll::Ready(Err(error)) = self.poll_send(context, metrics) {
+            return Poll::Ready(error);
+        }
+        // The peer sends nothing after the handshake, so a completed read means a closed connection.
+        let stream = self.stream.as_mut().expect("poll_failure requires a connection");
+        let result = ready!(Pin::new(stream).poll_read(context, &mut ReadBuf::new(&mut [0])));
+        Poll::Ready(result.err().unwrap_or_else(|| io::Error::other("connection closed by peer")))
+    }
+}
+
+/// Maintains the connection to `destination`, and reports each loss of messages.
+async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table: Arc<LinkTable>) {
+    let task_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
+    link.lock().task_waker = Some(task_waker);
+    let config = &table.config;
+    let OutboundConfig { cluster_id, node_id: source, ref workers, .. } = *config;
+    // This selects the reading worker, so it must differ among the nodes that send to `destination`.
+    let source_worker = workers.start + (source.0 as usize % workers.len()) as WorkerIndex;
+    let mut header = LinkHeader { cluster_id, source, source_worker, destination, follows_loss: false };
+    let mut reconnect_delay = MIN_RECONNECT_DELAY;
+    let mut previous_error_kind = None;
+    loop {
+        let error = match connect_link(header, config).await {
+            Ok(stream) => {
+                tracing::debug!(node = %destination, "connected to peer");
+                (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
+                link.lock().stream = Some(stream);
+                let Err(error) = use_connection(&link, &config.metrics).await else {
+                    header.follows_loss = false;
+                    wait_for_demand(&link).await;
+                    continue;
+                };
+                error
+            }
+            Err(error) => error,
+        };
+        if previous_error_kind.replace(error.kind()) != Some(error.kind()) {
+            tracing::warn!(node = %destination, %error, "peer connection failed");
+        }
+        link.lock().reset_state();
+        header.follows_loss = true;
+        config.metrics.reset_count.fetch_add(1, Ordering::Relaxed);
+        workers.clone().for_each(|worker| config.mailboxes.report_send_failure(worker, destination));
+
+        sleep(reconnect_delay).await;
+        reconnect_delay = MAX_RECONNECT_DELAY.min(2 * reconnect_delay);
+        wait_for_demand(&link).await;
+    }
+}
+
+async fn wait_for_demand(link: &Mutex<Link>) {
+    poll_fn(|_| {
+        let link = link.lock();
+        let has_demand = link.writer.get_queued_byte_count() > 0 || link.error.is_some();
+        if has_demand { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await
+}
+
+/// Returns when the connection has failed, or has been closed as idle without a loss of messages.
+async fn use_connection(link: &Mutex<Link>, metrics: &TransportMetrics) -> io::Result<()> {
+    let mut stream = loop {
+        let failure = poll_fn(|context| link.lock().poll_failure(context, metrics));
+        if let Ok(error) = timeout(IDLE_CHECK_INTERVAL, failure).await {
+            return Err(error);
+        }
+        let link = &mut *link.lock();
+        if link.writer.get_queued_byte_count() == 0 {
+            link.writer = FrameWriter::default();
+            link.idle_check_count += 1;
+            if IDLE_CHECK_INTERVAL * link.idle_check_count > IDLE_TIMEOUT {
+                break link.stream.take().expect("the link has a connection");
+            }
+        }
+    };
+    // The next connection must not arrive before the peer has finished reading this one.
+    let close = async {
+        stream.write_all(&EMPTY_FRAME).await?;
+        stream.flush().await?;
+        match stream.read(&mut [0]).await {
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Ok(()),
+        }
+    };
+    timeout(CONNECT_TIMEOUT, close).await?
+}
+
+async fn connect_link(header: LinkHeader, config: &OutboundConfig) -> io::Result<PeerStream> {
+    let address =
+        config.addresses.find_address(header.destination).ok_or_else(|| io::Error::other("unknown node"))?;
+    Ok(timeout(CONNECT_TIMEOUT, connect_to_peer(&config.security, &address, &Hello::Messages(header)))
+        .await??
+        .0)
+}
