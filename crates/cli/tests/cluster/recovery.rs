@@ -29,6 +29,20 @@ fn keep_acknowledged_appends_when_all_nodes_are_killed() {
 }
 
 #[test]
+fn keep_acknowledged_appends_across_restarts_with_shared_connections() {
+    let mut cluster = start_cluster(ClusterOptions::default().with_setting("peer.share_connections", "true"));
+    let mut streams = create_stream_per_group(&cluster);
+    for killed_index in 0..3 {
+        cluster.kill_node(killed_index);
+        append_to_streams(&mut streams, (killed_index + 1) % 3, 300);
+        cluster.restart_node(killed_index);
+        cluster.wait_until_ready();
+        append_to_streams(&mut streams, killed_index, 300);
+    }
+    assert_streams_read_back(&streams, &[0, 1, 2]);
+}
+
+#[test]
 fn keep_acknowledged_appends_when_all_machines_reboot() {
     let mut cluster = start_cluster(build_tiering_options());
     let mut streams = create_stream_per_group(&cluster);
