@@ -68,6 +68,8 @@ verify_stream() {
 # measure_large_stream hot|cold MEBIBYTES
 measure_large_stream() {
   local input=$directory/input megabytes=$(($2 * 1048576 / 1000000)) sample
+  # An SSE response ends after a minute, so it reads only the last eighth.
+  local event_bytes=$(($2 * 1048576 / 8))
   run_client bench --rate 0 --streams 1 --initial-bytes 8MiB --warmup 0s --duration 0s >/dev/null
   sample=$(curl --silent --fail "${endpoints%%,*}/v1/streams" | jq --raw-output '.streams[0].name')
   run_client read "$sample" >"$directory/sample"
@@ -75,8 +77,10 @@ measure_large_stream() {
   truncate --size "$2M" "$input"
   run_client create large >/dev/null
   {
-    time_transfer append "$megabytes" MB run_client append large < <(cat "$input") >/dev/null
+    time_transfer append "$megabytes" MB run_client append large --close < <(cat "$input") >/dev/null
     if [[ $1 == cold ]]; then make_streams_cold; fi
+    time_transfer SSE "$((event_bytes / 1000000))" MB curl --silent --fail --output /dev/null \
+      "${endpoints%%,*}/v1/stream/large?live=sse&offset=$(($2 * 1048576 - event_bytes))"
     time_transfer read "$megabytes" MB run_client read large >/dev/null
     time_transfer fork "$megabytes" MB run_client fork large copy >/dev/null
   } 2>&1

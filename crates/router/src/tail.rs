@@ -1,11 +1,12 @@
 //! The gateway's view of one reader.
 
 use std::fmt;
+use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use tailwater_types::{StreamInfo, StreamOffset};
+use tailwater_types::{Bytes, StreamInfo, StreamOffset};
 
-use crate::{RouterHandle, TailItem};
+use crate::{Chunk, RouterHandle, TailItem};
 
 /// A reader's cursor in one incarnation of a stream. It stays open across leader changes.
 pub struct Tail {
@@ -31,6 +32,12 @@ impl Tail {
     /// Yields the next event. It is pending at the tail of an open stream, also on the first call.
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<TailItem> {
         self.handle.update_router(|router| router.tails.poll_reader(self.slot, context))
+    }
+
+    /// Yields `data`, which the caller has read at [`Self::get_offset`], as the next chunk. After `None`, the
+    /// position is unchanged, and [`Self::poll_next`] continues.
+    pub fn advance_over(&mut self, data: Bytes) -> Option<Rc<Chunk>> {
+        self.handle.update_router(|router| router.tails.advance_reader(self.slot, data))
     }
 }
 

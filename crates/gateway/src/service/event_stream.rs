@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{LocalBoxStream, StreamExt};
 use tailwater_router::{Chunk, Tail, TailItem};
 use tokio::time::{Instant, Sleep};
 
@@ -32,6 +33,8 @@ enum Phase {
 pub struct EventStream {
     phase: Phase,
     tail: Tail,
+    /// The bytes from the position of `tail`, while they are read ahead.
+    backlog: Option<LocalBoxStream<'static, Bytes>>,
     encoder: EventEncoder,
     cursors: CursorGenerator,
     /// Fires for heartbeats and for the end. Events never reset it.
@@ -59,6 +62,7 @@ impl EventStream {
         let mut stream = Self {
             phase: Phase::Starting(first_chunk),
             tail,
+            backlog: None,
             encoder,
             cursors,
             timer: Box::pin(tokio::time::sleep_until(now)),
@@ -71,6 +75,10 @@ impl EventStream {
         stream
     }
 
+    pub(super) fn with_backlog(self, backlog: Option<LocalBoxStream<'static, Bytes>>) -> Self {
+        Self { backlog, ..self }
+    }
+
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
         loop {
             let output = match &mut self.phase {
@@ -79,7 +87,7 @@ impl EventStream {
                     self.start_response(first_chunk)
                 }
                 Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
-                Phase::Streaming => match self.tail.poll_next(context) {
+                Phase::Streaming => match self.poll_item(context) {
                     Poll::Ready(item) => self.handle_item(item),
                     Poll::Pending => {
                         ready!(self.timer.as_mut().poll(context));
@@ -93,6 +101,16 @@ impl EventStream {
                 return Poll::Ready(output);
             }
         }
+    }
+
+    fn poll_item(&mut self, context: &mut Context<'_>) -> Poll<TailItem> {
+        if let Some(backlog) = &mut self.backlog {
+            match ready!(backlog.poll_next_unpin(context)).and_then(|data| self.tail.advance_over(data)) {
+                Some(chunk) => return Poll::Ready(TailItem::Chunk(chunk)),
+                None => self.backlog = None,
+            }
+        }
+        self.tail.poll_next(context)
     }
 
     fn start_response(&mut self, first_chunk: Option<Rc<Chunk>>) -> Option<Bytes> {
@@ -148,7 +166,7 @@ impl EventStream {
     }
 
     fn begin_ending(&mut self) {
-        self.phase = Phase::Ending;
+        (self.phase, self.backlog) = (Phase::Ending, None);
         self.timer.as_mut().reset(self.earliest_end);
     }
 }

@@ -5,11 +5,13 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{self, LocalBoxStream, StreamExt};
 use tailwater_router::{PageQueue, RouterHandle};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{OffsetToken, ReadRequest, ReadStart, StreamId, StreamName, StreamOffset};
 use tokio::time::timeout;
 
+use super::page_stream::PART_BYTES;
 use crate::budget::{Budget, Permit};
 use crate::protocol::problem::Problem;
 
@@ -58,7 +60,6 @@ pub struct ReadAhead {
     pages: PageQueue<Problem>,
     /// Covers the pages in flight, and the one that is being sent.
     permit: Permit,
-    /// The use of the budget up to which the depth may grow. The rest is for further readers.
     growth_limit_bytes: usize,
 }
 
@@ -75,9 +76,32 @@ impl ReadAhead {
             budget.try_reserve((range.end - range.start).min(2 * MAX_READ_PAGE_BYTES as u64) as usize)?;
         let (stream_id, unread) = (source.stream_id, range.start + read_bytes as u64..range.end);
         let pages = PageQueue::start(unread, move |range| source.read_page(range));
-        let mut read_ahead = Self { stream_id, pages, permit, growth_limit_bytes: budget.get_capacity() / 3 };
+        let mut read_ahead = Self { stream_id, pages, permit, growth_limit_bytes: get_growth_limit(budget) };
         read_ahead.increase_depth(LOCAL_PAGE_COUNT);
         Some(read_ahead)
+    }
+
+    /// Reads the backlog `range` of an event stream in parts, which end early after a failure. Returns `None`
+    /// if the backlog is short or `budget` is needed elsewhere; the tail then reads it one chunk at a time.
+    pub fn stream_backlog(
+        source: PageSource,
+        range: Range<StreamOffset>,
+        budget: &Budget,
+    ) -> Option<LocalBoxStream<'static, Bytes>> {
+        let is_long = range.end - range.start > MAX_READ_PAGE_BYTES as u64;
+        if !is_long || !budget.create_permit().try_grow(2 * MAX_READ_PAGE_BYTES, get_growth_limit(budget)) {
+            return None;
+        }
+        let (end, read_ahead) = (range.end, Self::start(source, range, 0, budget)?);
+        let parts =
+            stream::unfold((read_ahead, Bytes::new()), move |(mut read_ahead, mut page)| async move {
+                if page.is_empty() && read_ahead.pages.get_offset() < end {
+                    page = read_ahead.take_next_page().await.ok()?;
+                }
+                let part = page.split_to(page.len().min(PART_BYTES));
+                (!part.is_empty()).then_some((part, (read_ahead, page)))
+            });
+        Some(parts.boxed_local())
     }
 
     /// Returns the next bytes. Some must remain.
@@ -96,4 +120,9 @@ impl ReadAhead {
             self.pages.increase_depth();
         }
     }
+}
+
+/// Returns the use of `budget` up to which optional pages are read. The rest is for further readers.
+fn get_growth_limit(budget: &Budget) -> usize {
+    budget.get_capacity() / 3
 }

@@ -74,7 +74,7 @@ impl Client {
             tokio::spawn(connection);
             sender.send_request(builder.uri(path).header("host", "test").body(body).unwrap()).await
         };
-        Reply { response: response.unwrap(), unread_events: String::new() }
+        Reply { response: response.unwrap(), unread_events: Vec::new() }
     }
 
     pub async fn send_get(&self, target: &str) -> Reply {
@@ -92,7 +92,7 @@ impl Client {
 
 pub struct Reply {
     response: http::Response<Incoming>,
-    unread_events: String,
+    unread_events: Vec<u8>,
 }
 
 impl Reply {
@@ -126,13 +126,13 @@ impl Reply {
     /// Returns the lines of the next SSE event, or `None` after a clean end.
     pub async fn read_event(&mut self) -> Option<String> {
         loop {
-            if let Some((event, rest)) = self.unread_events.split_once("\n\n") {
-                let event = event.to_owned();
-                self.unread_events = rest.to_owned();
+            if let Some(index) = memchr::memmem::find(&self.unread_events, b"\n\n") {
+                let event = str::from_utf8(&self.unread_events[..index]).unwrap().to_owned();
+                self.unread_events.drain(..index + 2);
                 return Some(event);
             }
             let data = self.response.body_mut().frame().await?.unwrap().into_data().unwrap();
-            self.unread_events += str::from_utf8(&data).unwrap();
+            self.unread_events.extend_from_slice(&data);
         }
     }
 

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_gateway::GatewayConfig;
+use tailwater_types::Refusal;
 
 use crate::client::{CLOSED, TEXT};
-use crate::server::{run_test, run_test_with_config, wait_until};
+use crate::server::{ReadLimits, run_test, run_test_with_config, wait_until};
 
 #[test]
 fn answer_long_poll_on_append_closure_and_deletion() {
@@ -123,5 +124,36 @@ fn serve_thousands_of_tails_on_one_http2_connection_and_drain() {
             assert_eq!(tail.read_event().await, None);
         }
         wait_until(|| metrics.open_connections.get_value() == 0).await;
+    });
+}
+
+#[test]
+fn deliver_long_backlog_and_later_append_despite_short_or_refused_pages() {
+    run_test(async |server| {
+        let (client, metrics) = (server.create_http2_client().await, server.gateway.get_metrics());
+        let mut content: String = (0..600_000).map(|number| format!("{number:09}€")).collect();
+        client.create_stream("s", &[TEXT], &content).await;
+        for (max_page_bytes, is_refused) in [(None, false), (Some(300_001), false), (None, true)] {
+            server.read_limits.set(ReadLimits { max_page_bytes, max_concurrent_count: None });
+            let mut tail = client.send_get("s?offset=-1&live=sse").await;
+            assert!(metrics.buffered_response_bytes.get_value() > 0, "the backlog is not read ahead");
+            server.refusal.set(is_refused.then_some(Refusal::Overloaded));
+            let mut received = String::new();
+            let receive_events = async {
+                while received.len() <= content.len() {
+                    let (text, offset) = tail.read_frame().await;
+                    received += &text;
+                    assert_eq!(offset, received.len() as u64);
+                }
+            };
+            let append_after_backlog = async {
+                wait_until(|| metrics.buffered_response_bytes.get_value() == 0).await;
+                server.refusal.set(None);
+                client.append_bytes("s", &[TEXT], "!").await;
+            };
+            tokio::join!(receive_events, append_after_backlog);
+            content.push('!');
+            assert!(received == content, "page limit {max_page_bytes:?}, refusal {is_refused}");
+        }
     });
 }

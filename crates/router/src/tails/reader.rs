@@ -89,6 +89,21 @@ impl Tails {
         item.map_or(Poll::Pending, Poll::Ready)
     }
 
+    /// Moves the reader past `data`, unless a poll has something else to report.
+    pub fn advance_reader(&mut self, slot: usize, data: Bytes) -> Option<Rc<Chunk>> {
+        let reader = &mut self.readers[slot];
+        let subscription = &self.subscriptions[reader.subscription_slot as usize];
+        let info = &subscription.info;
+        let is_removed = subscription.is_deleted || reader.offset < info.start_offset;
+        if is_removed || self.is_draining || reader.is_fetching || reader.next_item.is_some() {
+            return None;
+        }
+        let chunk = build_chunk(info, reader.offset, data);
+        reader.offset = chunk.get_end_offset();
+        assert!(reader.offset <= info.tail_offset, "bytes end at {}, after the tail", reader.offset);
+        Some(chunk)
+    }
+
     /// Starts a fetch if the reader is behind and no bytes are at hand.
     fn take_next_item(&mut self, slot: usize) -> Option<TailItem> {
         let reader = &mut self.readers[slot];
