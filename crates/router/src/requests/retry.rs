@@ -28,12 +28,12 @@ impl Entry {
     ///
     /// A session replays its first outcome. A producer's rejections are not recorded: an earlier
     /// attempt may have been stored before a fence or a deletion, or be stored once a gap is filled.
+    /// Even a closure proves nothing, because it may be that of a later stream with the same name.
     fn is_rejection_final(&self, rejection: &Rejection) -> bool {
         let has_session = matches!(self.request, Request::Write(StreamCommand { session: Some(_), .. }));
         match rejection {
             _ if !self.is_ambiguous => true,
             Rejection::SessionExpired => false,
-            Rejection::Closed { .. } | Rejection::StreamSequenceRegression | Rejection::StreamFull => true,
             _ => has_session,
         }
     }

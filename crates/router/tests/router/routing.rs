@@ -243,3 +243,17 @@ fn repeat_procedure_step_while_leader_is_overloaded() {
         assert_eq!(result, Some(expected));
     }
 }
+
+#[test]
+fn report_unknown_when_retry_of_producer_meets_closed_stream() {
+    let mut harness = Harness::new();
+    let mut write = Task::new(harness.router.write(build_name("s"), build_append("x", Some(0))));
+    let first_attempt = harness.take_request();
+    harness.send_reply(&first_attempt, Reply::Unknown);
+    harness.answer_probes(NODES[1]);
+    // The first attempt may be stored in an earlier stream with the same name.
+    let rejection = Rejection::Closed { end: build_token(2, 0), reason: CloseReason::Completed };
+    let second_attempt = harness.take_request();
+    harness.send_reply(&second_attempt, Reply::Applied { outcome: Outcome::Rejected(rejection), index: 1 });
+    assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));
+}
