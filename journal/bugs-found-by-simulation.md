@@ -1,7 +1,7 @@
 # Bugs found by simulation
 
 The simulator is described in [docs/simulator.md](../docs/simulator.md). Seeds are not listed, because a seed's run changes
-with every commit. None of these bugs lost data or gave a wrong answer: all were stalls or leaks. Most were found by the
+with every commit. None of these bugs lost data, and one (25) gave a wrong answer. The others were stalls or leaks. Most were found by the
 checks that faults must *end* in recovery, and that a majority must stay available while one fault *lasts*.
 
 | # | Symptom | Cause | Fix |
@@ -63,6 +63,8 @@ Found by later runs:
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
 | 24 | A group was unavailable for 15 s after failover. | The follower that the new leader needed could not fetch a snapshot. Connection resets had lost the `Close` of earlier transfers, which held all of the leader's sessions for 30 s. | A new transfer replaces one that has made no progress for 2.5 s. |
+| 25 | **A wrong answer:** an append was rejected as closed, but had been stored. | A producer's append was stored and its reply lost. The stream was deleted, created again and closed before the router's retry, which took a closure as proof that no attempt was stored. | After an attempt with an unknown result, every rejection of a producer's append is reported as unknown. |
+| 26 | A fork never finished. | The page that it had read ahead held the router budget that the write of the previous page needed. | It drops the pages that are read ahead when its write does not fit. |
 
 ## What is not fixed
 

@@ -204,16 +204,20 @@ impl Attempt<'_> {
         let offset = remaining.start;
         // An equal request may be copying too, and may have gone further.
         pages.take_if(|pages| pages.get_offset() != offset);
-        let pages = pages.get_or_insert_with(|| {
+        let queue = pages.get_or_insert_with(|| {
             let (router, source) = (self.router.clone(), self.request.source.clone());
             let source_id = self.source.info.stream_id;
             PageQueue::start(remaining, move |range| {
                 router.read_pinned_page(&source, source_id, range.start, range.end - range.start, true)
             })
         });
-        let data = poll_fn(|context| pages.poll_page(context)).await?;
-        if pages.can_increase_depth(MAX_READ_AHEAD_COUNT) && self.has_spare_budget() {
-            pages.increase_depth();
+        let data = poll_fn(|context| queue.poll_page(context)).await?;
+        if queue.can_increase_depth(MAX_READ_AHEAD_COUNT) && self.has_spare_budget() {
+            queue.increase_depth();
+        }
+        // The pages that are read ahead would hold their budget for as long as this write waits for it.
+        if !self.router.inspect_router(|router| router.tails.requests.admits_write(data.len())) {
+            *pages = None;
         }
         self.execute_step(ForkStep::Copy { fork_id, offset, data }).await
     }

@@ -214,6 +214,11 @@ impl Requests {
         }
     }
 
+    /// Returns whether the budget admits a write of `data_bytes` now.
+    pub fn admits_write(&self, data_bytes: usize) -> bool {
+        self.check_admission(REQUEST_OVERHEAD_BYTES + data_bytes).is_ok()
+    }
+
     /// Returns the request's slot.
     pub fn submit_write(
         &mut self,
