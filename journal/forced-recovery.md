@@ -62,7 +62,17 @@ The [restart model](restart-protocol.md) got one more action: force the most com
 others keep running. It uses the real replicas, and keeps a committed log for each epoch. Two properties are new: an epoch
 inherits no entry that differs from a committed one, and nothing is lost if an intact majority was reachable.
 
-`cargo run --release -p tailwater-model-check forced` checks larger bounds than the tests do.
+All properties hold. Each row starts with a deposed leader that holds an uncommitted entry, and allows two campaigns, one
+membership step and one recovery: `cargo run --release -p tailwater-model-check forced`.
+
+| Also allowed | States |
+|---|---|
+| A wipe or a detected rollback | 247,353 |
+| A second recovery | 84,080 |
+| A delayed message | 794,818 |
+| A power loss to all nodes | 95,955 |
+| A crash before a sync | 427,519 |
+| A checkpoint, and so snapshots | 78,817 |
 
 Without erasure on a later epoch, the shortest counterexample has 13 steps. Preparing the model showed two holes.
 
@@ -83,4 +93,6 @@ Five tests lost their last acknowledged entries under the new rule. That cost is
 could replace a newer version, and two concurrent commands could reserve the same epoch. Each version is now its own object,
 written with `If-None-Match`. This was found by reading, and has no test of its own.
 
-The simulator's `forced-recovery` scenario runs the whole command under load and random faults.
+The simulator's `forced-recovery` scenario runs the whole command under load and random faults. Seeds 0 to 2,999 pass. With
+`--keep-uncommitted`, 3 of 300 seeds find an offset with two values. Two early failures were the simulator's own: it took the
+survivor's refusal of an old leader's append for an acknowledgement without a rejoin.

@@ -41,4 +41,4 @@ otherwise empty bucket. It holds object keys only.
 A group that `cluster recover` started empty ignores its earlier objects after its first erasure round. They are not
 deleted, because they may be the only copy. The same reason keeps the sweep out of earlier epochs.
 
-The tests are in `crates/node/tests/lifecycle/restore.rs`.
+The tests are in `crates/node/tests/lifecycle/restore.rs`. Three of them fail without these rules.

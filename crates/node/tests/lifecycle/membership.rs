@@ -137,7 +137,7 @@ fn keep_node_with_another_bucket_out_of_cluster() {
 #[test]
 fn stay_unready_after_restart_during_rejoin_with_outdated_map() {
     run_test(async |mut launcher| {
-        let (_machines, processes) = launcher.create_cluster().await;
+        let (machines, processes) = launcher.create_cluster().await;
         let machine = Machine::default();
         let process = launcher.start_node(4, &machine).unwrap();
         process.wait_for_router().await;
@@ -149,16 +149,17 @@ fn stay_unready_after_restart_during_rejoin_with_outdated_map() {
                 && status.nodes.iter().filter(|node| node.replica_count > 0).count() == 4
         })
         .await;
-        drop(process);
+        drop((process, processes));
 
-        launcher.add_faults(|faults| faults.cut_links.extend((1..=3).flat_map(|id| [(id, 4), (4, id)])));
         // The first start detects the rollback. The second finds a WAL that matches the marker.
         for start_index in 0..2 {
             let process = launcher.start_node(4, &old_machine).unwrap();
             sleep(Duration::from_secs(3)).await;
+            let map = process.node.get_cluster_map().unwrap();
+            assert!(map.iter_groups().all(|(_, placement)| !placement.is_lasting_voter(NodeId(4))));
             assert!(!process.is_ready().await, "the node is ready in start {start_index}");
         }
-        launcher.clear_faults();
+        let _processes = launcher.start_nodes(&machines);
         let process = launcher.start_node(4, &old_machine).unwrap();
         wait_until(async || process.is_ready().await).await;
         assert!(!process.node.list_group_statuses().await.is_empty());
