@@ -165,3 +165,40 @@ fn is_fit_to_lead(heartbeat: &Heartbeat) -> bool {
 pub(crate) fn get_local_time(wall_time: UnixMillis) -> QuorumTime {
     QuorumTime { earliest: wall_time, spread_ms: CLOCK_SLACK_MS }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRUE_TIME: UnixMillis = 1_800_000_000_000;
+
+    /// Returns the bounds of a node with a correct clock, whose peers' heartbeats show `peer_times`.
+    fn estimate_bounds(peer_times: [UnixMillis; 2]) -> (UnixMillis, UnixMillis) {
+        let mut table = PeerTable::default();
+        for (node, wall_time) in (1..).map(NodeId).zip(peer_times) {
+            let heartbeat = Heartbeat {
+                run_id: RunId(0),
+                worker: Default::default(),
+                worker_count: 1,
+                wall_time,
+                is_disk_stalled: false,
+                is_full: false,
+                declines_leadership: false,
+                is_receiving: true,
+                needs_clock: false,
+            };
+            table.note_contact(node, Duration::ZERO);
+            table.note_heartbeat(node, heartbeat, Duration::ZERO);
+        }
+        let time = table.estimate_time(Duration::ZERO, TRUE_TIME).unwrap();
+        (time.earliest, time.get_latest() - CLOCK_SLACK_MS)
+    }
+
+    #[test]
+    fn enclose_true_time_despite_delayed_heartbeats_or_one_wrong_clock() {
+        let delayed_time = TRUE_TIME - 3_000;
+        assert_eq!(estimate_bounds([delayed_time, delayed_time]), (delayed_time, TRUE_TIME));
+        assert_eq!(estimate_bounds([0, delayed_time]), (delayed_time, TRUE_TIME));
+        assert_eq!(estimate_bounds([TRUE_TIME, 2 * TRUE_TIME]), (TRUE_TIME, TRUE_TIME));
+    }
+}
