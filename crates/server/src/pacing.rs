@@ -27,10 +27,19 @@ const STEP_COUNT: u32 = 16;
 const HIGH_UTILIZATION: f64 = 0.3;
 /// The minimum cycle shrinks below this utilization.
 const LOW_UTILIZATION: f64 = 0.2;
+/// Even among many workers, one that is nearly idle does not wait.
+const MAX_UTILIZATION_SCALE: f64 = 3.0;
 /// The worker gets its turn after this long, even if connection tasks have more work.
 const MAX_TASK_TIME: Duration = Duration::from_millis(2);
 /// The interval of a [`WriteSchedule`], in minimum cycles. It ends just before the second cycle begins.
 const WRITE_INTERVAL_CYCLES: f64 = 1.75;
+
+#[derive(Clone, Copy)]
+pub(crate) struct PacingConfig {
+    pub max_cycle: Duration,
+    /// The number of workers, if they share their peer connections. Only then are writes paced.
+    pub sharing_worker_count: Option<usize>,
+}
 
 /// What a thread's cycle and its peer sender tell each other.
 #[derive(Default)]
@@ -44,14 +53,26 @@ pub(crate) struct WriteSchedule {
 /// Chooses the minimum cycle from the utilization.
 struct Pacer {
     max_cycle: Duration,
+    /// The utilization is multiplied by this before it is compared with the thresholds.
+    utilization_scale: f64,
     step_index: u32,
     interval_start: Instant,
     busy_time: Duration,
 }
 
 impl Pacer {
-    fn new(max_cycle: Duration, now: Instant) -> Self {
-        Self { max_cycle, step_index: 0, interval_start: now, busy_time: Duration::ZERO }
+    fn new(config: PacingConfig, now: Instant) -> Self {
+        // The packets of shared connections follow the node's load, however many workers divide it.
+        let utilization_scale = config
+            .sharing_worker_count
+            .map_or(1.0, |count| (count as f64 / 2.0).clamp(1.0, MAX_UTILIZATION_SCALE));
+        Self {
+            max_cycle: config.max_cycle,
+            utilization_scale,
+            step_index: 0,
+            interval_start: now,
+            busy_time: Duration::ZERO,
+        }
     }
 
     /// Records a cycle whose work lasted from `start` to `now`, and returns how long to sleep.
@@ -61,7 +82,7 @@ impl Pacer {
         if interval >= CONTROL_INTERVAL {
             let utilization = std::mem::take(&mut self.busy_time).div_duration_f64(interval);
             self.interval_start = now;
-            self.step_index = match utilization {
+            self.step_index = match utilization * self.utilization_scale {
                 HIGH_UTILIZATION.. => STEP_COUNT.min(self.step_index + 1),
                 LOW_UTILIZATION.. => self.step_index,
                 _ => self.step_index * 3 / 4,
@@ -139,14 +160,12 @@ pub(crate) struct TaskSets {
 }
 
 /// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete. They must be
-/// all that the thread runs, because it blocks for up to `max_cycle` at a time. Without `paces_writes`,
-/// the interval of `schedule` stays zero.
+/// all that the thread runs, because it blocks for up to `config.max_cycle` at a time.
 pub(crate) async fn run_cycles(
     tasks: TaskSets,
     worker: impl Future,
-    max_cycle: Duration,
+    config: PacingConfig,
     schedule: Rc<WriteSchedule>,
-    paces_writes: bool,
 ) {
     let _spawn_guard = tasks.peers.enter();
     let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
@@ -154,7 +173,7 @@ pub(crate) async fn run_cycles(
     let mut clients = Phase::new(tasks.clients, runtime_waker.clone());
     let worker = pin!(worker);
     let mut worker = Phase::new(worker, runtime_waker);
-    let mut pacer = Pacer::new(max_cycle, Instant::now());
+    let mut pacer = Pacer::new(config, Instant::now());
     let mut next_client_time = Instant::now();
     poll_fn(|context| {
         let start = Instant::now();
@@ -180,7 +199,7 @@ pub(crate) async fn run_cycles(
             context.waker().wake_by_ref();
         }
         let pause = pacer.finish_cycle(start, Instant::now());
-        if paces_writes {
+        if config.sharing_worker_count.is_some() {
             schedule.interval.set(pacer.get_min_cycle().mul_f64(WRITE_INTERVAL_CYCLES));
         }
         if !has_more_work && !pause.is_zero() {
@@ -210,11 +229,24 @@ mod tests {
     #[test]
     fn pause_only_while_utilization_is_high() {
         let mut now = Instant::now();
-        let mut pacer = Pacer::new(MAX_CYCLE, now);
+        let mut pacer = Pacer::new(PacingConfig { max_cycle: MAX_CYCLE, sharing_worker_count: None }, now);
         let (short_time, long_time) = (Duration::from_micros(20), Duration::from_micros(900));
         assert_eq!(run_load(&mut pacer, &mut now, short_time, short_time * 10), Duration::ZERO);
         assert_eq!(run_load(&mut pacer, &mut now, long_time, long_time), MAX_CYCLE - long_time);
         assert_eq!(run_load(&mut pacer, &mut now, MAX_CYCLE, MAX_CYCLE), Duration::ZERO);
         assert_eq!(run_load(&mut pacer, &mut now, short_time, short_time * 10), Duration::ZERO);
+    }
+
+    #[test]
+    fn pause_at_lower_utilization_if_many_workers_share_connections() {
+        let work_time = Duration::from_micros(300);
+        for (sharing_worker_count, period_factor, expects_pause) in
+            [(None, 6, false), (Some(2), 6, false), (Some(6), 6, true), (Some(64), 20, false)]
+        {
+            let mut now = Instant::now();
+            let mut pacer = Pacer::new(PacingConfig { max_cycle: MAX_CYCLE, sharing_worker_count }, now);
+            let pause = run_load(&mut pacer, &mut now, work_time, work_time * period_factor);
+            assert_eq!(!pause.is_zero(), expects_pause, "{sharing_worker_count:?}");
+        }
     }
 }

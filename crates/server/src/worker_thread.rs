@@ -19,7 +19,7 @@ use tokio::task::{LocalSet, spawn_local};
 use crate::admin::handle_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
 use crate::client_tls::accept_tls_client;
-use crate::pacing::{TaskSets, WriteSchedule, run_cycles};
+use crate::pacing::{PacingConfig, TaskSets, WriteSchedule, run_cycles};
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
 use crate::transport::{InboundConnection, LinkTable, OutboundConfig, TcpPeerSender, receive_connections};
@@ -121,10 +121,14 @@ fn start_worker_thread(
             start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
             let mailboxes = server.node.get_mailboxes().clone();
             tasks.peers.spawn_local(receive_connections(peer_receiver, mailboxes, index));
-            let (schedule, paces_writes) = (Rc::<WriteSchedule>::default(), shared_links.is_some());
+            let schedule = Rc::<WriteSchedule>::default();
+            let pacing = PacingConfig {
+                max_cycle: server.settings.max_batch_delay,
+                sharing_worker_count: shared_links.is_some().then_some(server.settings.worker_count),
+            };
             let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1));
             let worker = worker.run(TcpPeerSender::new(links, schedule.clone()));
-            run_cycles(tasks, worker, server.settings.max_batch_delay, schedule, paces_writes).await;
+            run_cycles(tasks, worker, pacing, schedule).await;
         });
     })?;
     Ok(handle)
