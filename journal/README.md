@@ -48,6 +48,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Fan-out](fan-out.md) | Waking many readers without delaying other streams |
 | [Overload](overload.md) | When to refuse writes, and whose |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
+| [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |

@@ -64,8 +64,8 @@ These runs had up to five appends in flight for each producer. With one, a laten
 appends made queues grow for seconds. Moving the data directory to tmpfs left the latency of a resume at 50 ms, so fsync
 is not the cause. With hyper, the servers also sent about one packet for each event to the clients, and fell behind.
 
-Not tried: one connection for both directions, which would save the acknowledgement packets (about a quarter), and
-compressing peer frames.
+A 21-minute run with a 4 ms cycle had a p50 of 55 ms and a p99 of 110 ms, and then ended in a retry storm.
+[Peer connections](peer-connections.md) continues from here.
 
 ## Distance to the roofline
 

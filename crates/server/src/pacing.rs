@@ -7,6 +7,7 @@
 //!
 //! A node of a large cluster has so many connections that a write to each of them in every cycle
 //! would overload its network. It keeps the short cycle, and writes to each connection less often.
+//! See `journal/peer-connections.md`.
 
 use std::cell::Cell;
 use std::pin::{Pin, pin};

@@ -33,6 +33,7 @@ const CLIENT_FILE_PERCENT: u64 = 90;
 
 /// By default, workers share their peer connections if the node has this many peers. With fewer, the
 /// packets saved are not worth handing Raft messages from the reading worker to another.
+/// See `journal/peer-connections.md`.
 const MIN_SHARING_PEER_COUNT: usize = 8;
 /// Sharing also needs this many peers for each worker, because one worker reads each connection.
 const MIN_SHARING_PEERS_PER_WORKER: usize = 2;
