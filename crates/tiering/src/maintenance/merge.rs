@@ -19,7 +19,7 @@ const SMALL_MERGE_BYTES: u64 = 64 << 10;
 const OBJECTS_PER_SCAN: usize = 1024;
 /// Merged objects are stored for months and rarely read, so they use larger blocks and a higher level
 /// than fresh ones. See journal/compaction-policy.md.
-const WRITER_OPTIONS: WriterOptions = WriterOptions { block_bytes: 128 << 10, compression_level: 3 };
+const WRITER_OPTIONS: WriterOptions = WriterOptions { block_bytes: 256 << 10, compression_level: 3 };
 
 /// What a leader remembers between passes, so that it does not read the whole manifest in each.
 #[derive(Default)]

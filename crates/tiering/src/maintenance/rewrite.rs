@@ -17,7 +17,7 @@ const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 const STEP_BYTES: usize = 512 << 10;
 /// Memory for one input's decoded block, as a multiple of a small input's size and as a maximum.
 const DECODED_BYTES_FACTOR: u64 = 4;
-const MAX_DECODED_BYTES: u64 = 128 << 10;
+const MAX_DECODED_BYTES: u64 = 256 << 10;
 
 /// The only writer of a group's manifest entries during one period of leadership.
 pub(super) struct ManifestEditor<'a, Host> {
