@@ -29,7 +29,7 @@ p99 500 ms. The text is the load generator's JSON.
 every 5 minutes reads no faster and writes half as much again. A 30 s flush leaves nothing for erasure. A 300 s flush would
 save $420, but a restore would lose five minutes instead of one, and every replica would hold five times the unsealed bytes.
 
-Merged objects use 128 KiB blocks at zstd level 3. That and joining runs together took 32.9% to 31.0%; they were not
+In these runs, merged objects use 128 KiB blocks at zstd level 3. That and joining runs together took 32.9% to 31.0%; they were not
 measured separately. With the chosen policy, Markdown stores 35.3%.
 
 The worst shape spreads the same appends evenly over 6,500 streams, so that a fresh object has about one append for each.
@@ -43,13 +43,32 @@ The merged runs include the last interval's unmerged objects.
 
 Evenly spread Markdown misses the 40% target even after merging: a stream has only about 6 KB in a merged object.
 
+### Blocks and levels of merged objects
+
+The tables above used 1.3 MB of Markdown, and include unmerged objects, which are a quarter of a two-hour run but almost none of
+90 days. The example now also prints the size once everything is merged.
+
+A first comparison showed evenly spread Markdown at 37.7% with 512 KiB blocks and level 6. **That was an artifact:** the text
+repeats, so a large block held the same passage twice. With 8.4 MB of Markdown without repeated paragraphs, the same options gave
+43.2%. The table uses that text, so a small part of the artifact remains. CPU time is for the whole chat run, on a busy machine.
+
+| Block | Level | Chat, merged | Evenly spread, merged | CPU |
+|---|---|---|---|---|
+| 128 KiB | 3 | 34.8% | 45.0% | 7.3 s |
+| **256 KiB** | **3** | **33.5%** | **42.7%** | Not timed; equal to 128 KiB in the spread run |
+| 256 KiB | 6 | 31.7% | 40.8% | 12.0 s |
+| 256 KiB | 9 | | 40.4% | |
+
+No option reaches 40% for the spread shape. Level 6 would add about 5 µs to each append, so only the larger block was taken.
+With it, JSON stores 29.1% as chat and 32.5% when spread.
+
 ## Erasure
 
 Reasoned about, not measured, except where the last section says so.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| When to rewrite | In rounds, at a fixed phase for each group, every two thirds of the deadline | For each deletion: one 16 MiB rewrite for each conversation. Only by garbage ratio: no deadline. |
+| When to rewrite | In rounds, at a fixed phase for each group, every two thirds to four fifths of the deadline | For each deletion: one 16 MiB rewrite for each conversation. Only by garbage ratio: no deadline. |
 | How to find the objects | Tombstones name their segments; a round maps them to objects | Checking every run against its stream row reads all 94 GB of a group in every round. |
 | How to rewrite | Copy blocks that lose nothing | Decoding and encoding everything costs several times the CPU time of the flush itself. |
 | Precondition of a replacement | One version number in the header | Comparing input keys needs row loads in apply. Only replacements change existing entries, so the version implies the keys. |
@@ -68,7 +87,9 @@ Calculated monthly requests at the design peak, with objects of 14 MB (6,700 for
 | **Sum** | **1,130** |
 | Worst case: every object in every round | 1,570 |
 
-The sum reaches $1,500 when about 5% of all streams are deleted at random ages. A longer deadline lowers that part in
+That missed the target in the worst case. Two thirds left a quarter of the deadline for waits that take about three hours with
+default settings, so the period now grows up to four fifths if the waits are short. That is 5.4 rounds, and at most $1,450. It
+costs 22 hours of the margin for outages. A longer deadline lowers the erasure cost in
 proportion. The cost in bandwidth is larger than in requests: in the 1% case the cluster rewrites about 230 MB/s.
 
 ## Restore

@@ -48,19 +48,44 @@ The first two were measured; the others come from reading the code. The changes 
 | 13 million, overloaded by spread appends while creation continued | Peak 805-932 MiB |
 
 This is not a controlled comparison. The second run had 1,200 creations in flight instead of 4,000, its spread appends went
-to 300,000 streams, and it was stopped at 13 million streams for lack of time.
+to 300,000 streams, and it was stopped at 13 million streams for lack of time. Its checkpoints also
+[waited for compaction](row-store.md#what-failed).
 
-## Open: checkpoints wait for compaction
+## What still grew
 
-A commit waits once level 0 has 64 runs. Level 0 is merged with the whole base level, and while level 0 has the higher
-score the base level is not drained, so each merge takes longer. The compaction thread also has the lowest priority. With
-20 million streams and saturated cores, one checkpoint waited 55 s, and spread appends failed at 10,000/s but not at
-5,000/s. Merging the newest runs among themselves would avoid the wait, but `lsm-tree` 3.1 does not export the types that
-a strategy needs. A higher priority and a smaller base level are untested.
+The resident size rose from 550 to 700 MiB between 2 and 13 million streams, and in the soak from 164 to 184 MiB. The guess was
+that the row store pins filters and indexes. A temporary allocator wrapper counted the live bytes of each size class, and
+reported their lowest sum in each 20 s.
 
-The row store took 958 MiB when compaction had caught up (50 B for each stream), and up to 2,000 MiB during a merge.
+| Streams | Live | Resident | Blocks of 2-8 KiB | Row cache's array |
+|---|---|---|---|---|
+| 2 million | 340 MiB | 584 MiB | 72 MiB | 204 MiB |
+| 9 million | 378 MiB | 653 MiB | 108 MiB | 204 MiB |
+| 19 million | 392 MiB | 668 MiB | 113 MiB | 204 MiB |
 
-## Open: memory after an overload
+The guess was wrong. The block cache was still filling at 2 million, and nothing else of any size grows. The resident size
+follows the highest peak of temporary memory, because free pages are kept up to 70% of the budget.
 
-Forty seconds after the overload ended, two of the three nodes were still at about 800-840 MiB and kept their reduced
-shares. Fragmentation is the likely cause. They kept serving, but whether and when they return below 70% was not observed.
+The row cache's array had doubled to 102 MiB in each worker, for a share of 72 MiB. Its capacity is now reserved at the start,
+which avoids the copies. That change was not measured by itself.
+
+| Soak, budget 256 MiB | Live | Resident | Blocks of 4-8 KiB |
+|---|---|---|---|
+| 80 s | 16 MiB | 162 MiB | 7 MiB |
+| 260 s | 40 MiB | 177 MiB | 22 MiB |
+| 740 s | 44 MiB | 183 MiB | 23 MiB |
+| 900 s | 46 MiB | 209 MiB | 23 MiB |
+
+No leak was found. The block cache fills for four minutes, because it keeps the blocks of deleted tables until it evicts them.
+The rest of the live growth matches the row cache's array, which doubled from 3.2 to 6.4 MiB and keeps deleted streams until its
+share is full. At 8 new streams a second that takes hours, so the soak does not see its end; the run above does.
+
+## Open: the allocator's overhead on a small node
+
+That node's resident size is four times its live bytes. It stepped up by 25 MiB at about the time of one 700 ms stall, and did not
+come down again. After 300 s it was 178 MiB with the defaults, 168 MiB with `MIMALLOC_PURGE_DELAY=100`, and 143 MiB with
+`MIMALLOC_ALLOW_THP=0` (one run each). So most of it is neither free pages nor huge pages, and the likely cause is partly used
+pages in each thread's heap. Neither option was taken, because [both cost latency](worker-pacing.md).
+
+With 1 GiB, a node that an overload had driven to 854 MiB was back at 691 MiB within 20 s. In an earlier run, two nodes were still
+above 800 MiB after 40 s.

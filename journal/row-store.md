@@ -75,3 +75,21 @@ deleted names was one merge of everything, which was therefore skipped above 1 G
 
 The cursor hides input rows before it. Without that, dropping a tombstone from the output would revive the row that is still
 in an input table.
+
+### Measurements
+
+Three nodes of two cores on an otherwise idle machine; [Capacity planning](../docs/capacity.md#twenty-million-streams) has the
+commands and results. Creation of 20 million streams ran at 50,000/s at first and 37,000/s at the end, with saturated cores
+throughout, and the longest chat append meanwhile took 1.4 s. Spread appends then passed at 30,000/s without an error.
+
+This is not a controlled comparison: the first design failed on a machine that other work had saturated, and it was not run
+again on the idle one.
+
+Sequential names had made the rows look small, at 50 B for each stream. With random UUIDs they take 135 B, of which the
+change log is up to 27 B. A name is stored twice, in its row and in the expiry index, and LZ4 does not compress hexadecimal digits.
+
+### What remains
+
+- If the cores stay saturated, small merges can starve the full one. Erasure is then late, and no metric reports that.
+- A commit that merges delays its checkpoint by at least one step, about half a second on an idle core.
+- Each table's top-level indexes stay in memory, and a start opens every table. Neither was measured beyond 140 tables.
