@@ -6,7 +6,7 @@ use tailwater_types::{LogPosition, Payload, codec};
 use crate::group::{Context, Group};
 
 /// A follower lets its log grow to this size before it applies the entries.
-const FOLLOWER_BATCH_BYTES: usize = 16 << 10;
+pub(crate) const FOLLOWER_BATCH_BYTES: usize = 16 << 10;
 /// How many entries after a row miss have their rows loaded with it.
 const PREFETCH_ENTRY_COUNT: u64 = 256;
 /// Prefetching stops while the shard has this many row loads pending.
@@ -77,14 +77,10 @@ impl Group {
             let position = LogPosition { term: entry.term, index };
             let proposal = self.proposals.front().filter(|proposal| proposal.index == index);
             let is_proposed = proposal.is_some();
-            let has_subscribers = !self.subscriptions.is_empty();
-            let mut apply_record = |record: &_| {
-                context.machines.apply_for_subscribers(self.id, position, record, has_subscribers)
-            };
             let applied = match proposal {
-                Some(proposal) => apply_record(&proposal.record)?,
+                Some(proposal) => context.machines.apply(self.id, position, &proposal.record)?,
                 None => match decoded_record.map_or_else(|| codec::decode(encoded_record), Ok) {
-                    Ok(record) => apply_record(&record)?,
+                    Ok(record) => context.machines.apply(self.id, position, &record)?,
                     Err(error) => {
                         tracing::error!(group = %self.id, index, %error, "the replica stops at a committed entry");
                         self.has_undecodable_entry = true;

@@ -55,10 +55,6 @@ impl Context {
 pub(crate) struct Subscriptions(FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>);
 
 impl Subscriptions {
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
     pub(crate) fn insert(
         &mut self,
         stream_id: StreamId,

@@ -67,10 +67,8 @@ impl Transition<'_> {
             sequence[..].clone_into(stream.stream_sequence.get_or_insert_default());
         }
         // The clone is atomic, so it would wait for the buffer's stores if it came after them.
-        if self.reports_appends {
-            let event = TailEvent::Appended { offset, data: append.data.clone(), close_reason: append.close };
-            self.event = Some((stream.stream_id, event));
-        }
+        let event = TailEvent::Appended { offset, data: append.data.clone(), close_reason: append.close };
+        self.event = Some((stream.stream_id, event));
         self.record_change(stream, &append.data);
     }
 

@@ -44,8 +44,6 @@ pub(crate) struct Group {
     /// The cluster's group count.
     pub group_count: u32,
     pub buffers: GroupBuffers,
-    /// Whether the entry being applied reports appended bytes as an event.
-    pub reports_appends: bool,
     writes: RowWrites,
     dirty_slots: Vec<Slot>,
     /// Whether a command that changes no cached row was accepted since the last capture.
@@ -65,7 +63,6 @@ impl Group {
             header,
             group_count: 1,
             buffers: GroupBuffers::new(),
-            reports_appends: true,
             writes: RowWrites::default(),
             dirty_slots: Vec::new(),
             is_header_changed: false,
@@ -294,7 +291,6 @@ impl Group {
             name,
             time,
             event: None,
-            reports_appends: self.reports_appends,
             is_row_changed: false,
         };
         let (row, producer) = cache.get_stream_rows(slots.stream, slots.producer);

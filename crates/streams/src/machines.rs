@@ -98,20 +98,8 @@ impl StateMachines {
         position: LogPosition,
         record: &LogRecord,
     ) -> Result<Applied, RowMiss> {
-        self.apply_for_subscribers(group, position, record, true)
-    }
-
-    /// Like [`Self::apply`], but an append has no event unless `has_subscribers`. That saves sharing its bytes.
-    pub fn apply_for_subscribers(
-        &mut self,
-        group: GroupId,
-        position: LogPosition,
-        record: &LogRecord,
-        has_subscribers: bool,
-    ) -> Result<Applied, RowMiss> {
         let state = get_group(&mut self.groups, group);
         prefetch_value(state);
-        state.reports_appends = has_subscribers;
         let previous_bytes = state.get_unsaved_bytes();
         let applied = state.apply_record(&mut self.cache, position, record);
         self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;

@@ -31,8 +31,6 @@ pub(crate) struct Transition<'a> {
     pub name: &'a StreamName,
     pub time: QuorumTime,
     pub event: Option<(StreamId, TailEvent)>,
-    /// If false, an append sets no `event`.
-    pub reports_appends: bool,
     pub is_row_changed: bool,
 }
 
