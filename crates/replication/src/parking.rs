@@ -3,8 +3,12 @@
 //! Pipelined appends take different gateways, so most of a backlog arrives out of order. Parking only
 //! delays a request: every outcome still comes from a log entry. See `journal/overload.md`.
 
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
+use rustc_hash::FxBuildHasher;
 use tailwater_streams::Command;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ProducerTuple, Refusal, Reply, StreamCommand};
@@ -14,7 +18,9 @@ use crate::writes::Proposer;
 
 /// How long an append waits for its predecessor.
 const PARK_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_PARKED_COUNT: usize = 256;
+/// Enough for hundreds of pipelining producers on one stream. Each append that finds no room leaves a gap, behind
+/// which its successors wait in turn.
+const MAX_PARKED_COUNT: usize = 16_384;
 /// Separate from the budget of proposals, so that parked appends cannot lock out their predecessor.
 const MAX_PARKED_BYTES: usize = 3 * MAX_APPEND_BYTES;
 /// Charged for each parked append in addition to its data.
@@ -59,11 +65,17 @@ struct ParkedWrite {
     rejection: Option<Reply>,
 }
 
-/// One group's parked appends, in the order of their deadlines.
+/// The [`hash_producer`] of an append, its sequence number, and its position in the order of arrival.
+type ParkingKey = (u64, u64, u64);
+
+/// One group's parked appends.
 #[derive(Debug, Default)]
 pub(crate) struct ParkedWrites {
-    writes: Vec<ParkedWrite>,
+    writes: BTreeMap<ParkingKey, ParkedWrite>,
     byte_count: usize,
+    arrival_count: u64,
+    /// At or before the first deadline of `writes`.
+    first_deadline: Duration,
 }
 
 impl ParkedWrites {
@@ -72,30 +84,59 @@ impl ParkedWrites {
     }
 
     pub(crate) fn get_first_deadline(&self) -> Option<Duration> {
-        self.writes.first().map(|parked| parked.deadline)
+        (!self.is_empty()).then_some(self.first_deadline)
+    }
+
+    fn insert(&mut self, write: ParkedWrite, budget: &mut ParkingBudget) {
+        if self.is_empty() {
+            self.first_deadline = write.deadline;
+        }
+        self.byte_count += count_bytes(&write.command);
+        budget.parked_bytes += count_bytes(&write.command);
+        self.arrival_count += 1;
+        let sequence = write.command.operation.get_producer().map_or(0, |tuple| tuple.sequence);
+        self.writes.insert((hash_producer(&write.command), sequence, self.arrival_count), write);
+    }
+
+    fn take_expired(&mut self, now: Duration, budget: &mut ParkingBudget) -> Vec<ParkedWrite> {
+        let expired = self.take_matching(.., budget, |parked| parked.deadline <= now);
+        self.first_deadline = self.writes.values().map(|parked| parked.deadline).min().unwrap_or_default();
+        expired
     }
 
     fn take_matching(
         &mut self,
+        keys: impl RangeBounds<ParkingKey>,
         budget: &mut ParkingBudget,
         is_match: impl Fn(&ParkedWrite) -> bool,
     ) -> Vec<ParkedWrite> {
-        let taken: Vec<_> = self.writes.extract_if(.., |parked| is_match(parked)).collect();
+        let matches = self.writes.extract_if(keys, |_, parked| is_match(parked));
+        let taken: Vec<_> = matches.map(|(_, parked)| parked).collect();
         let byte_count: usize = taken.iter().map(|parked| count_bytes(&parked.command)).sum();
         self.byte_count -= byte_count;
         budget.parked_bytes -= byte_count;
         if self.writes.is_empty() {
-            self.writes = Vec::new();
+            self.writes = BTreeMap::new();
         }
         taken
     }
 }
 
-/// Returns the sequence number of `command` if it has the stream, producer and epoch of `reference`.
-fn find_comparable_sequence(command: &StreamCommand, reference: &StreamCommand) -> Option<u64> {
-    let (tuple, ProducerTuple { id, epoch, .. }) =
-        (command.operation.get_producer()?, reference.operation.get_producer()?);
-    (command.name == reference.name && tuple.id == *id && tuple.epoch == *epoch).then_some(tuple.sequence)
+/// Hashes the stream, producer and epoch of `command`.
+fn hash_producer(command: &StreamCommand) -> u64 {
+    let producer = command.operation.get_producer().map(|tuple| (&tuple.id, tuple.epoch));
+    FxBuildHasher.hash_one((&command.name, producer))
+}
+
+/// Returns whether `command` has `sequence`, and the stream, producer and epoch of `reference`.
+fn has_sequence(command: &StreamCommand, sequence: u64, reference: &StreamCommand) -> bool {
+    let tuples = command.operation.get_producer().zip(reference.operation.get_producer());
+    tuples.is_some_and(|(tuple, ProducerTuple { id, epoch, .. })| {
+        tuple.sequence == sequence
+            && tuple.epoch == *epoch
+            && tuple.id == *id
+            && command.name == reference.name
+    })
 }
 
 impl Group {
@@ -104,10 +145,7 @@ impl Group {
         let Some(sequence) = command.operation.get_producer().map(|tuple| tuple.sequence) else {
             return false;
         };
-        let is_predecessor = |proposed: &Command| {
-            matches!(proposed, Command::Stream(proposed)
-                if find_comparable_sequence(proposed, command) == Some(sequence - 1))
-        };
+        let is_predecessor = |proposed: &Command| matches!(proposed, Command::Stream(proposed) if has_sequence(proposed, sequence - 1, command));
         sequence > 0
             && context.machines.find_next_sequence(self.id, command).is_some_and(|next| next < sequence)
             && !self.proposals.iter().rev().any(|proposal| is_predecessor(&proposal.record.command))
@@ -130,14 +168,8 @@ impl Group {
             return context
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Refusal::GroupOverloaded)));
         }
-        parked.byte_count += count_bytes(&command);
-        context.parking_budget.parked_bytes += count_bytes(&command);
-        parked.writes.push(ParkedWrite {
-            command,
-            requester,
-            deadline: context.now + PARK_TIMEOUT,
-            rejection,
-        });
+        let deadline = context.now + PARK_TIMEOUT;
+        parked.insert(ParkedWrite { command, requester, deadline, rejection }, &mut context.parking_budget);
         context.send_reply(requester, Reply::Parked);
     }
 
@@ -146,11 +178,14 @@ impl Group {
         let Some(mut sequence) = predecessor.operation.get_producer().map(|tuple| tuple.sequence) else {
             return;
         };
+        let hash = hash_producer(predecessor);
         while self.replica.accepts_proposals() {
             sequence = sequence.wrapping_add(1);
-            let successors = (self.parked_writes).take_matching(&mut context.parking_budget, |parked| {
-                find_comparable_sequence(&parked.command, predecessor) == Some(sequence)
-            });
+            let keys = (hash, sequence, 0)..=(hash, sequence, u64::MAX);
+            let successors =
+                (self.parked_writes).take_matching(keys, &mut context.parking_budget, |parked| {
+                    has_sequence(&parked.command, sequence, predecessor)
+                });
             if successors.is_empty() {
                 return;
             }
@@ -165,13 +200,11 @@ impl Group {
     }
 
     pub(crate) fn expire_parked_writes(&mut self, context: &mut Context) {
-        let now = context.now;
         // During a transfer, a predecessor may have arrived without releasing its successors.
         let retry_reply = (!self.replica.accepts_proposals()).then(|| self.build_not_leader_reply());
+        let expiry_time = if retry_reply.is_some() { Duration::MAX } else { context.now };
         for ParkedWrite { command, requester, rejection, .. } in
-            self.parked_writes.take_matching(&mut context.parking_budget, |parked| {
-                parked.deadline <= now || retry_reply.is_some()
-            })
+            self.parked_writes.take_expired(expiry_time, &mut context.parking_budget)
         {
             match retry_reply.clone().or(rejection) {
                 Some(reply) => context.send_reply(requester, reply),
