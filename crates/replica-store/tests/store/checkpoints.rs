@@ -59,7 +59,7 @@ fn skip_compression_only_at_high_rate_without_backlog() {
     });
     let text = Bytes::from("some text ".repeat(BYTE_COUNT as usize / 10));
     let mut model = GroupModel::default();
-    // The first checkpoint has no rate. Two uncompressed ones fill a quarter of the hot budget.
+    // The first checkpoint counts as one second. Two uncompressed ones fill a quarter of the hot budget.
     for (stream, (wall_time, is_compressed)) in
         (1..).zip([(0, true), (1000, true), (1999, false), (2000, false), (2001, true)])
     {
