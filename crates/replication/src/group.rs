@@ -73,7 +73,7 @@ pub(crate) struct Context {
 impl Context {
     pub(crate) fn send_reply(&mut self, requester: Requester, reply: Reply) {
         let Requester { node, worker, request_id } = requester;
-        self.messages.push((node, Message::Reply { worker, request_id, reply }));
+        self.messages.push((node, Message::Reply { worker, request_id, reply: Box::new(reply) }));
     }
 
     pub(crate) fn request_checkpoint(&mut self) {

@@ -28,6 +28,7 @@ mod queries;
 mod reads;
 mod recovery;
 mod repair;
+mod row_loads;
 mod shard;
 mod status;
 mod subscriptions;

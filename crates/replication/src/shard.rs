@@ -15,6 +15,7 @@ use crate::group::{Context, Group, Requester};
 use crate::group_table::GroupTable;
 use crate::liveness::Liveness;
 use crate::log_cache::LogPressure;
+use crate::row_loads::DeferredRowLoads;
 use crate::wal::{AfterSync, WalWriter};
 use crate::{Job, NodeCondition, RecoveredGroup, ShardConfig, WalSink};
 
@@ -33,6 +34,7 @@ pub struct Shard {
     pub(crate) wal: WalWriter,
     pub(crate) checkpoint: CheckpointProgress,
     pub(crate) liveness: Liveness,
+    pub(crate) deferred_row_loads: DeferredRowLoads,
     /// Memory of all logs.
     pub(crate) log_bytes: usize,
     /// The groups of the flush in progress; kept for its capacity.
@@ -97,6 +99,7 @@ impl Shard {
             wal: WalWriter::new(wal_sequence),
             checkpoint: CheckpointProgress::default(),
             liveness: Liveness::new(now),
+            deferred_row_loads: DeferredRowLoads::default(),
             log_bytes: 0,
             flushed_groups: Vec::new(),
         };
@@ -129,7 +132,7 @@ impl Shard {
         match message {
             Message::Raft { group, message } => self.receive_raft_message(from, group, message),
             Message::Request { group, worker, request_id, request } => {
-                self.receive_request(group, Requester { node: from, worker, request_id }, request);
+                self.receive_request(group, Requester { node: from, worker, request_id }, *request);
             }
             Message::Unsubscribe { group, worker, stream_id } => {
                 if let Some(group) = self.groups.get_mut(group) {
@@ -215,11 +218,7 @@ impl Shard {
         }
         ids.clear();
         self.flushed_groups = ids;
-        let row_loads = self.context.machines.take_row_loads();
-        if !row_loads.is_empty() {
-            self.liveness.row_loads.start_loads(row_loads.len(), now);
-            self.context.jobs.push(Job::LoadRows(row_loads));
-        }
+        self.start_row_loads(now);
         self.context.messages.drain(..).for_each(|(destination, message)| outbox.send(destination, message));
         self.check_memory();
     }

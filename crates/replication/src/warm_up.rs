@@ -20,7 +20,7 @@ type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 impl Shard {
     /// Prepares the CPU cache for [`Self::receive`] of up to [`WARM_UP_BATCH_LENGTH`] `messages`.
     pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
-        let (mut appending_groups, mut commands) = (Batch::new(), Batch::new());
+        let (mut appending_groups, mut requests, mut commands) = (Batch::new(), Batch::new(), Batch::new());
         for message in messages {
             match message {
                 Message::Raft { group, message } => {
@@ -31,12 +31,16 @@ impl Shard {
                 }
                 Message::Request { group, request, .. } => {
                     self.groups.prefetch_group(*group);
-                    if let Request::Write(command) = request {
-                        appending_groups.push(*group);
-                        commands.push((*group, command));
-                    }
+                    prefetch_value(&**request);
+                    requests.push((*group, &**request));
                 }
                 _ => {}
+            }
+        }
+        for &(group, request) in &requests {
+            if let Request::Write(command) = request {
+                appending_groups.push(group);
+                commands.push((group, command));
             }
         }
         self.context.machines.warm_up_rows(&commands);

@@ -47,7 +47,7 @@ fn answer_requests(router: &RouterHandle, outbox: &mut Vec<(NodeId, Message)>) {
         if let Message::Request { worker, request_id, request, .. } = message {
             router.receive(
                 node,
-                Message::Reply { worker, request_id, reply: build_reply(request) },
+                Message::Reply { worker, request_id, reply: Box::new(build_reply(*request)) },
                 Duration::ZERO,
             );
         }

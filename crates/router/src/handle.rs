@@ -66,7 +66,8 @@ impl RouterHandle {
     pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
         let requests = &self.0.borrow().tails.requests;
         for message in messages {
-            if let Message::Reply { request_id, .. } = message {
+            if let Message::Reply { request_id, reply, .. } = message {
+                tailwater_types::cpu_cache::prefetch_value(&**reply);
                 requests.warm_up_request(*request_id);
             }
         }

@@ -61,7 +61,7 @@ impl Router {
         requests.peers.record_message(sender, matches!(message, Message::Pong { .. }), requests.now);
         match message {
             Message::Reply { request_id, reply, .. } => {
-                match (requests.abandoned_subscribes.remove(&request_id), reply) {
+                match (requests.abandoned_subscribes.remove(&request_id), *reply) {
                     (Some(group), Reply::Read(Ok(page))) => {
                         self.tails.unsubscribe_if_unused(
                             sender,

@@ -1,4 +1,4 @@
-//! A worker thread's cache of small freed memory blocks, in front of the process's allocator.
+//! A busy thread's cache of small freed memory blocks, in front of the process's allocator.
 //!
 //! An append allocates about twenty small blocks that live for milliseconds. mimalloc hands out blocks
 //! page by page and links free ones through their own memory, so most of those allocations miss the

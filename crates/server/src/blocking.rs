@@ -1,10 +1,13 @@
 //! Thread pools for blocking work.
 
+use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tailwater_types::{BlockingExecutor, Priority};
+
+use crate::allocation_cache::enable_allocation_cache;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -13,13 +16,33 @@ const CHECKPOINT_NICENESS: i32 = 5;
 /// Niceness of uploads, snapshots and compaction.
 pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 
-/// One pool for each [`Priority`]. Callers bound the number of tasks that they queue.
+/// Wakes one thread for each task. Threads that share a channel's receiver through a mutex need two wake-ups.
+#[derive(Default)]
+struct TaskQueue {
+    tasks: Mutex<VecDeque<Task>>,
+    task_added: Condvar,
+}
+
+impl TaskQueue {
+    fn push_task(&self, task: Task) {
+        self.tasks.lock().push_back(task);
+        self.task_added.notify_one();
+    }
+
+    fn wait_for_task(&self) -> Task {
+        let mut tasks = self.tasks.lock();
+        self.task_added.wait_while(&mut tasks, |tasks| tasks.is_empty());
+        tasks.pop_front().expect("the queue is not empty")
+    }
+}
+
+/// One pool for each [`Priority`], whose threads last as long as the process. Callers bound the number of tasks that they queue.
 pub(crate) struct ThreadPools {
-    foreground: mpsc::Sender<Task>,
-    checkpoint: mpsc::Sender<Task>,
-    background: mpsc::Sender<Task>,
-    compaction: mpsc::Sender<Task>,
-    cold_read: mpsc::Sender<Task>,
+    foreground: Arc<TaskQueue>,
+    checkpoint: Arc<TaskQueue>,
+    background: Arc<TaskQueue>,
+    compaction: Arc<TaskQueue>,
+    cold_read: Arc<TaskQueue>,
 }
 
 impl ThreadPools {
@@ -43,24 +66,25 @@ impl BlockingExecutor for ThreadPools {
             Priority::ColdRead => &self.cold_read,
             Priority::Compaction => &self.compaction,
         };
-        pool.send(task).expect("pool threads run until the pool is dropped");
+        pool.push_task(task);
     }
 }
 
-fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<mpsc::Sender<Task>> {
-    let (sender, receiver) = mpsc::channel::<Task>();
-    let receiver = Arc::new(Mutex::new(receiver));
+fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<Arc<TaskQueue>> {
+    let queue = Arc::new(TaskQueue::default());
     for index in 0..thread_count {
-        let receiver = receiver.clone();
+        let queue = queue.clone();
         std::thread::Builder::new().name(format!("{name}-{index}")).spawn(move || {
             lower_thread_priority(niceness);
-            let receive_task = || receiver.lock().recv();
-            while let Ok(task) = receive_task() {
-                task();
+            if niceness == CHECKPOINT_NICENESS {
+                enable_allocation_cache();
+            }
+            loop {
+                queue.wait_for_task()();
             }
         })?;
     }
-    Ok(sender)
+    Ok(queue)
 }
 
 /// Adds `niceness` to the calling thread. Only Linux has a niceness for each thread.

@@ -91,6 +91,9 @@ pub struct Heartbeat {
     pub needs_clock: bool,
 }
 
+// A message is moved about eight times on its way. A larger one is moved by calls of `memcpy`.
+const _: () = assert!(size_of::<Message>() <= 120);
+
 /// A message between workers.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
@@ -110,7 +113,7 @@ pub enum Message {
         /// Identifies the attempt. Never reused by the worker, also across restarts.
         request_id: u64,
         /// The content.
-        request: Request,
+        request: Box<Request>,
     },
     /// To the router of `worker`.
     Reply {
@@ -119,7 +122,7 @@ pub enum Message {
         /// The request's `request_id`.
         request_id: u64,
         /// The content.
-        reply: Reply,
+        reply: Box<Reply>,
     },
     /// To the routers of `workers`: one message for each subscribed node.
     Push {

@@ -7,8 +7,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::FutureExt;
 use tailwater_router::ClientClass;
 use tailwater_types::ByteString;
 use tokio::sync::mpsc;
@@ -66,11 +65,11 @@ impl Dispatcher {
         sender: mpsc::UnboundedSender<Bytes>,
         _permit: Rc<Permit>,
     ) {
-        let mut appends = FuturesUnordered::new();
+        let mut appends = Vec::with_capacity(items.len());
         let (mut lines, mut refusals) = (Vec::new(), Vec::new());
         for (index, item) in items.into_iter().enumerate() {
             match item.and_then(|(head, body)| self.service.submit_append(head, body, ClientClass::Busy)) {
-                Ok(append) => appends.push(append.map(move |result| (index, result))),
+                Ok(append) => appends.push((index, append)),
                 Err(problem) if problem.is_overload() => refusals.push((index, problem)),
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }
@@ -82,9 +81,11 @@ impl Dispatcher {
                     .drain(..)
                     .for_each(|(index, problem)| self.record_result(index, Err(problem), &mut lines));
             }
-            while let Poll::Ready(Some((index, result))) = appends.poll_next_unpin(context) {
-                self.record_result(index, result, &mut lines);
-            }
+            // Results arrive in a few bursts, so polling all items is cheaper than a waker for each.
+            appends.retain_mut(|(index, append)| {
+                let poll = append.poll_unpin(context);
+                poll.map(|result| self.record_result(*index, result, &mut lines)).is_pending()
+            });
             let is_cancelled = !lines.is_empty() && sender.send(Bytes::copy_from_slice(&lines)).is_err();
             lines.clear();
             if (appends.is_empty() && refusals.is_empty()) || is_cancelled {

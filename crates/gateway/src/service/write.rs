@@ -20,7 +20,7 @@ impl StreamService {
         head: AppendHead,
         body: Bytes,
         class: ClientClass,
-    ) -> Result<impl Future<Output = Result<ResponseHead, Problem>>, Problem> {
+    ) -> Result<impl Future<Output = Result<ResponseHead, Problem>> + Unpin, Problem> {
         let (name, append) = head.attach_body(body)?;
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);

@@ -128,13 +128,13 @@ impl Leader {
     fn handle_message(&mut self, message: Message) {
         match message {
             Message::Request { worker, request_id, request, .. } => {
-                let reply = match (self.refusal.get(), request) {
+                let reply = match (self.refusal.get(), *request) {
                     (Some(refusal), _) => Reply::Refused(refusal),
                     (None, Request::Read(request)) => self.answer_read(request),
                     (None, Request::Query(query)) => unreachable!("the tests sent {query:?}"),
                     (None, Request::Write(command)) => self.apply_command(command),
                 };
-                self.output.push(Message::Reply { worker, request_id, reply });
+                self.output.push(Message::Reply { worker, request_id, reply: Box::new(reply) });
             }
             Message::Ping { worker } => self.output.push(Message::Pong { worker, run_id: RunId(1) }),
             _ => {}

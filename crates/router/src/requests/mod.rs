@@ -323,7 +323,7 @@ impl Requests {
             group: entry.group,
             worker: self.config.worker,
             request_id: build_request_id(number, slot),
-            request: entry.request.clone(),
+            request: Box::new(entry.request.clone()),
         };
         self.outgoing.push((node, message));
     }
@@ -380,7 +380,9 @@ impl Requests {
     pub fn poll_result(&mut self, slot: usize, context: &Context<'_>) -> Poll<Result<Reply, RouteError>> {
         let entry = &mut self.entries[slot];
         if !matches!(entry.state, State::Finished(_)) {
-            entry.owner = Owner::Client(Some(context.waker().clone()));
+            if !matches!(&entry.owner, Owner::Client(Some(waker)) if waker.will_wake(context.waker())) {
+                entry.owner = Owner::Client(Some(context.waker().clone()));
+            }
             return Poll::Pending;
         }
         match self.remove_entry(slot).state {

@@ -145,7 +145,7 @@ impl Harness {
     pub fn take_requests(&mut self) -> Vec<SentRequest> {
         let convert_message = |(node, message)| match message {
             Message::Request { group, request_id, request, .. } => {
-                SentRequest { node, group, request_id, request }
+                SentRequest { node, group, request_id, request: *request }
             }
             other => panic!("expected a request: {other:?}"),
         };
@@ -166,7 +166,7 @@ impl Harness {
     pub fn send_reply(&self, request: &SentRequest, reply: Reply) {
         self.deliver_message(
             request.node,
-            Message::Reply { worker: 0, request_id: request.request_id, reply },
+            Message::Reply { worker: 0, request_id: request.request_id, reply: Box::new(reply) },
         );
     }
 

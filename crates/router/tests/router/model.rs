@@ -90,7 +90,7 @@ impl Cluster {
                 self.subscriptions.remove(&(stream_id.0 as usize - 1));
             }
             Message::Request { worker, request_id, request, .. } => {
-                let reply = match request {
+                let reply = match *request {
                     _ if !is_leader => self.build_outdated_hint(random),
                     _ if random.random_bool(0.02) => Reply::Refused(Refusal::Overloaded),
                     Request::Write(command) => self.apply_write(command, random),
@@ -98,7 +98,7 @@ impl Cluster {
                     Request::Query(query) => unreachable!("the workload sent {query:?}"),
                 };
                 let is_delayed = matches!(reply, Reply::Read(_)) && random.random_bool(0.3);
-                let message = Message::Reply { worker, request_id, reply };
+                let message = Message::Reply { worker, request_id, reply: Box::new(reply) };
                 if is_delayed {
                     self.delayed_replies.push((index, message));
                 } else {
