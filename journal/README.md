@@ -49,6 +49,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Overload](overload.md) | When to refuse writes, and whose |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
 | [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
+| [CPU per append](cpu-per-append.md) | Cache misses, compression and allocation on the append path; one hot stream |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |

@@ -61,7 +61,7 @@ Arguments `62000 20 10`, with `COMPRESSION_LEVEL` set; three runs each, the four
 Slightly negative levels are a poor trade: level -1 saves 11% of the CPU for 39% more bytes. The real choice is
 level 1 or none. Level 1 is the default, because the bytes share a disk with the WAL and count against
 the hot budget. `StoreConfig::compression_level` selects the other. Their effect on append latency is not
-measured. Not tried: compressing only once a backlog builds.
+measured. Under heavy load, checkpoints now [compress only once a backlog builds](cpu-per-append.md).
 
 Without compression the profile is flat: the allocator takes about 20%, and `memmove` 10%.
 

@@ -60,6 +60,11 @@ Not yet checked by a second model.
 - The large-cluster scenarios also check that one coordinator succeeds the lost one, and that status calls no more groups
   unavailable than had a replica on a lost node.
 
+## Changes for uncompressed fragments
+
+Both only add cases. The replica store's power-loss test has two more seeds, which write uncompressed fragments with direct I/O.
+The swarm lowers the rate for that mode to 1,000 B/s in the seeds whose `hot_file_bytes` is odd.
+
 ## Changes for restore, forced recovery and slow machines
 
 No second model has compared these yet.

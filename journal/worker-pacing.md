@@ -72,4 +72,4 @@ A 21-minute run with a 4 ms cycle had a p50 of 55 ms and a p99 of 110 ms, and th
 The roofline from microbenchmarks of hyper and raft-rs was 36-57 µs for a delivered append. The system, with its own HTTP
 and Raft code, uses 41-52 µs at 100,000/s. The parts are cheaper alone than together (Raft 1 µs, apply 1 µs on each
 replica): an append is copied and allocated anew in each of its seven messages, into memory that has left the cache.
-Checkpoints, mostly zstd, take 14%.
+Checkpoints, mostly zstd, take 14%. [CPU per append](cpu-per-append.md) continues from here.

@@ -1,0 +1,87 @@
+# CPU time for each append
+
+## Problem
+
+The batch endpoint saturated at 181,000-196,000 appends/s on three nodes of two cores; the target is 250,000/s. An append
+used 28 µs, summed over nodes, and six cores allow 24. Apart from zstd the profile was flat, and its top entries
+(`malloc`, `memmove`, row lookups, reference counts) were waiting for memory.
+
+## Method
+
+`--readers none --batch-interval 2ms` at 150,000/s, for 5 s after 4 s of warm-up. CPU is the scheduler's run time of each
+thread, divided by the acknowledged appends. One build had a temporary switch for each change, so a row shows that change
+turned **off** with the others on. The host's other tenants moved equal runs by up to 35%, so compare within a column.
+
+## What each change gains
+
+On a machine that ran nothing else. The host was quiet only in the first column.
+
+| Turned off | Quiet (µs) | Busy host (µs) | Gain |
+|---|---|---|---|
+| Nothing | 19.9 | 25.4, 27.0 | |
+| Everything in this table and the next | 28.8 | 33.2, 32.8 | 6-9 µs |
+| Uncompressed fragments and direct writes | 23.9 | 28.9, 28.6 | 3-4 µs of the checkpoint thread |
+| The allocation cache | 21.7 | 25.1, 25.4 | 1.8 µs when quiet; lost in the noise otherwise |
+| Prefetching for batches | 20.8 | 26.1, 27.7 | 0.9 µs when quiet; lost in the noise otherwise |
+
+On a machine that was also compiling, in three rounds:
+
+| Turned off | Checkpoint and compaction threads (µs) | Workers (µs) | Result |
+|---|---|---|---|
+| Nothing | 1.9, 2.7, 2.5 | 11.8, 15.5, 14.2 | |
+| Applying deferred entries before a capture | 3.2, 3.9, 3.4 | 14.1, 16.1, 14.3 | Gains 1 µs |
+| Direct writes alone | 4.8, 4.4, 3.2 | 15.7, 14.7, 14.6 | Gains 0.7-2.9 µs |
+| A checkpoint at a third of the unsaved budget, not a quarter | 3.2, 3.1, 2.9 | 15.0, 15.5, 13.5 | Gains about 0.4 µs |
+| Encoding varints without `memcpy` | 2.0, 2.7, 2.3 | 11.6, 15.3, 13.5 | **No gain**; removed |
+| No tail event without subscribers | 2.2, 2.7, 2.4 | 12.7, 15.3, 13.7 | **No gain**; removed |
+
+- **Uncompressed fragments.** Each of three replicas compressed bytes that the uploader decompresses and compresses again.
+  Above 12 MB/s for each worker (about 80,000 appends/s on two cores), checkpoints now use zstd's fastest level, which needs no
+  new format. The price is 2.3 times the bytes in hot files. Compression resumes once a quarter of the hot budget is untiered, so
+  by calculation a store stall loses at most 14% of its capacity. Objects are unchanged.
+- **Direct writes.** Uncompressed fragments first gained only a third of the expected time: the kernel spent the rest
+  allocating and zeroing page cache. Hot files that start under such load now bypass it. Their first read goes to the disk;
+  the effect on resumes was not measured.
+- **Deferred entries.** The profile showed LZ4 at 4%, too much for the rows. A checkpoint saved each follower's unapplied
+  entries, up to 16 KiB for each group, with its Raft state, and the row store compressed and compacted them.
+- **The allocation cache** is a stack of free blocks for each size and thread. jemalloc has one built in. It was not tried,
+  because the tail latency depends on mimalloc's [purge settings](worker-pacing.md#the-tail).
+- **Prefetching** follows each pointer for 32 messages before the next pointer. It gained less than the profile suggested.
+- **The two failures** had the same wrong guess. Samples gathered in short `memmove` calls and atomic instructions, so those
+  looked expensive. They probably only wait for earlier stores that missed the cache.
+
+## Smaller changes
+
+To resolve a few percent, three clusters ran at the same time at 130,000/s, six times, on rotating cores.
+
+| Build | µs | Mean |
+|---|---|---|
+| The changes above | 27.8, 26.3, 27.5, 28.5, 28.2, 26.3 | 27.4 |
+| Also: messages of at most 120 bytes, one waker for a batch, an allocation cache for checkpoints, fewer thread wake-ups for row loads | 26.7, 25.7, 27.0, 28.0, 27.2, 26.5 | 26.9 |
+| Also `lto = "fat"` and `codegen-units = 1` | 25.5, 25.7, 26.0, 26.4, 26.4, 24.9 | 25.8 |
+
+The changes of the second row were not measured separately, but the row-load threads went from 0.52 to 0.23 µs, which is half
+of the gain. Fat LTO gains 4% and took 6 minutes to build, beside two other builds, where thin LTO alone took 1.6. It is off; set
+`CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` for a build that will be deployed.
+
+## One hot stream
+
+`--workload shared --writers 500` had once reached only 12,400 appends/s, on a machine that lost much of its CPU time. That did
+not recur: the same code held 50,000/s twice. Each writer has one append in flight, so the rate cannot exceed 500 divided
+by the latency, and 12,400/s means 40 ms. At 6 ms the limit was 77,000-87,000/s, with idle cores.
+
+Lifting that limit with `--max-in-flight 8` found a real collapse, to 5,600/s with 490,000 responses of 409. Pipelined appends
+overtake each other, and a group parked at most 256 of them in a list. Each append beyond that left a gap, and its successors
+filled the list for a second. Parked appends are now indexed by producer and sequence number, and the count limit is 16,384.
+The same load of 100,000/s reached 90,000/s without an error, in one run. The stream's reader then fell behind, to 24,000/s,
+until the load ended; the cause is not known. The search for a proposed predecessor is still linear.
+
+## Distance to the roofline
+
+Without HTTP and readers, the roofline from microbenchmarks is about 8 µs: Raft 1, three applications 3, three WALs 1, and
+3 for parsing, forwarding and one compression (an estimate). At 250,000/s on a quiet host an append takes 19.5 µs: workers 14.3,
+checkpoints 2.7, WAL 1.2, and 1.3 for the rest. No function but `memmove` has more than 4% of the samples. An append is still
+copied about twenty times and sent in six messages, and a group has too few appends for entries to share a message.
+
+Not tried: slices of peer frames as log entries (one entry would hold a whole frame in memory), inline stream names, a
+hand-written codec for Raft messages, and profile-guided optimization. The change log for delta snapshots was about 0.2% of the samples.
