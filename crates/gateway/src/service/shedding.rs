@@ -16,7 +16,8 @@ use crate::protocol::request::{AppendHead, StreamRequest};
 const QUIET_CLIENT_REQUEST_COUNT: usize = 64;
 /// Each admitted write and each millisecond pay for one immediate refusal, and this many can be saved.
 const MAX_REFUSAL_CREDIT: u32 = 4096;
-/// Any other refusal is sent after this time, which slows down a client that ignores `Retry-After`.
+/// Once the credit is used up, all refusals of the following period are sent after this time. That slows
+/// down clients that ignore `Retry-After`, which would otherwise spend each new credit at once.
 const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the memory of delayed refusals. Further ones are immediate, and only the input gate limits them.
 const MAX_DELAYED_COUNT: usize = 32_768;
@@ -26,6 +27,7 @@ const MAX_DELAYED_COUNT: usize = 32_768;
 pub(super) struct RefusalPacer {
     spent_credit: Cell<u32>,
     refill_time: Cell<Option<Instant>>,
+    delay_end_time: Cell<Option<Instant>>,
     delayed_count: Cell<usize>,
 }
 
@@ -42,12 +44,23 @@ impl RefusalPacer {
         }
     }
 
+    fn try_spend_credit(&self, credit: u32, now: Instant) -> bool {
+        if self.delay_end_time.get().is_some_and(|time| now < time) {
+            return false;
+        }
+        self.refill_credit(now);
+        let has_credit = self.spent_credit.get() + credit <= MAX_REFUSAL_CREDIT;
+        match has_credit {
+            true => self.spent_credit.set(self.spent_credit.get() + credit),
+            false => self.delay_end_time.set(Some(now + REFUSAL_DELAY)),
+        }
+        has_credit
+    }
+
     /// Waits until `refusal_count` refusals may be sent.
     pub async fn pace_refusals(&self, refusal_count: usize) {
-        self.refill_credit(Instant::now());
-        let spent_credit = self.spent_credit.get() + refusal_count as u32;
-        if spent_credit <= MAX_REFUSAL_CREDIT {
-            return self.spent_credit.set(spent_credit);
+        if self.try_spend_credit(refusal_count as u32, Instant::now()) {
+            return;
         }
         if self.delayed_count.get() < MAX_DELAYED_COUNT {
             let _delayed = DelayedRefusal::new(&self.delayed_count);
@@ -117,13 +130,15 @@ mod tests {
     async fn delay_refusals_that_no_admission_or_time_pays_for() {
         let pacer = RefusalPacer::default();
         let is_immediate = |refusal_count| pacer.pace_refusals(refusal_count).now_or_never().is_some();
-        assert!(is_immediate(MAX_REFUSAL_CREDIT as usize) && !is_immediate(1));
+        assert!(is_immediate(MAX_REFUSAL_CREDIT as usize));
         pacer.add_credit(1);
         assert!(is_immediate(1) && !is_immediate(1));
+        pacer.add_credit(1);
+        assert!(!is_immediate(1), "new credit ends the delay early");
 
         let start_time = Instant::now();
         pacer.pace_refusals(1).await;
         assert_eq!((start_time.elapsed(), pacer.delayed_count.get()), (REFUSAL_DELAY, 0));
-        assert!(is_immediate(1000) && !is_immediate(1));
+        assert!(is_immediate(1001) && !is_immediate(1));
     }
 }
