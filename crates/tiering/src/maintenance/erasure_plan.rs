@@ -21,7 +21,8 @@ pub(super) struct ErasurePlan {
     /// The objects to rewrite, by last segment.
     pub objects: BTreeMap<SegmentId, ObjectDescriptor>,
     pub is_complete: bool,
-    /// Present for a new round, which takes no further segment once its plan has this size.
+    /// Present for a new round, which takes no further segment once `erasures` has this size. `objects`
+    /// does not count: one tombstone can need the whole manifest, and each round would rewrite it again.
     max_bytes: Option<usize>,
     previous_tombstone: Option<Tombstone>,
 }
@@ -51,7 +52,7 @@ impl ErasurePlan {
             list_tombstones(view, segments, self.previous_tombstone.as_ref(), TOMBSTONES_PER_STEP)?;
         self.is_complete = tombstones.len() < TOMBSTONES_PER_STEP;
         for tombstone in tombstones {
-            if self.max_bytes.is_some_and(|max_bytes| self.get_memory_bytes() >= max_bytes)
+            if self.max_bytes.is_some_and(|max_bytes| size_of_val(&self.erasures[..]) >= max_bytes)
                 && self
                     .previous_tombstone
                     .as_ref()
