@@ -37,7 +37,7 @@ mod verification;
 
 pub use forced::{EpochCheck, get_epoch, may_be_overwritten};
 pub use leader::FollowerStatus;
-pub use log::Log;
+pub use log::{Log, get_entry_bytes};
 pub use quorum::{can_elect_unanimously, get_members, has_quorum, is_member, is_voter};
 pub use replica::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, Unsaved, requires_saved_state};
 pub use saved::{HardState, SavedReplica};

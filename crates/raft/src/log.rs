@@ -9,7 +9,8 @@ const ENTRY_OVERHEAD_BYTES: usize = size_of::<Entry>() + 32;
 /// An emptied log keeps at most this many entry slots allocated.
 const RETAINED_CAPACITY: usize = 64;
 
-pub(crate) fn get_entry_bytes(entry: &Entry) -> usize {
+/// Returns the memory that `entry` takes in a log.
+pub fn get_entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
         Payload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len(),
         Payload::Empty | Payload::Membership(_) => ENTRY_OVERHEAD_BYTES,

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, is_voter};
+use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, get_entry_bytes, is_voter};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
-    GroupId, LogIndex, Membership, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
+    Entry, GroupId, LogIndex, Membership, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
 };
 
 use crate::catch_up::{CatchUp, ReservationSlot};
@@ -42,6 +42,8 @@ pub(crate) struct Context {
     /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
     /// further commits, so dropping entries cannot deadlock the group.
     pub(crate) is_backlogged: bool,
+    /// Size of the entries that followers have accepted since the last flush, which checks the budgets.
+    pub(crate) received_entry_bytes: usize,
     /// Whether committed entries wait until a checkpoint has freed memory. Applying an append to an
     /// idle stream takes several times the memory of its entry, so refusing new entries is no bound.
     pub(crate) is_apply_paused: bool,
@@ -93,6 +95,15 @@ impl Context {
 
     pub(crate) fn get_log_budget_bytes(&self) -> usize {
         self.condition.limit_budget(self.config.log_cache_bytes)
+    }
+
+    /// Returns false if this turn's earlier entries already exceed the budgets, as when a partition ends.
+    pub(crate) fn admit_entries(&mut self, entries: &[Entry]) -> bool {
+        if self.received_entry_bytes > self.config.log_cache_bytes + self.config.unsaved_budget_bytes {
+            return false;
+        }
+        self.received_entry_bytes += entries.iter().map(get_entry_bytes).sum::<usize>();
+        true
     }
 
     pub(crate) fn declines_leadership(&self) -> bool {

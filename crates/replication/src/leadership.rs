@@ -104,7 +104,10 @@ impl Group {
                 }
                 // The leader sends dropped entries again when its next append is rejected.
                 let is_apply_behind = self.applied_index < self.replica.get_commit_index();
-                if context.is_backlogged || (context.is_overloaded && is_apply_behind) {
+                if context.is_backlogged
+                    || (context.is_overloaded && is_apply_behind)
+                    || !context.admit_entries(entries)
+                {
                     entries.clear();
                 }
                 self.is_receiving_entries = !entries.is_empty();

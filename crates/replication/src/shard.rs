@@ -75,6 +75,7 @@ impl Shard {
                 is_disk_hung: false,
                 is_overloaded: false,
                 is_backlogged: false,
+                received_entry_bytes: 0,
                 is_apply_paused: false,
                 now,
                 time: None,
@@ -318,6 +319,7 @@ impl Shard {
             self.relieve_log_pressure();
         }
         let context = &mut self.context;
+        context.received_entry_bytes = 0;
         let unsaved_bytes = context.machines.get_unsaved_bytes();
         context.is_overloaded = unsaved_bytes > unsaved_budget_bytes
             || self.log_bytes > log_budget_bytes
