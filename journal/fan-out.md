@@ -32,5 +32,36 @@ thread could not read them all, and the surplus waited in socket buffers. That i
 sockets now have `TCP_NOTSENT_LOWAT` at 128 KiB, which keeps more of the surplus in the server, where it is coalesced. That
 setting was not measured by itself.
 
-With long-poll instead of SSE, 50,000 readers took 5.3 of 6 cores (one run, before pacing): viral p99 was 688 ms and chat p99
-578 ms, of which 179 ms was the generator's own lag. Each delivery is then a request and a join. That has not been optimized.
+## Long-poll
+
+With long-poll, each delivery is also a request and a join. Before pacing, 50,000 readers took 5.3 of 6 cores (one run): viral
+p99 was 688 ms and chat p99 578 ms, of which 179 ms was the generator's own lag.
+
+**A wrong guess** was that long-polls were not time-sliced, or did not share work. Their responses already used the slices and
+the shared chunks, and their joins share one leader read. Most of that result came from the loaded machine: the same code gave a
+chat p99 of 46 and 64 ms on cores of its own. What remained was the input side. A connection with many long-polls is *busy*, so
+it waited in the same queue as a busy connection with appends, for turns of 64 KiB (700 requests). A standing queue of reads
+could also make the router shed writes.
+
+| Option | Result |
+|---|---|
+| Answer a reader that is behind from the window, without a join | Reasoned about. It could serve a stream after its deletion was acknowledged. |
+| Wake fewer readers while input waits | Reasoned about. Clients send in bursts, so the queue would still form, and write overload would starve SSE readers. |
+| **A second queue for connections whose last 64 requests were `GET`**, with 1 ms per cycle and turns of 16 KiB | Chosen. A connection that mixes reads and writes stays in the first queue. |
+| A smaller long-poll future: one timer at a time, rare paths boxed, the `ETag` built without `format!` | Kept. It was measured only together with the queue; CPU time for each poll fell by up to 9%, which is within the noise. |
+
+p99 in ms, with 20,000 appends/s of chat beside 50,000 long-poll readers. The 4-core rows alternated on a quiet machine. The
+2-core rows are single runs on reserved cores of a busy one.
+
+| Nodes | Readers | Chat before | Chat after | Viral before | Viral after |
+|---|---|---|---|---|---|
+| 3 x 4 cores | Spread | 28.2, 27.0, 28.2 | 20.4, 20.0, 19.7 | 42, 41, 43 | 42, 40, 41 |
+| 3 x 4 cores | On one node | 12.7, 12.7, 14.1 | 12.2, 12.5, 13.7 | 154, 167, 171 | 121, 152, 154 |
+| 3 x 2 cores | Spread | 64 | 39 | 264 | 255 |
+| 3 x 2 cores | On one node | 26 | 22 | 410 | 330 |
+
+A poll costs about 6 µs. The profile is flat: no function has 5%, and Huffman decoding of the path, allocation and copying lead.
+A saturated node answers fewer polls, each with several appends, so the viral stream slows down and nothing queues without bound.
+
+Over HTTP/1.1, 15,000 readers on one 2-core node had a p99 of 319 ms with SSE and 373 ms with long-poll, and the chat beside them
+16 ms (one run each).
