@@ -172,6 +172,23 @@ impl ClusterMap {
         self.groups.iter().flat_map(GroupPlacement::list_nodes).collect()
     }
 
+    /// Returns how many groups would have no quorum of their desired voters without some zone.
+    /// With only one zone, it is zero.
+    pub fn count_zone_dependent_groups(&self) -> usize {
+        let zones: BTreeSet<_> = self.iter_members().map(|(_, member)| &member.zone).collect();
+        let depends_on_zone = |placement: &&GroupPlacement| {
+            let voter_zones: Vec<_> = placement
+                .voters
+                .iter()
+                .map(|node| self.members.get(node).map(|member| &member.zone))
+                .collect();
+            let count_voters = |zone| voter_zones.iter().filter(|other| *other == zone).count();
+            voter_zones.iter().any(|zone| 2 * count_voters(zone) >= voter_zones.len())
+        };
+        let stream_groups = &self.groups[..self.groups.len() - 1];
+        if zones.len() > 1 { stream_groups.iter().filter(depends_on_zone).count() } else { 0 }
+    }
+
     /// Returns an empty set of changes toward the next version.
     pub(crate) fn begin_changes(&self) -> MapChanges {
         MapChanges { base_version: self.version, version: self.version + 1, ..MapChanges::default() }

@@ -206,9 +206,12 @@ fn move_only_the_share_of_new_nodes_within_the_concurrency_limit() {
 #[test]
 fn spread_over_zones_once_there_are_enough() {
     let mut model = Model::found("aaaa", 100, 3);
+    assert_eq!(model.map.count_zone_dependent_groups(), 0);
     model.add_nodes("bc");
+    assert_eq!(model.map.count_zone_dependent_groups(), 100);
     model.run_for(60);
     model.assert_zone_safety();
+    assert_eq!(model.map.count_zone_dependent_groups(), 0);
 }
 
 #[test]

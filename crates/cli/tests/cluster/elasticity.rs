@@ -245,6 +245,18 @@ fn measure_each_step_at_full_size() {
 }
 
 #[test]
+fn tell_unavailable_groups_from_unknown_ones() {
+    let mut cluster = start_cluster(ClusterOptions { node_count: 6, ..ClusterOptions::default() });
+    // Each node is the first of three consecutive replicas for 4 of the 24 groups.
+    (3..6).for_each(|index| cluster.kill_node(index));
+    wait_until("status tells the groups with one voter from those with none", || {
+        let status = cluster.get_cluster_status(0);
+        ["groups_available", "groups_unavailable", "groups_unknown"].map(|key| status[key].clone())
+            == [12, 8, 4]
+    });
+}
+
+#[test]
 fn drain_node_and_give_its_replicas_back() {
     let mut cluster = start_cluster(ClusterOptions::default());
     let refusal = run_cluster_command(&cluster, &["drain", "3"]).unwrap_err();

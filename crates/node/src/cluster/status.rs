@@ -47,6 +47,8 @@ pub struct ClusterStatus {
     pub groups_unknown: usize,
     /// Available groups with fewer healthy voters than `replicas`.
     pub groups_under_replicated: usize,
+    /// Groups that the loss of one zone would stop, if the cluster has several zones.
+    pub groups_zone_dependent: usize,
     /// Groups whose replicas are moving.
     pub groups_moving: usize,
     /// Groups that are moving or wait for a move. Absent until a coordinator has a plan.
@@ -207,6 +209,7 @@ impl Node {
                 .values()
                 .filter(|(_, report)| is_under_replicated(report))
                 .count(),
+            groups_zone_dependent: map.count_zone_dependent_groups(),
             groups_moving: stream_groups.iter().filter(|placement| placement.is_moving()).count(),
             groups_to_move,
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),

@@ -38,6 +38,12 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             lines.push(format!("{label}: {ids:?}{}", if count > ids.len() { " ..." } else { "" }));
         }
     }
+    if status.groups_zone_dependent > 0 {
+        lines.push(format!(
+            "Warning: {} groups would not survive the loss of a zone",
+            status.groups_zone_dependent
+        ));
+    }
     lines.push(String::new());
     let rows: Vec<_> =
         [HEADINGS.map(String::from)].into_iter().chain(status.nodes.iter().map(build_row)).collect();
@@ -64,7 +70,7 @@ fn build_row(node: &NodeStatus) -> [String; 9] {
         (NodeState::Removing, ..) => "removing",
     };
     let percent = node.untiered_bytes.saturating_mul(100).checked_div(node.hot_budget_bytes).unwrap_or(0);
-    [
+    let mut row = [
         node.id.to_string(),
         node.zone.escape_debug().to_string(),
         node.address.clone(),
@@ -74,5 +80,9 @@ fn build_row(node: &NodeStatus) -> [String; 9] {
         format!("{}/s", node.leader_load),
         format!("{} ({percent}%)", ByteSize(node.untiered_bytes)),
         node.upload_backlog_segments.to_string(),
-    ]
+    ];
+    if !node.is_reachable {
+        row[FIRST_NUMBER_COLUMN..].fill("-".into());
+    }
+    row
 }
