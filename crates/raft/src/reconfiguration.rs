@@ -58,6 +58,17 @@ impl Replica {
         self.update_followers();
     }
 
+    /// Prefers the first voter, whose missing entries are in transit. It campaigns at once after the
+    /// resignation anyway, so any other successor could split the vote with it.
+    fn choose_successor(&self, membership: &Membership) -> Option<NodeId> {
+        let successor = self.iter_followers().max_by_key(|follower| {
+            let is_current =
+                follower.is_replicating && follower.match_index + MAX_PROMOTION_LAG >= self.commit_index;
+            (is_current && membership.voters.first() == Some(&follower.node), follower.match_index)
+        });
+        successor.map(|follower| follower.node)
+    }
+
     /// Runs on the leader whenever the commit index may have advanced.
     pub(crate) fn complete_membership_change(
         &mut self,
@@ -78,8 +89,8 @@ impl Replica {
             }
         }
         if !is_member(&membership, self.node) {
-            if let Some(successor) = self.iter_followers().max_by_key(|follower| follower.match_index) {
-                self.send(successor.node, RaftBody::Campaign, environment);
+            if let Some(successor) = self.choose_successor(&membership) {
+                self.send(successor, RaftBody::Campaign, environment);
             }
             // The replica stays until a member confirms the removal, so the owner can still apply its log.
             self.resign(environment);
