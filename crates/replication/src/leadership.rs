@@ -345,7 +345,9 @@ impl Group {
                 || candidates.get(context.random.random_range(0..candidates.len().max(1))).copied();
             return preferred_candidate.or_else(choose_any);
         }
-        let successor = preferred_candidate?;
+        // A learner's first response appends an entry, even during a transfer. The successor would lack
+        // it and lose its election, which stops the group for `VOTE_TIMEOUT`.
+        let successor = preferred_candidate.filter(|_| membership.learners.is_empty())?;
         context.transfer_allowance = context.transfer_allowance.checked_sub(1)?;
         Some(successor)
     }
