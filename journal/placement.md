@@ -103,6 +103,40 @@ about and rejected. Each pair exchanged a request about every 25 s, so nearly ev
 and p50 was 181 ms in the first second, while connections opened, against 13 ms at the end. The sockets and the load
 together added 27 MiB. Forwarding over two hops would bound them, but costs every request a hop.
 
+## Latency during moves
+
+Growth from 3 to 12 nodes tripled the delivery p99 (34 against 11.5 ms). Every snapshot offer, installation and removal
+requested a checkpoint, and a checkpoint saves all changed groups. Nodes wrote eight a second instead of one in five
+seconds. These are single runs at 10,000 appends/s on one 8-core virtual machine, with p99 over the whole run of
+45 to 75 s, which includes 15 s before the first move. The machine
+was noisy: twelve nodes without moves gave anything from 11 to 20 ms.
+
+| Checkpoints for moves | `move_concurrency` | Data on | p99 | Time to grow |
+|---|---|---|---|---|
+| At once | 32 | Disk | 23.4 ms | 46 s |
+| At once | 32 | tmpfs | 13.7 ms | Not finished |
+| One a second | 32 | tmpfs | 12.0 ms | Not finished |
+| **One a second** | **32** | Disk | 13.6 ms | Not finished |
+| One a second | 64 | Disk | 26.1 ms, in a noisy period | 27 s |
+| One in 2 s | 128 | Disk | 22.8 ms | 18 s |
+| One in 5 s | 128 | Disk | 18.2 ms | Not finished |
+
+So the cost was mostly checkpoints on the shared disk. Making up the lost speed with more concurrency brought the latency
+back, and rarer checkpoints are larger and come on all replicas together. The interval is 1 s with jitter, and a voter's
+catch-up is not delayed. The price: growth takes 57 s instead of 50, and shrinking to 5 nodes 140 s instead of 97.
+Discards from replacing the map file were a wrong guess; they took 0.3 ms each.
+
+Shrinking also paused some appends for 550 ms. Draining four of seven nodes, with 768 groups:
+
+| | Elections won | Campaigns after a failed election |
+|---|---|---|
+| Before | 763 | 100 |
+| A removed leader hands over to the preferred voter, not to the longest log | 535 | 88 |
+| And no transfer starts while the group has learners | 438 | 0 |
+
+The first change was a wrong guess at the pause, but it saves a second transfer. The cause was that a learner's first
+response makes the leader append an entry, even after it has told a successor to campaign. The successor then lost.
+
 ## Move timeouts
 
 A destination whose disk hangs still reports, so it is never down, and its moves held their slots forever. The first fix
