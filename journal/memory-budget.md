@@ -78,7 +78,8 @@ which avoids the copies. That change was not measured by itself.
 
 No leak was found. The block cache fills for four minutes, because it keeps the blocks of deleted tables until it evicts them.
 The rest of the live growth matches the row cache's array, which doubled from 3.2 to 6.4 MiB and keeps deleted streams until its
-share is full. At 8 new streams a second that takes hours, so the soak does not see its end; the run above does.
+share is full. At 8 new streams a second that takes hours, so the soak does not see its end; the run above does. A soak of 1,500 s
+without the wrapper stayed at 192-198 MiB from 500 to 1,200 s, and ended at 207 MiB.
 
 ## Open: the allocator's overhead on a small node
 
@@ -87,5 +88,5 @@ come down again. After 300 s it was 178 MiB with the defaults, 168 MiB with `MIM
 `MIMALLOC_ALLOW_THP=0` (one run each). So most of it is neither free pages nor huge pages, and the likely cause is partly used
 pages in each thread's heap. Neither option was taken, because [both cost latency](worker-pacing.md).
 
-With 1 GiB, a node that an overload had driven to 854 MiB was back at 691 MiB within 20 s. In an earlier run, two nodes were still
-above 800 MiB after 40 s.
+With 1 GiB, a node that an overload had driven to 854 MiB was back at 691 MiB within 20 s. After two other overloads, nodes were still
+at 740-840 MiB after 40-60 s.

@@ -80,7 +80,10 @@ in an input table.
 
 Three nodes of two cores on an otherwise idle machine; [Capacity planning](../docs/capacity.md#twenty-million-streams) has the
 commands and results. Creation of 20 million streams ran at 50,000/s at first and 37,000/s at the end, with saturated cores
-throughout, and the longest chat append meanwhile took 1.4 s. Spread appends then passed at 30,000/s without an error.
+throughout, and the longest chat append meanwhile took 1.4 s. Spread appends then passed at 30,000/s without an error. A second run,
+on a build with other admission control and checkpoint timing, passed 20,000/s but was overloaded at 30,000/s. Whether the build or
+the machine made the difference was not determined. It still acknowledged 16,000-27,000/s, and 97% of its 503s
+came from shedding at the gateways.
 
 This is not a controlled comparison: the first design failed on a machine that other work had saturated, and it was not run
 again on the idle one.
