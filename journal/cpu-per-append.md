@@ -64,11 +64,26 @@ The changes of the second row were not measured separately, but the row-load thr
 of the gain. Fat LTO gains 4% and took 6 minutes to build, beside two other builds, where thin LTO alone took 1.6. It is off; set
 `CARGO_PROFILE_RELEASE_LTO=fat` and `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` for a build that will be deployed.
 
+## Result
+
+`scripts/benchmark.sh`, alternating, on a machine that ran nothing else. The later build also has the router's new flow control.
+
+| Scenario | Before | After |
+|---|---|---|
+| `batches-250000`, appends/s | 158,000, 135,000, 181,000 | 206,000, 190,000, 250,000 |
+| `batches-250000`, p99 (ms) | 12,648, 11,272, 12,059 | 6,029, 9,306, 55 |
+| `chat-100000`, p99 (ms) | 33, 52, 28 | 21, 22, 16 |
+
+**The target of 250,000/s at a p99 of 50 ms is still missed.** It was met once, at 47 ms, in a shorter run on a quiet host; the two
+runs of that series on a busy host reached 224,000/s and 231,000/s at 24 µs. A p99 ten times the median suggests that one worker
+saturates first, which was not examined. On the shared machine, one pair of runs of chat at 100,000/s went from 36.9 to 28.1 µs.
+
 ## One hot stream
 
 `--workload shared --writers 500` had once reached only 12,400 appends/s, on a machine that lost much of its CPU time. That did
 not recur: the same code held 50,000/s twice. Each writer has one append in flight, so the rate cannot exceed 500 divided
-by the latency, and 12,400/s means 40 ms. At 6 ms the limit was 77,000-87,000/s, with idle cores.
+by the latency, and 12,400/s means 40 ms. At 6 ms the limit was 77,000-87,000/s, with idle cores. A run that lost 29% of its
+CPU time to the host reached 42,000/s.
 
 Lifting that limit with `--max-in-flight 8` found a real collapse, to 5,600/s with 490,000 responses of 409. Pipelined appends
 overtake each other, and a group parked at most 256 of them in a list. Each append beyond that left a gap, and its successors
