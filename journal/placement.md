@@ -96,7 +96,8 @@ of 3,072 groups unavailable. The logs give this sequence:
 So the groups had leaders, apart from the few on node 57, and the coordinator lacked their reports. Each step has a fix:
 the metadata group has no preferred leader, announcements carry the term, and path timers slow down with the cluster's
 size (at 1,000 nodes, a tenth of the probes). Status now calls a group unavailable only if its own voters say so, and
-otherwise unknown. The run was not repeated.
+otherwise unknown. The run was not repeated. With a preferred leader for the metadata group, the simulator's
+`100-nodes` scenario fails on both seeds that were tried.
 
 The same run had 1,885 sockets on the median node: one to and one from each peer. Closing idle ones sooner was reasoned
 about and rejected. Each pair exchanged a request about every 25 s, so nearly every request would wait for two handshakes,
