@@ -47,7 +47,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Batch endpoint](batch-endpoint.md) | Appends to many streams in one request |
 | [Fan-out](fan-out.md) | Waking many readers without delaying other streams |
 | [Large reads](large-reads.md) | Reading ahead, and the other gaps that timing every feature showed |
-| [Overload](overload.md) | When to refuse writes, and whose |
+| [Overload](overload.md) | When to refuse writes and whose, and the collapse after an outage |
 | [Routing and tails](routing-and-tails.md) | Retries through elections, and shared subscriptions |
 | [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
 | [CPU per append](cpu-per-append.md) | Cache misses, compression and allocation on the append path; one hot stream |

@@ -2,44 +2,91 @@
 
 ## Problem
 
-At twice the capacity, throughput must hold, the excess must be refused quickly, and no election may start. The only limit was
-the router's memory budget: about 47,000 writes per worker, which is over a second of queue, and one stream could fill it.
+At twice the capacity, throughput must hold, the excess must be refused quickly, and no election may start. A short outage must
+not turn into a lasting overload, as it did in the first peak run: 26,000 of 400,000 appends/s for good.
 
-The runs below use three 1-core nodes and `bench --workload spread` at 1.5 to 3 times their capacity. The generator retries a 503
-within 5-250 ms, so the offered load keeps growing. The machine lost 30-50% of its time to other tenants, which makes
-throughput incomparable between runs. Elections and memory still show the mechanisms.
+Unless stated, the runs use three 1-core nodes on an 8-core virtual machine, whose speed varied by about 15% between runs. Chat
+producers keep five appends in flight. Other work lowered the CPU cost of an append meanwhile, so compare only within a table.
 
-| Version | Campaigns in a run | Peak memory of three nodes |
+## The collapse
+
+| Load, one run each | Before | With windows, parking and pacing |
 |---|---|---|
-| Memory budget only | 32,161; 18,455 | 3.7 GB; 3.4 GB |
-| Shedding, and refused connections paused | 8,745; 17,863; 0; 1,073 | 2.2; 2.7; 1.9; 2.7 GB |
-| Shedding, and the input gate | 0; 0; 0 | 1.6; 1.7; 1.6 GB |
+| Chat at 38,000/s; all nodes paused for 15 s | 4,000-6,000/s for good | 57,000-66,000/s until the backlog was gone after 25 s |
+| Chat at 110,000/s | 3,300-3,900/s | 54,000-68,000/s |
+| Batches at 300,000/s | 2,700/s | 45,000-67,000/s |
 
-The rows differ in their stream counts and pipelining too (100,000 streams with 8 appends in flight in the first row and the first
-two runs of the second, then 200,000 and 60,000 with one), so they are evidence, not a controlled comparison.
+Before, the generator retried within 250 ms. Afterwards it retried at once, within 250 ms and after `Retry-After`, by row.
 
-## When to shed
+The first guesses were the CPU cost of refusals and flapping relays. Both were wrong: the nodes were 25-50% idle and no path
+changed. The routers held exactly their limit of 3,072 writes each. They refused writes at random, so most admitted ones lacked
+their predecessor, and each held its slot for the 1 s that a leader parks it. Appends then flowed at a fraction of 9,216 a second,
+and the waiting writes looked like the standing queue that kept shedding on.
 
-- **A fixed limit on writes in flight.** Reasoned about. A failover pauses a third of the groups for a second, and must not
-  cause client errors.
-- **The minimum reply latency of each peer (CoDel).** Reasoned about. One overloaded worker is hidden by its node's other workers.
-- **1,024 attempts older than 250 ms, for 700 ms (chosen).** The attempts on a silent node end before that. The limits are then
-  2,048 to 5,120 writes, lowest for busy clients and busy groups.
+## Design
 
-Storage whose commits always take over 250 ms is treated as overloaded once it has that many writes in flight.
+1. **A window for each node**, with queues behind it. The excess waits in the router, where its delay is measured, and a slow
+   node does not affect the others. A leader's refusal closes the window, which then grows from 16 writes.
+2. **`Reply::Parked`** takes a parked write out of the window.
+3. **Parking before replication.** An early append used to be replicated, rejected, parked and replicated again.
+4. **Shedding by stream.** A stream's tolerated delay depends on its name and the time, so gateways agree without messages.
+5. **Paced refusals.** When refusals outnumber admissions, they are delayed by 1 s.
 
-## What failed: pausing refused connections
+Each was switched off alone, with chat at 170,000/s and immediate retries. These builds had the first form of pacing.
 
-The first design gave refusals a tenth of the CPU, by pausing the input of a connection in proportion to its refusals. Elections
-continued. By reading the scheduler, the cause is that hundreds of connections, each with 64 KiB of requests, are ahead of the peer
-connections in the run queue. Its constants also assumed a cost per refusal, which a slow machine exceeds.
+| Version | Appends/s, two runs | Failed attempts/s |
+|---|---|---|
+| Complete | 73,300; 76,900 | 115,000; 111,000 |
+| No `Reply::Parked` | 7,600; 6,100 | 85,000; 84,000 |
+| Parking only after replication | 55,700; 66,700 | 115,000; 120,000 |
+| No pacing | 67,000; 63,700 | 238,000; 205,000 |
+| A random tolerance for each write | 68,700; 93,900 | 72,000; 81,000 |
 
-The input gate replaced it. Connections that read over 8 KiB in a turn, or had a write refused, share 2 ms of measured time per
-cycle, first come, first served. Accepted work is never gated. The gate moves the queue into the sockets, where the router cannot
-see it, so a gate that stays non-empty for 700 ms starts shedding too.
+Shedding by stream was expected to matter most, and **shows no gain here**. With clients that honour `Retry-After`, at
+210,000/s, it stored 87,800 and 93,900/s against 84,000 and 85,000/s. That is within the noise, but it costs only one hash.
+
+## What failed, and smaller changes
+
+These are single runs.
+
+- **Confirming every gap.** A parked append that expires needs a log entry for its 409. At twice the capacity there were 15 for
+  every 100 appends. They now have a budget of 400 KiB/s, and the rest get 503, which left under 1.
+- **The age of the queue's head as the signal.** It keeps growing after refusals begin. In the router's test, shedding swung until
+  no stream was refused. Length divided by drain rate holds it between a quarter and three quarters. On the real cluster, one
+  pair of runs with immediate retries favoured the old signal (81,000/s against 69,000), at about the size of the noise.
+- **Windows of 1,024 writes.** A light chat client with one append in flight got 200-250 of its 500 appends/s, because the windows
+  alone added about 150 ms. With 512 it keeps its rate. An adaptive window was only reasoned about: it would mistake a slow disk
+  or network for a queue, and then cause the overload itself.
+- **One immediate refusal for each admission, and no more.** Clients that retry at once spent every credit. Delaying all refusals
+  for a second took their rate from about 112,000/s to 76,000/s, without a visible gain in throughput.
+- **Pausing refused connections.** Elections continued, because hundreds of connections were ahead of the peer connections in the
+  run queue. The input gate replaced it: busy connections share measured time in each cycle. That took the campaigns of a run
+  from 18,000-32,000 to none. Its slice now grows with the cycle, so that the queue forms in the router and not in the sockets.
+- **Clients tried every other node** before they honoured `Retry-After`, which would multiply refusals by the number of nodes. They
+  now wait after the first `overloaded`. Not measured.
+
+## Large appends
+
+1 MiB appends at 100/s did not collapse on three quiet 2-core nodes; they use two thirds of the CPU. The reported collapse is an
+overload, and appears at 300/s. The generator keeps up to 64 appends of a stream in flight.
+
+| Version, one run each | Appends/s | Campaigns | Resident memory of a node |
+|---|---|---|---|
+| Before | 10-46 | 3,300 | 1.1 GiB |
+| Windows; relay timeouts that follow the delay | 6-18 | 0 | 0.9 GiB |
+| Parking and gap confirmations bounded in bytes | 58-66 | 0 | 0.7 GiB |
+| A refused producer restarts its pipeline from one append | 166-210 | 0 | 0.9 GiB |
+
+The campaigns came with changes of path: megabytes in a peer connection delayed a probe by over 300 ms, and leaving the path resets
+the link. The throughput fell because parked appends filled the gateways' body budgets and locked their predecessors out. The last
+row is the client's part. One that retries 64 appends independently advances by about one for each `Retry-After`, while the nodes
+are two thirds idle. With four in flight, the third row's version stored 160-200/s until its disk filled.
 
 ## Open
 
-Throughput above 90% of the peak at twice the capacity is not shown. On 2-core nodes with 34-51% stolen time, throughput fell during
-the run, one of two runs had 155 campaigns, and some seconds had no acknowledgement. On the node that was inspected, leaders refused
-three times as many writes as gateways shed, which points to the leaders' own budgets rather than to the gateway.
+- Chat, and clients that retry at once, [miss 90%](../docs/performance.md#overload). The loss was not profiled. Candidates are
+  the refusals, appends that expire while parked, and cache misses on 30,000 queued requests.
+- A quiet client waits for the window too. One append in flight every 65 ms then falls behind by up to 2.5 s.
+- At the onset, the queue already holds a second, so all streams are refused briefly and throughput dips for 1-2 s.
+- Reads have no window. 120,000 tails that reconnected after an outage caused refusals of writes for about 3 s.
+- The project's clients retry a producer's pipelined appends independently, unlike the generator.

@@ -79,3 +79,11 @@ No second model has compared these yet.
 | The simulator allows a repeated conditional PUT | It cannot replace an object |
 | The survivor in the tests of `cluster recover` stops 6 s after its last entries, not 1 s | The product changed: it [keeps only known commits](forced-recovery.md). New tests cover the uncommitted entries in both modes |
 | The process test of a dead majority passes `--keep-uncommitted` | The same product change. Its assertions are unchanged |
+
+## Overload
+
+Not yet checked by a second model.
+
+- The router's test of the fixed limits of 2,048 to 5,120 writes went with those limits. `tests/router/overload.rs` replaces it,
+  and checks the same properties: no shedding in a pause or burst, busy groups and clients first, and an end to shedding.
+- The harness passes `--retry-policy backoff`, which keeps its generator's retries as they were.
