@@ -65,12 +65,14 @@ Found by later runs:
 | 24 | A group was unavailable for 15 s after failover. | The follower that the new leader needed could not fetch a snapshot. Connection resets had lost the `Close` of earlier transfers, which held all of the leader's sessions for 30 s. | A new transfer replaces one that has made no progress for 2.5 s. |
 | 25 | **A wrong answer:** an append was rejected as closed, but had been stored. | A producer's append was stored and its reply lost. The stream was deleted, created again and closed before the router's retry, which took a closure as proof that no attempt was stored. | After an attempt with an unknown result, every rejection of a producer's append is reported as unknown. |
 | 26 | A fork never finished. | The page that it had read ahead held the router budget that the write of the previous page needed. | It drops the pages that are read ahead when its write does not fit. |
+| 27 | Erasure had not finished two minutes after the faults. | A round's memory limit counted its objects. When those alone filled it, each round took about two segments' tombstones and rewrote the same objects again. This was probably also the slow seed of the first run. | Only tombstones count. The seed then ended after 74 s instead of failing at 143 s. |
+| 28 | A follower held 14 times its unsaved budget. | A partition ended, and all the appends that it had held back arrived in one turn. Budgets were checked only after the turn. | A shard drops further entries once a turn's entries exceed its budgets. |
+
+Fixes 24 to 26 have direct tests. Fixes 27 and 28 were checked only by replaying their seeds.
 
 ## What is not fixed
 
-- **Erasure rewrites one object of a group at a time.** One seed of the first run had not finished two minutes after the
-  faults. It progressed throughout, at about three objects a second with a store delay of up to 435 ms and a compaction
-  budget of 281 bytes. Nothing leaked, and the check is unchanged.
+- **Erasure rewrites one object of a group at a time,** so a slow store limits it to a few objects a second for each group.
 - **Bug 12 has a remainder,** by reasoning: recovery does not scan spare files that are older than the checkpoint. Damage in
   one is noticed only if the log later ends directly before it, and the node then counts as lost.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas

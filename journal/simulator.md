@@ -70,3 +70,9 @@ Swarm seeds 0 to 99,999 ran on commit 49ba7d4, 400 on each of 250 one-core machi
 `bugs-found-by-simulation.md` has the other 20 and their fixes. After those fixes, seeds 0 to 4,399 passed.
 
 Seeds 100,000 to 199,999 then ran on d52e18e, in 378 s on 32 cores. Three failed: bugs 17 to 19.
+
+With the stricter swarm, about 130,000 seeds on three intermediate versions had four failures: bugs 24 (twice), 25 and 26.
+Seeds 0 to 99,999 then ran on 9e8fc3e, in 1,087 s on 8 cores. Two failed: bugs 27 and 28. On that commit, 1,500 seeds each of
+`membership`, `forks`, `retention` and `restore` passed. With both fixes, on 0dd6bce, seeds 300,000 to 364,999 all passed.
+
+Each large run has found two or three new causes, so a clean run does not show that none is left.
