@@ -156,6 +156,8 @@ impl Link {
     /// Continues blocked writes, and resolves when the connection has failed.
     fn poll_failure(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Error> {
         if let Some(error) = self.error.take() {
+            // Other workers can add frames before the reset, and none may follow the lost ones.
+            self.stream = None;
             return Poll::Ready(error);
         }
         if let Poll::Ready(Err(error)) = self.poll_send(context, metrics) {
@@ -251,4 +253,28 @@ async fn connect_link(header: LinkHeader, config: &OutboundConfig) -> io::Result
     Ok(timeout(CONNECT_TIMEOUT, connect_to_peer(&config.security, &address, &Hello::Messages(header)))
         .await??
         .0)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn write_nothing_between_overflow_and_reset() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, task_waker) = (Some(PeerStream::Left(socket)), Some(Waker::noop().clone()));
+        let (mut link, metrics) =
+            (Link { stream, task_waker, ..Link::default() }, TransportMetrics::default());
+        link.discard_queue(0);
+        poll_fn(|context| link.poll_failure(context, &metrics)).await;
+
+        let mut frames = FrameWriter::default();
+        frames.push(&"message");
+        link.add_frames(&mut frames, usize::MAX);
+        link.start_write(Instant::now(), &metrics);
+        assert_eq!(metrics.sent_bytes.load(Ordering::Relaxed), 0);
+    }
 }
