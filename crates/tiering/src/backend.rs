@@ -5,14 +5,15 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
-use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 use url::Url;
+
+use crate::local_directory::LocalDirectory;
 
 /// Callers set shorter deadlines for each request. This one also covers credential requests.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(15 * 60);
@@ -106,8 +107,7 @@ fn build_local(path: PathBuf) -> Result<Arc<dyn ObjectStore>, BackendError> {
             .try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
     };
     create_directory().map_err(|cause| BackendError::Directory { path: path.clone(), cause })?;
-    // `LocalFileSystem` does not fsync by default, and replicas trim their copies after a PUT.
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(&path)?.with_fsync(true)))
+    Ok(Arc::new(LocalDirectory::open(&path)?))
 }
 
 /// Passes an optional setting to a builder.
@@ -123,7 +123,10 @@ fn build_s3(config: &ObjectStoreConfig, bucket: &str) -> Result<Box<dyn ObjectSt
     require_credential(config, "secret_access_key", &config.secret_access_key)?;
     let mut builder =
         if config.use_ambient_credentials { AmazonS3Builder::from_env() } else { AmazonS3Builder::new() };
-    builder = apply_setting(builder, &config.endpoint, AmazonS3Builder::with_endpoint);
+    // `AWS_ENDPOINT_URL_S3` would override `with_endpoint`.
+    builder = apply_setting(builder, &config.endpoint, |builder, endpoint| {
+        builder.with_config(AmazonS3ConfigKey::S3Endpoint, endpoint)
+    });
     builder = apply_setting(builder, &config.region, AmazonS3Builder::with_region);
     builder = apply_setting(builder, &config.access_key_id, AmazonS3Builder::with_access_key_id);
     builder = apply_setting(builder, &config.secret_access_key, AmazonS3Builder::with_secret_access_key);

@@ -178,7 +178,7 @@ impl Bucket {
             let mut entries: Vec<ObjectMeta> =
                 listing.by_ref().take(MAX_KEYS_PER_REQUEST).try_collect().await?;
             let is_full = entries.len() == MAX_KEYS_PER_REQUEST;
-            // A local directory lists in any order, so its first entries are not a page.
+            // An S3 directory bucket lists in any order, so its first entries are not a page.
             if is_full && !entries.is_sorted_by_key(|entry| &entry.location) {
                 entries.extend(listing.try_collect::<Vec<_>>().await?);
                 return Ok((entries, None));

@@ -15,6 +15,7 @@ mod catalog;
 mod context;
 mod flush;
 mod host;
+mod local_directory;
 mod maintenance;
 mod metrics;
 mod phase;

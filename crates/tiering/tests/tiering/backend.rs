@@ -1,5 +1,8 @@
 //! Object store settings and clients.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use tailwater_object_server::ObjectServer;
 use tailwater_tiering::{BackendError, ObjectStoreConfig, build_object_store};
@@ -70,4 +73,58 @@ async fn put_and_get_range_below_s3_prefix() {
         store.get_range(&"object".into(), 3..6).await,
         Err(object_store::Error::NotFound { .. })
     ));
+}
+
+#[tokio::test]
+async fn list_local_directory_in_ascending_order() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = build_object_store(&build_config(&format!("file://{}", directory.path().display()))).unwrap();
+    std::fs::create_dir(directory.path().join("group")).unwrap();
+    for index in 0..100 {
+        std::fs::write(directory.path().join(format!("group/{:02}", index * 37 % 100)), "").unwrap();
+    }
+    let (prefix, offset) = ("group".into(), "group/49".into());
+    for (listing, first_index) in
+        [(store.list(Some(&prefix)), 0), (store.list_with_offset(Some(&prefix), &offset), 50)]
+    {
+        let paths: Vec<_> = listing.map_ok(|object| object.location.to_string()).try_collect().await.unwrap();
+        assert_eq!(paths, (first_index..100).map(|index| format!("group/{index:02}")).collect::<Vec<_>>());
+    }
+}
+
+#[tokio::test]
+async fn remove_only_abandoned_staging_files_when_listing() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = build_object_store(&build_config(&format!("file://{}", directory.path().display()))).unwrap();
+    let (group_directory, now) = (directory.path().join("group"), SystemTime::now());
+    std::fs::create_dir(&group_directory).unwrap();
+    let files =
+        [("abandoned#1", now - Duration::from_hours(1)), ("in-progress#1", now), ("object", UNIX_EPOCH)];
+    for (name, time) in files {
+        std::fs::File::create(group_directory.join(name)).unwrap().set_modified(time).unwrap();
+    }
+    assert_eq!(store.list(Some(&"group".into())).count().await, 1);
+    assert_eq!(files.map(|(name, _)| group_directory.join(name).exists()), [false, true, true]);
+}
+
+/// Runs itself in a child process, because the variable must not affect other tests.
+#[test]
+fn prefer_configured_endpoint_to_ambient_one() {
+    const VARIABLE: &str = "AWS_ENDPOINT_URL_S3";
+    const AMBIENT_ENDPOINT: &str = "http://127.0.0.1:2";
+    if std::env::var(VARIABLE).ok().as_deref() != Some(AMBIENT_ENDPOINT) {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        command.arg("prefer_configured_endpoint_to_ambient_one").env(VARIABLE, AMBIENT_ENDPOINT);
+        let output = command.output().unwrap();
+        return assert!(String::from_utf8_lossy(&output.stdout).contains(" 1 passed"), "{output:?}");
+    }
+    let key = Some("test".to_owned());
+    let config = ObjectStoreConfig {
+        access_key_id: key.clone(),
+        secret_access_key: key,
+        use_ambient_credentials: true,
+        ..build_config("s3://bucket")
+    };
+    let description = format!("{:?}", build_object_store(&config).unwrap());
+    assert!(description.contains("http://127.0.0.1:1/bucket"), "{description}");
 }
