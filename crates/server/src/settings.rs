@@ -264,6 +264,7 @@ impl Settings {
 fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsError> {
     let defaults = LifecycleConfig::default();
     let compaction_rate = values.take::<ByteSize>("tiering.compaction_rate")?;
+    let accepted_epoch = values.take("tiering.accepted_epoch")?.unwrap_or(defaults.accepted_epoch);
     let mut take_duration = |key, default: Duration| values.take_duration(key, default.as_secs());
     Ok(LifecycleConfig {
         retention: take_duration("streams.retention", defaults.retention)?,
@@ -273,6 +274,7 @@ fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsEr
             .map_or(defaults.compaction_bytes_per_second, |rate| rate.as_u64()),
         gc_grace: take_duration("tiering.gc_grace", defaults.gc_grace)?,
         gc_interval: take_duration("tiering.gc_interval", defaults.gc_interval)?,
+        accepted_epoch,
     })
 }
 

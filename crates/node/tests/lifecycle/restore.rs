@@ -104,6 +104,29 @@ fn ignore_orphans_from_before_a_forced_recovery() {
     });
 }
 
+#[test]
+fn sweep_earlier_epoch_only_once_the_recovery_is_accepted() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        recover_groups(&survivor).await;
+        drop(survivor);
+        enable_frequent_erasure(&mut launcher);
+        let mut object_counts = Vec::new();
+        for accepted_epoch in [0, 1] {
+            launcher.lifecycle.accepted_epoch = accepted_epoch;
+            let survivor = launcher.start_node(3, &machines[2]).unwrap();
+            sleep(2 * UPLOAD_DELAY).await;
+            check_streams(&survivor, STREAM_COUNT).await;
+            object_counts.push(copy_objects(&launcher, 0).await.len());
+        }
+        assert!(object_counts[1] < object_counts[0], "{object_counts:?}");
+
+        // This waits until epoch 0 has no object.
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        erase_streams(&launcher, &survivor, STREAM_COUNT, 0).await;
+    });
+}
+
 /// Uploads each stream in three objects, and returns the middle object of each group.
 async fn upload_three_objects(launcher: &mut Launcher) -> Vec<Path> {
     let (_machines, processes) = launcher.create_cluster().await;

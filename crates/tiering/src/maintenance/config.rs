@@ -22,6 +22,10 @@ pub struct LifecycleConfig {
     pub gc_grace: Duration,
     /// How often a group processes its delete queue and sweeps orphans.
     pub gc_interval: Duration,
+    /// A group whose epoch is at most this also sweeps its earlier epochs, which erases what a forced
+    /// recovery has left. It is 0 by default, because those objects can be the last copy of lost appends.
+    /// Set it once they are no longer needed. See journal/assumptions-review.md.
+    pub accepted_epoch: u32,
 }
 
 impl Default for LifecycleConfig {
@@ -34,6 +38,7 @@ impl Default for LifecycleConfig {
             compaction_bytes_per_second: 64 << 20,
             gc_grace: Duration::from_mins(5),
             gc_interval: Duration::from_mins(10),
+            accepted_epoch: 0,
         }
     }
 }

@@ -43,7 +43,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
             }
             ErasurePhase::Deletion { queue_end } if header.delete_queue.start >= queue_end => {
                 self.task.publish_orphans().await?;
-                self.task.sweep_all_pages().await?;
+                self.task.sweep_all_pages(self.task.led_group.status.epoch).await?;
                 self.erasure.phase = ErasurePhase::Markers;
                 self.erase_markers().await
             }

@@ -2,7 +2,7 @@
 //!
 //! A key is an orphan if, in one checkpoint, it is at or below the fence and in neither the manifest nor
 //! the delete queue. No later entry can refer to it, so any node may delete it at any time. Only this
-//! cluster's prefix for the current epoch is listed.
+//! cluster's prefix for the current epoch is listed, unless the operator has accepted that epoch's losses.
 
 use object_store::path::Path;
 use tailwater_streams::{Command, is_object_referenced};
@@ -22,10 +22,14 @@ pub(super) struct SweepCursor {
     skipped_count: u32,
     /// The node's count of failed uploads and commits at the last step.
     failure_count: u64,
+    /// The earlier epochs below this have been swept.
+    next_earlier_epoch: u32,
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     pub(super) async fn continue_sweep(&self, cursor: &mut SweepCursor) -> Result<()> {
+        self.sweep_earlier_epochs(&mut cursor.next_earlier_epoch).await?;
+        let epoch = self.led_group.status.epoch;
         // Nothing is uploaded before the first seal.
         if self.get_header().open_segment == SegmentId(0) {
             return Ok(());
@@ -41,17 +45,27 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         }
         let orphan_count;
-        (cursor.offset, orphan_count) = self.sweep_page(cursor.offset.as_ref()).await?;
+        (cursor.offset, orphan_count) = self.sweep_page(epoch, cursor.offset.as_ref()).await?;
         cursor.skipped_count = 0;
         cursor.clean_cycle_count =
             if orphan_count > 0 { 0 } else { pause + u32::from(cursor.offset.is_none()) };
         Ok(())
     }
 
-    pub(super) async fn sweep_all_pages(&self) -> Result<()> {
+    /// Nothing is uploaded in an earlier epoch, so each is swept once in a period of leadership.
+    async fn sweep_earlier_epochs(&self, next_epoch: &mut u32) -> Result<()> {
+        let epoch = self.led_group.status.epoch;
+        while epoch <= self.get_config().accepted_epoch && *next_epoch < epoch {
+            self.sweep_all_pages(*next_epoch).await?;
+            *next_epoch += 1;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn sweep_all_pages(&self, epoch: u32) -> Result<()> {
         let mut offset = None;
         loop {
-            (offset, _) = self.sweep_page(offset.as_ref()).await?;
+            (offset, _) = self.sweep_page(epoch, offset.as_ref()).await?;
             if offset.is_none() {
                 return Ok(());
             }
@@ -59,11 +73,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Returns the offset of the next page, and the number of deleted orphans.
-    async fn sweep_page(&self, offset: Option<&Path>) -> Result<(Option<Path>, usize)> {
+    async fn sweep_page(&self, epoch: u32, offset: Option<&Path>) -> Result<(Option<Path>, usize)> {
         let LedGroup { group, term, status } = self.led_group;
         let list_page = async || {
             self.context.metrics.lists.add(1);
-            Ok(self.context.bucket.list_objects(group, status.epoch, offset).await?)
+            Ok(self.context.bucket.list_objects(group, epoch, offset).await?)
         };
         let page = self.retry_request(list_page).await?;
         let attempt = self.context.bucket.get_last_finished_attempt(group);
