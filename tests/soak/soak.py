@@ -15,6 +15,7 @@ import tempfile
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 SETTINGS = [
     "tiering.flush_interval=1s",
@@ -26,37 +27,51 @@ SETTINGS = [
     "node.memory_budget=256MiB",
     "node.threads=2",
 ]
-FAULTS = {"error_rate": 0.05, "ambiguous_error_rate": 0.05, "corrupt_read_rate": 0.02, "latency_p50_ms": 20, "latency_p99_ms": 300}
+FAULTS = {
+    "error_rate": 0.05,
+    "ambiguous_error_rate": 0.05,
+    "corrupt_read_rate": 0.02,
+    "latency_p50_ms": 20,
+    "latency_p99_ms": 300,
+}
 SAMPLE_SECONDS = 20
 MIB = 1 << 20
 
 
-def send_request(url, body=None):
+def send_request(url: str, body: object = None) -> bytes:
     data = None if body is None else json.dumps(body).encode()
-    with urllib.request.urlopen(urllib.request.Request(url, data, method="PUT" if data else "GET"), timeout=30) as response:
-        return response.read()
+    with urllib.request.urlopen(
+        urllib.request.Request(url, data, method="PUT" if data else "GET"), timeout=30
+    ) as response:
+        return bytes(response.read())
 
 
-def measure_directory_bytes(directory):
+def measure_directory_bytes(directory: Path) -> int:
     total = 0
-    for path in Path(directory).rglob("*"):
+    for path in directory.rglob("*"):
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size
     return total
 
 
-def print_sample(label, cluster):
+def print_sample(label: str, cluster: dict[str, Any]) -> int:
     """Reports the first node, which is never killed. Returns the bucket's object count."""
     node = cluster["nodes"][0]
-    resident_bytes = int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[1]) << 10
-    sizes = [resident_bytes] + [measure_directory_bytes(Path(node["data_dir"]) / name) for name in ["wal", "hot", "rows"]]
+    resident_bytes = (
+        int(re.findall(r"VmRSS:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]) << 10
+    )
+    sizes = [resident_bytes] + [
+        measure_directory_bytes(Path(node["data_dir"]) / name) for name in ["wal", "hot", "rows"]
+    ]
     stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats?exclude=/references/"))
     cells = [f"{size / MIB:.1f}" for size in [*sizes, stats["stored_bytes"]]]
     print("|", " | ".join([label, *cells, str(stats["object_count"])]), "|", flush=True)
-    return stats["object_count"]
+    return int(stats["object_count"])
 
 
-def run_load(arguments, cluster, processes):
+def run_load(
+    arguments: argparse.Namespace, cluster: dict[str, Any], processes: list[subprocess.Popen[Any]]
+) -> None:
     faults_url = cluster["object_store"]["url"] + "/_faults"
     endpoints = ",".join(node["url"] for node in cluster["nodes"])
     options = ["--endpoint", endpoints, "--rate", str(arguments.rate), "--duration", f"{arguments.duration}s"]
@@ -81,19 +96,31 @@ def run_load(arguments, cluster, processes):
         object_count = print_sample(f"{time.monotonic() - end_time:.0f} s after the load", cluster)
     print(report, send_request(cluster["object_store"]["url"] + "/_stats").decode())
     if bench.returncode != 0 or object_count != 1:
-        raise SystemExit(f"bench exited with {bench.returncode}, and object_count is {object_count}; expected 0 and 1")
+        raise SystemExit(
+            f"bench exited with {bench.returncode}, and object_count is {object_count}; expected 0 and 1"
+        )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", help="path of the tailwater binary")
-    for name, default in [("duration", 240), ("retention", 20), ("rate", 3000), ("groups", 48), ("port", 4437)]:
+    for name, default in [
+        ("duration", 240),
+        ("retention", 20),
+        ("rate", 3000),
+        ("groups", 48),
+        ("port", 4437),
+    ]:
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
-        settings = [f"--set={setting}" for setting in [*SETTINGS, f"streams.retention={arguments.retention}s"]]
+        settings = [
+            f"--set={setting}" for setting in [*SETTINGS, f"streams.retention={arguments.retention}s"]
+        ]
         options = ["--data-dir", directory, "--groups", str(arguments.groups), "--port", str(arguments.port)]
-        processes = [subprocess.Popen([arguments.program, "dev", *options, *settings], stdout=subprocess.DEVNULL)]
+        processes = [
+            subprocess.Popen([arguments.program, "dev", *options, *settings], stdout=subprocess.DEVNULL)
+        ]
         try:
             cluster_path = Path(directory) / "cluster.json"
             while not cluster_path.exists():

@@ -1,0 +1,283 @@
+"""Server processes on loopback, and their faults. Every method blocks."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+ERASURE_DEADLINE_SECONDS = 30
+WAIT_TIMEOUT_SECONDS = 120
+SETTINGS = [
+    "node.threads=2",
+    "node.memory_budget=512MiB",
+    "http.long_poll_timeout=2s",
+    "tiering.flush_interval=1s",
+    "tiering.hot_retention=0s",
+    "tiering.compaction_interval=2s",
+    "tiering.gc_interval=2s",
+    "tiering.gc_grace=0s",
+    f"streams.erasure_deadline={ERASURE_DEADLINE_SECONDS}s",
+    "object_store.url=s3://promises",
+    "object_store.access_key_id=promises",
+    "object_store.secret_access_key=promises",
+]
+STORE_FAULTS: list[dict[str, Any]] = [
+    {"error_rate": 0.1, "ambiguous_error_rate": 0.1, "corrupt_read_rate": 0.05, "latency_p50_ms": 10},
+    {"stall": True},
+    {"outage": True},
+    {},
+    {},
+]
+
+
+def fetch_body(url: str, method: str = "GET", body: bytes | None = None) -> bytes | None:
+    """Returns `None` unless the response is a success."""
+    request = urllib.request.Request(url, body, {"content-type": "application/octet-stream"}, method=method)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with (
+        contextlib.suppress(OSError, http.client.HTTPException),
+        opener.open(request, timeout=30) as response,
+    ):
+        return bytes(response.read())
+    return None
+
+
+def find_free_addresses() -> Iterator[str]:
+    """Stays below the ephemeral range, so that no client takes the port of a stopped node."""
+    for port in range(random.SystemRandom().randrange(10_000, 19_000), 20_000):
+        with contextlib.suppress(OSError):
+            socket.create_server(("127.0.0.1", port)).close()
+            yield f"127.0.0.1:{port}"
+
+
+class Cluster:
+    def __init__(self, program: str, directory: Path, settings: list[str], seed: int) -> None:
+        self.program, self.directory, self.settings = program, directory, settings
+        self.random = random.Random(seed)
+        self.free_addresses = find_free_addresses()
+        self.store_address = next(self.free_addresses)
+        self.addresses: dict[int, tuple[str, str]] = {}
+        """The client and peer address of each member."""
+        self.endpoints: list[str] = []
+        self.processes: dict[int | str, subprocess.Popen[bytes]] = {}
+        self.markers: dict[int, Path] = {}
+        self.last_node = 0
+
+    def start_cluster(self, group_count: int) -> None:
+        self.start_store()
+        for node in [self.add_member() for _ in range(4)]:
+            self.start_node(node)
+        self.run_cluster_command("init", f"--groups={group_count}", "--replicas=3")
+        self.wait_until_replicated()
+
+    def stop_cluster(self) -> None:
+        for name in list(self.processes):
+            self.kill_process(name)
+        for marker in self.markers.values():
+            marker.unlink(missing_ok=True)
+
+    def add_member(self) -> int:
+        self.last_node += 1
+        self.addresses[self.last_node] = next(self.free_addresses), next(self.free_addresses)
+        self.endpoints.append(self.get_url(self.last_node))
+        return self.last_node
+
+    def get_url(self, node: int) -> str:
+        return f"http://{self.addresses[node][0]}"
+
+    def get_data_directory(self, node: int) -> Path:
+        return self.directory / f"node-{node}"
+
+    def start_process(self, name: int | str, *arguments: str) -> None:
+        with (self.directory / f"{name}.log").open("ab") as log:
+            self.processes[name] = subprocess.Popen([self.program, *arguments], stdout=log, stderr=log)
+
+    def start_store(self) -> None:
+        options = [f"--listen={self.store_address}", f"--data-dir={self.directory / 'objects'}"]
+        self.start_process("store", "object-store", *options)
+        self.set_store_faults({})
+
+    def start_node(self, node: int) -> None:
+        settings = [
+            f"node.id={node}",
+            f"node.data_dir={self.get_data_directory(node)}",
+            f"http.listen={self.addresses[node][0]}",
+            f"peer.listen={self.addresses[node][1]}",
+            f"peer.share_connections={self.random.choice(['true', 'false'])}",
+            f"cluster.seeds={','.join(peer for _, peer in self.addresses.values())}",
+            f"object_store.endpoint=http://{self.store_address}",
+        ]
+        self.start_process(node, "server", *(f"--set={item}" for item in SETTINGS + settings + self.settings))
+
+    def kill_process(self, name: int | str) -> None:
+        process = self.processes.pop(name)
+        with contextlib.suppress(OSError):
+            match = re.search(r"/dev/shm/\S+", Path(f"/proc/{process.pid}/maps").read_text())
+            if match and isinstance(name, int):
+                self.markers[name] = Path(match[0])
+        process.kill()
+        process.wait()
+
+    def wait_until(self, description: str, is_satisfied: Callable[[], object]) -> None:
+        deadline = time.monotonic() + WAIT_TIMEOUT_SECONDS
+        while True:
+            for name, process in self.processes.items():
+                if name != "bench" and process.poll() is not None:
+                    raise RuntimeError(f"process {name} exited with {process.returncode}")
+            if is_satisfied():
+                return
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"timeout of {WAIT_TIMEOUT_SECONDS} s while waiting until {description}")
+            time.sleep(0.2)
+
+    def run_cluster_command(self, *arguments: str) -> None:
+        def is_accepted() -> bool:
+            command = [self.program, "cluster", f"--endpoint={self.endpoints[0]}", *arguments]
+            return subprocess.run(command, capture_output=True, timeout=WAIT_TIMEOUT_SECONDS).returncode == 0
+
+        self.wait_until(f"cluster {arguments} succeeds", is_accepted)
+
+    def wait_until_replicated(self) -> None:
+        """The next fault may then destroy a disk without leaving the fault model."""
+
+        def is_replicated() -> bool:
+            if any(fetch_body(f"{endpoint}/readyz") is None for endpoint in self.endpoints):
+                return False
+            status = json.loads(fetch_body(f"{self.endpoints[0]}/v1/cluster/status") or "{}")
+            is_available = status.get("groups_available", -1) == status.get("groups_total")
+            return bool(is_available and status["groups_under_replicated"] == 0)
+
+        self.wait_until("every node is ready and every group has all its replicas", is_replicated)
+
+    def set_store_faults(self, faults: dict[str, Any]) -> None:
+        url, body = f"http://{self.store_address}/_faults", json.dumps(faults).encode()
+        self.wait_until("the store accepts its faults", lambda: fetch_body(url, "PUT", body) is not None)
+
+    def choose_nodes(self, count: int) -> list[int]:
+        return self.random.sample(list(self.addresses), count)
+
+    @contextlib.contextmanager
+    def stop_nodes(self, nodes: list[int]) -> Iterator[None]:
+        for node in nodes:
+            self.kill_process(node)
+        yield
+        for node in nodes:
+            self.start_node(node)
+
+    @contextlib.contextmanager
+    def pause_nodes(self, nodes: list[int]) -> Iterator[None]:
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGSTOP)
+        yield
+        for node in nodes:
+            self.processes[node].send_signal(signal.SIGCONT)
+
+    def pin_nodes(self, cpus: set[int]) -> None:
+        for node in self.addresses:
+            for task in Path(f"/proc/{self.processes[node].pid}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(task.name), cpus)
+
+    def inject_kill(self) -> None:
+        with self.stop_nodes(self.choose_nodes(self.random.choice([1, 2]))):
+            time.sleep(self.random.uniform(0, 3))
+
+    def inject_pause(self) -> None:
+        with self.pause_nodes(self.choose_nodes(self.random.choice([1, 2]))):
+            time.sleep(self.random.uniform(1, 5))
+
+    def inject_reboot_of_all(self) -> None:
+        with self.stop_nodes(list(self.addresses)):
+            for node in self.addresses:
+                self.markers[node].unlink()
+
+    def inject_shutdown(self) -> None:
+        [node] = self.choose_nodes(1)
+        self.processes[node].terminate()
+        if exit_code := self.processes[node].wait(WAIT_TIMEOUT_SECONDS):
+            raise RuntimeError(f"node {node} exited with {exit_code} after SIGTERM")
+        self.start_node(node)
+
+    def inject_wipe(self) -> None:
+        [node] = self.choose_nodes(1)
+        with self.stop_nodes([node]):
+            shutil.rmtree(self.get_data_directory(node))
+
+    def inject_rollback(self) -> None:
+        """One node lags. Of the two that hold its missing writes, one pauses and one gets an old disk."""
+        node, lagging_node, holder = self.choose_nodes(3)
+        directory, backup_directory = self.get_data_directory(node), self.directory / "backup"
+        with self.stop_nodes([node]):
+            shutil.copytree(directory, backup_directory)
+        self.wait_until_replicated()
+        with self.stop_nodes([lagging_node]):
+            time.sleep(2)
+            self.processes[holder].send_signal(signal.SIGSTOP)
+            with self.stop_nodes([node]):
+                shutil.rmtree(directory)
+                backup_directory.rename(directory)
+        time.sleep(3)
+        self.processes[holder].send_signal(signal.SIGCONT)
+
+    def inject_store_kill(self) -> None:
+        self.kill_process("store")
+        self.inject_kill()
+        self.start_store()
+
+    def inject_replacement(self) -> None:
+        self.start_node(self.add_member())
+        self.wait_until_replicated()
+        [node] = self.choose_nodes(1)
+        self.run_cluster_command("drain", "--no-wait", str(node))
+        time.sleep(1)
+        self.inject_kill()
+        self.run_cluster_command("remove", str(node))
+        self.endpoints.remove(self.get_url(node))
+        self.kill_process(node)
+        del self.addresses[node]
+        shutil.rmtree(self.get_data_directory(node))
+
+    def inject_overload(self) -> None:
+        """Gives all nodes one CPU together, so that the offered load exceeds any machine's capacity."""
+        cpus = os.sched_getaffinity(0)
+        workload = self.random.choice(["--workload=zipf", "--workload=zipf --batch-interval=5ms"])
+        options = f"{workload} --streams=500 --rate=100000 --duration=30s --readers=none --threads=2"
+        options += f" --retry-policy=immediate --endpoint={','.join(self.endpoints)}"
+        self.start_process("bench", "bench", *options.split())
+        time.sleep(1)
+        self.pin_nodes({self.random.choice(sorted(cpus))})
+        time.sleep(7)
+        self.random.choice([self.inject_kill, self.inject_pause])()
+        time.sleep(3)
+        self.kill_process("bench")
+        self.pin_nodes(cpus)
+
+    def inject_faults(self, duration_seconds: float) -> None:
+        """Injects every fault at least once, each together with a fault of the object store."""
+        names = [name for name in vars(Cluster) if name.startswith("inject_") and name != "inject_faults"]
+        names += ["inject_overload", "inject_pause", "inject_kill"]
+        start_time, fault_count = time.monotonic(), 0
+        while fault_count < len(names) or time.monotonic() < start_time + duration_seconds:
+            if fault_count % len(names) == 0:
+                self.random.shuffle(names)
+            name, store_faults = names[fault_count % len(names)], self.random.choice(STORE_FAULTS)
+            # A node joins only after it has read the bucket.
+            store_faults = STORE_FAULTS[0] if name in ("inject_replacement", "inject_wipe") else store_faults
+            print(f"{time.monotonic():.1f} {name} {store_faults}", flush=True)
+            self.set_store_faults(store_faults)
+            getattr(self, name)()
+            self.set_store_faults({})
+            self.wait_until_replicated()
+            time.sleep(self.random.uniform(1, 3))
+            fault_count += 1

@@ -1,0 +1,41 @@
+"""Searches the bucket and the disks for incompressible bytes of a deleted stream and of a live one."""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from cluster import ERASURE_DEADLINE_SECONDS, Cluster, fetch_body
+
+CANARY_BYTES = 600_000
+
+
+def create_canary(cluster: Cluster, name: str) -> bytes:
+    """Returns a sample from the middle of the stream, where its blocks hold no other stream's bytes."""
+    data, url = os.urandom(CANARY_BYTES), f"{cluster.endpoints[0]}/v1/stream/{name}"
+    cluster.wait_until(f"{name} exists", lambda: fetch_body(url, "PUT", data) is not None)
+    return data[CANARY_BYTES // 2 :][:24]
+
+
+def find_files(directory: Path, sample: bytes) -> list[Path]:
+    paths = []
+    for parent, _, names in os.walk(directory):
+        for path in (Path(parent, name) for name in names if "quarantine" not in parent):
+            with contextlib.suppress(FileNotFoundError):
+                paths += [path] * (sample in path.read_bytes())
+    return paths
+
+
+def check_erasure(cluster: Cluster, old_sample: bytes, live_sample: bytes) -> Iterator[tuple[bool, object]]:
+    """Deletes `old-canary`, which has been through the faults, and `new-canary`, which is still hot."""
+    new_sample = create_canary(cluster, "new-canary")
+    yield bool(find_files(cluster.directory, new_sample)), "the search misses a hot stream"
+    for name in ["old-canary", "new-canary"]:
+        url = f"{cluster.endpoints[0]}/v1/stream/{name}"
+        yield fetch_body(url, "DELETE") is not None, f"DELETE of {name} failed"
+    time.sleep(ERASURE_DEADLINE_SECONDS)
+    for sample in [new_sample, old_sample]:
+        paths = find_files(cluster.directory, sample)
+        yield not paths, f"deleted bytes remain in {paths}"
+    yield bool(find_files(cluster.directory / "objects", live_sample)), "the search misses a cold stream"

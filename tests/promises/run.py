@@ -1,0 +1,130 @@
+#!/usr/bin/env python3
+"""Records what clients send and receive under faults, and checks the record against each promise.
+
+With PROGRAM, it starts a local cluster and injects the faults. With --endpoint, it only records: inject
+faults by other means, and end them before --duration does. The exit code is 0 only if every check passes.
+"""
+
+import argparse
+import asyncio
+import pickle
+import resource
+import shutil
+import tempfile
+from collections import Counter
+from collections.abc import Awaitable
+from pathlib import Path
+
+from checks import CHECKS, Report, StreamChecker
+from client import Client
+from cluster import WAIT_TIMEOUT_SECONDS, Cluster
+from erasure import check_erasure, create_canary
+from history import Stream
+from mutations import detect_mutation
+from workload import Workload
+
+LOCAL_TIMEOUT_SECONDS = 40
+"""The promised 30 s, plus a long-poll's wait and the longest pause of a node."""
+REMOTE_TIMEOUT_SECONDS = 25
+
+
+async def record_history(
+    workload: Workload, faults: Awaitable[None], concurrency: int, report: Report
+) -> None:
+    batches = asyncio.create_task(workload.client.send_batches())
+    lifecycles = asyncio.create_task(workload.run_lifecycles(concurrency))
+    try:
+        await faults
+        workload.is_stopping = True
+        await asyncio.wait_for(lifecycles, WAIT_TIMEOUT_SECONDS)
+        await asyncio.wait_for(workload.read_back_streams(), WAIT_TIMEOUT_SECONDS)
+        report.add_results("recovery", "", [(True, "")])
+    except (RuntimeError, TimeoutError) as error:
+        print(f"The run stops: {error!r}", flush=True)
+        report.add_results("recovery", "the run did not finish", [(False, repr(error))])
+    if batches.done():
+        batches.result()
+
+
+def record_local_history(arguments: argparse.Namespace, directory: Path, report: Report) -> list[Stream]:
+    cluster = Cluster(arguments.program, directory, arguments.set, arguments.seed)
+    try:
+        cluster.start_cluster(arguments.groups)
+        samples = create_canary(cluster, "old-canary"), create_canary(cluster, "live-canary")
+        workload = Workload(Client(cluster.endpoints, LOCAL_TIMEOUT_SECONDS))
+        faults = asyncio.to_thread(cluster.inject_faults, arguments.duration)
+        asyncio.run(record_history(workload, faults, arguments.concurrency, report))
+        if not report.violations["recovery"]:
+            report.add_results("erasure", "canary", check_erasure(cluster, *samples))
+            cluster.wait_until_replicated()
+    finally:
+        cluster.stop_cluster()
+    codes = {operation.code for stream in workload.streams for operation in stream.operations}
+    report.add_results("overload_reached", "no request got", [("overloaded" in codes, "503 overloaded")])
+    return workload.streams
+
+
+def record_remote_history(arguments: argparse.Namespace, report: Report) -> list[Stream]:
+    workload = Workload(Client(arguments.endpoint.split(","), REMOTE_TIMEOUT_SECONDS))
+    asyncio.run(record_history(workload, asyncio.sleep(arguments.duration), arguments.concurrency, report))
+    return workload.streams
+
+
+def check_history(streams: list[Stream], names: list[str], report: Report) -> None:
+    for stream in streams:
+        checker = StreamChecker(stream)
+        for name in names:
+            report.add_results(name, stream.name, CHECKS[name](checker))
+    for name in names:
+        report.add_results("mutations_detected", name, [(detect_mutation(name, streams), "not detected")])
+
+
+def print_report(streams: list[Stream], report: Report) -> None:
+    answers = Counter((o.kind, o.status, o.code) for stream in streams for o in stream.operations)
+    print(f"\n{answers.total()} operations on {len(streams)} streams")
+    for kind in sorted({kind for kind, _, _ in answers}):
+        counts = [
+            f"{key[1]} {key[2]}".strip() + f": {answers[key]}" for key in sorted(answers) if key[0] == kind
+        ]
+        print(f"  {kind:7}{', '.join(counts)}")
+    print(f"\n{'Check':28}{'Comparisons':>12}{'Violations':>12}")
+    for name, violations in report.violations.items():
+        print(f"{name:28}{report.comparison_counts[name]:12}{len(violations):12}")
+        for violation in violations[:3]:
+            print(f"    {violation}")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    target = parser.add_mutually_exclusive_group(required=True)
+    target.add_argument("program", nargs="?", help="path of a release build of tailwater")
+    target.add_argument("--endpoint", help="comma-separated URLs of nodes without TLS or tokens")
+    parser.add_argument("--duration", type=int, default=170, help="seconds of faults")
+    parser.add_argument("--concurrency", type=int, default=24, help="streams that are written at once")
+    parser.add_argument("--groups", type=int, default=24)
+    parser.add_argument("--seed", type=int, default=1, help="fixes the faults, but not their timing")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
+    return parser.parse_args()
+
+
+def main() -> None:
+    arguments, report = parse_arguments(), Report()
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    directory = Path(tempfile.mkdtemp(prefix="tailwater-promises-"))
+    if arguments.program:
+        streams, names = record_local_history(arguments, directory, report), list(CHECKS)
+    else:
+        # An unreachable machine cannot be told from a slow node.
+        streams, names = record_remote_history(arguments, report), [n for n in CHECKS if n != "answer_time"]
+    check_history(streams, names, report)
+    print_report(streams, report)
+    if any(report.violations.values()):
+        (directory / "history.pickle").write_bytes(pickle.dumps(streams))
+        raise SystemExit(f"FAIL: the history and the logs are in {directory}")
+    shutil.rmtree(directory)
+    print("PASS")
+
+
+if __name__ == "__main__":
+    main()
