@@ -115,8 +115,17 @@ pub struct TestCluster {
 impl TestCluster {
     /// Starts a cluster with the `tailwater` executable at `program`, and waits until it is ready.
     pub fn start(program: impl AsRef<Path>, options: ClusterOptions) -> Self {
+        Self::start_in_directory(program, options, TempDir::new().expect("cannot create a directory"))
+    }
+
+    /// Like [`Self::start`], but reopens the cluster whose data is in `directory`, if there is one.
+    pub fn start_in_directory(
+        program: impl AsRef<Path>,
+        options: ClusterOptions,
+        directory: TempDir,
+    ) -> Self {
         assert!(3 * options.node_count + 9 < PortRange::PORT_COUNT, "node_count exceeds the port range");
-        let (directory, ports) = (TempDir::new().expect("cannot create a directory"), PortRange::reserve());
+        let ports = PortRange::reserve();
         let mut command = Command::new(program.as_ref());
         command.args(["dev", "--exit-with-stdin", "--port", &ports.get_first_port().to_string()]);
         command.arg("--nodes").arg(options.node_count.to_string());

@@ -7,7 +7,7 @@ use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
 use crate::support::{
     BINARY_TYPE, RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
-    create_stream_per_group, generate_bytes, get_next_offset, run_tailwater, send_with_retries,
+    create_stream_per_group, generate_bytes, get_next_offset, lose_and_restore_cluster, send_with_retries,
     start_cluster, sum_metric, wait_until_tiered,
 };
 
@@ -96,22 +96,6 @@ fn expire_streams_that_nobody_reads() {
     wait_until_tiered(&cluster, ALL_NODES);
     wait_until_object_count(&cluster, 1);
     assert_eq!(send_with_retries("GET", &kept_url, &[], &[]).body, b"text");
-}
-
-/// Replaces every node with an empty one, and restores the cluster `source_id`. Returns the new ID.
-fn lose_and_restore_cluster(cluster: &mut TestCluster, source_id: Option<&str>) -> String {
-    cluster.kill_all_nodes();
-    for index in 0..cluster.get_node_count() {
-        cluster.erase_node_data(index);
-        cluster.restart_node(index);
-    }
-    let mut arguments = vec!["cluster", "restore", "--endpoint", cluster.get_node_url(0)];
-    if let Some(source_id) = source_id {
-        run_tailwater(&arguments, &[]).assert_failure(&["name the cluster", source_id]);
-        arguments.extend(["--from", source_id]);
-    }
-    run_tailwater(&arguments, &[]).expect_success();
-    cluster.get_cluster_status(0)["cluster_id"].as_str().unwrap().to_owned()
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod lifecycle;
 mod main_job;
 mod monitoring;
 mod recovery;
+mod released_data;
 mod stream_commands;
 mod streams;
 mod support;

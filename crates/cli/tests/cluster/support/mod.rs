@@ -147,6 +147,22 @@ pub fn wait_until_leaders_balanced(cluster: &TestCluster) {
     });
 }
 
+/// Replaces every node with an empty one, and restores the cluster `source_id`. Returns the new ID.
+pub fn lose_and_restore_cluster(cluster: &mut TestCluster, source_id: Option<&str>) -> String {
+    cluster.kill_all_nodes();
+    for index in 0..cluster.get_node_count() {
+        cluster.erase_node_data(index);
+        cluster.restart_node(index);
+    }
+    let mut arguments = vec!["cluster", "restore", "--endpoint", cluster.get_node_url(0)];
+    if let Some(source_id) = source_id {
+        run_tailwater(&arguments, &[]).assert_failure(&["name the cluster", source_id]);
+        arguments.extend(["--from", source_id]);
+    }
+    run_tailwater(&arguments, &[]).expect_success();
+    cluster.get_cluster_status(0)["cluster_id"].as_str().unwrap().to_owned()
+}
+
 pub fn sum_metric(cluster: &TestCluster, node_indexes: &[usize], name: &str) -> f64 {
     node_indexes.iter().map(|&index| cluster.get_metric(index, name)).sum()
 }

@@ -1,0 +1,74 @@
+//! The data directories and bucket that each release wrote must open, whole, in this one.
+//!
+//! `tests/releases/<version>.tar.gz` holds a stopped cluster, with a transcript of requests and the
+//! responses that its release gave. Never change an archive after its release.
+
+mod archive_writer;
+mod transcript;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tailwater_testkit::{ClusterOptions, TestCluster};
+use tempfile::TempDir;
+
+use self::transcript::Transcript;
+use crate::support::{
+    PROGRAM, RecordedStream, build_tiering_options, lose_and_restore_cluster, wait_until_tiered,
+};
+
+const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases");
+/// Requests about all streams.
+const CLUSTER_TRANSCRIPT: &str = "cluster-transcript.json";
+/// Requests about the streams that the bucket holds completely.
+const BUCKET_TRANSCRIPT: &str = "bucket-transcript.json";
+
+/// The retention outlasts the archives.
+fn build_archive_options() -> ClusterOptions {
+    ClusterOptions { group_count: 3, ..build_tiering_options() }.with_setting("streams.retention", "36500d")
+}
+
+fn list_archives() -> Vec<PathBuf> {
+    let paths: Vec<_> =
+        fs::read_dir(RELEASES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()).collect();
+    assert!(!paths.is_empty(), "{RELEASES_DIRECTORY} has no archive");
+    paths
+}
+
+fn extract_archive(path: &Path) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    assert!(
+        Command::new("tar").arg("-xzf").arg(path).arg("-C").arg(directory.path()).status().unwrap().success()
+    );
+    directory
+}
+
+#[test]
+fn open_the_data_of_every_release() {
+    for path in list_archives() {
+        let cluster =
+            TestCluster::start_in_directory(PROGRAM, build_archive_options(), extract_archive(&path));
+        let transcript = Transcript::load(&cluster.get_directory().join(CLUSTER_TRANSCRIPT));
+        (0..3).for_each(|index| transcript.assert_same_responses(&cluster, index));
+        // The archive's WAL entries and hot files must also survive an upload by this release.
+        let mut stream = RecordedStream::create(&cluster, 0, "written-after-upgrade");
+        stream.append_generated_bytes(1, 300);
+        wait_until_tiered(&cluster, &[0, 1, 2]);
+        transcript.assert_same_responses(&cluster, 0);
+        stream.assert_reads_back(2);
+    }
+}
+
+#[test]
+fn restore_from_the_bucket_of_every_release() {
+    for path in list_archives() {
+        // Only the bucket remains, so the nodes first found another cluster in it.
+        let directory = extract_archive(&path);
+        let source_id = fs::read_to_string(directory.path().join("cluster-id")).unwrap();
+        (1..=3).for_each(|id| fs::remove_dir_all(directory.path().join(format!("node-{id}"))).unwrap());
+        let mut cluster = TestCluster::start_in_directory(PROGRAM, build_archive_options(), directory);
+        lose_and_restore_cluster(&mut cluster, Some(&source_id));
+        Transcript::load(&cluster.get_directory().join(BUCKET_TRANSCRIPT)).assert_same_responses(&cluster, 0);
+    }
+}
