@@ -149,3 +149,21 @@ impl RecoveredGroup {
         Self { group, state, header: None, is_changed: false }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_unknown_version_of_raft_state() {
+        let mut raft_state = encode_founder_state(&[NodeId(1)]).to_vec();
+        raft_state[0] = 2;
+        let error = decode_applied_position(&raft_state).unwrap_err();
+        assert_eq!(error.to_string(), "Raft state has format version 2; this release reads version 1");
+    }
+
+    #[test]
+    fn refuse_unknown_version_of_wal_batch() {
+        assert_eq!(Recovery::default().replay_batch(1, &[2]), Err(FormatError::UnknownVersion(2)));
+    }
+}

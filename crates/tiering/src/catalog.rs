@@ -103,15 +103,20 @@ pub async fn find_restore_source(
         Err(error) if error.is_not_found() => return Err(reject(error.to_string())),
         result => result?,
     };
-    let CatalogEntry { version, group_count, inherited_epoch_count } =
-        serde_json::from_slice(&bytes).map_err(|error| reject(error.to_string()))?;
-    if version != FORMAT_VERSION {
-        return Err(reject(format!("version is {version}; expected {FORMAT_VERSION}")));
-    }
+    let CatalogEntry { group_count, inherited_epoch_count, .. } = decode_catalog(&bytes).map_err(reject)?;
     let prefix = Path::from(cluster_id.to_string());
     let epochs: Vec<u32> = list_directories(store, Some(&prefix), |name| name.parse().ok()).await?;
     let last_epoch = epochs.into_iter().max().unwrap_or(0);
     Ok((RestoreSource { cluster_id, last_epoch, inherited_epoch_count }, group_count))
+}
+
+/// Checks the version first, because another version may have other fields.
+fn decode_catalog(bytes: &[u8]) -> Result<CatalogEntry, String> {
+    let value: serde_json::Value = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
+    if value["version"] != FORMAT_VERSION {
+        return Err(format!("version is {}; expected {FORMAT_VERSION}", value["version"]));
+    }
+    serde_json::from_value(value).map_err(|error| error.to_string())
 }
 
 async fn list_directories<T>(

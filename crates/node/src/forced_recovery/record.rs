@@ -71,11 +71,13 @@ impl Node {
             let Some(path) = listing.try_collect::<Vec<_>>().await?.into_iter().max() else {
                 return Ok(None);
             };
-            store.get(&path).await?.bytes().await.map(Some)
+            store.get(&path).await?.bytes().await.map(|bytes| Some((path, bytes)))
         };
         let result = timeout(REQUEST_TIMEOUT, fetch).await.map_err(RecoveryError::from_store)?;
         match result.map_err(RecoveryError::from_store)? {
-            Some(bytes) => FORMAT.decode(&bytes).map_err(RecoveryError::from_store),
+            Some((path, bytes)) => FORMAT
+                .decode(&bytes)
+                .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}"))),
             None => Ok(RecoveryRecord::default()),
         }
     }

@@ -4,6 +4,7 @@ mod cluster;
 mod disk_faults;
 mod failover;
 mod forced_recovery;
+mod format_versions;
 mod membership;
 mod pipelining;
 mod restore;

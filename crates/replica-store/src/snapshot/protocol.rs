@@ -75,3 +75,14 @@ impl SnapshotMessage {
         Ok(codec::decode(body)?)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_unknown_protocol_version() {
+        let error = SnapshotMessage::decode(&[2; PREFIX_BYTES]).unwrap_err();
+        assert_eq!(error.to_string(), "snapshot protocol version 2 is not supported; expected 1");
+    }
+}

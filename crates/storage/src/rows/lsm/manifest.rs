@@ -96,3 +96,23 @@ fn read_manifest(path: &Path) -> io::Result<Manifest<TableId>> {
         version => Err(build_version_error("row store", version.into(), FORMAT_VERSION.into())),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuse_unknown_version_and_keep_tables() {
+        let directory = tempfile::tempdir().unwrap();
+        recover_manifest(directory.path()).unwrap();
+        let table_path = directory.path().join(TABLES_DIRECTORY).join("7");
+        fs::write(&table_path, "rows").unwrap();
+        fs::write(directory.path().join(MANIFEST_FILE), [&[2][..], &xxh3_128(&[2]).to_le_bytes()].concat())
+            .unwrap();
+
+        let error = recover_manifest(directory.path()).err().unwrap();
+        assert_eq!(error.to_string(), "row store has format version 2; this build supports version 1");
+        assert_eq!(error.kind(), ErrorKind::Unsupported, "InvalidData would quarantine the rows");
+        assert!(table_path.exists());
+    }
+}
