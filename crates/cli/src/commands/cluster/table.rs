@@ -18,12 +18,12 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             "Cluster {cluster_id}: {groups_available} of {groups_total} groups available, {replicas} replicas each"
         ),
         format!(
-            "Groups: {} unavailable, {} unknown, {} under-replicated, {} moving, {} to move",
+            "Groups: {} unavailable, {} unknown, {} under-replicated, {} moving, {}",
             status.groups_unavailable,
             status.groups_unknown,
             status.groups_under_replicated,
             status.groups_moving,
-            status.groups_to_move.map_or("unknown".into(), |count| count.to_string()),
+            status.groups_to_move.map_or("no plan yet".into(), |count| format!("{count} to move")),
         ),
         match status.coordinator {
             Some(node) => format!("Metadata: map version {map_version}, coordinated by node {node}"),
