@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, GroupId, SegmentId, codec};
 
-use crate::fragment::compute_checksum;
 use crate::hot_files::{HotFiles, get_file_path};
 use crate::layout::{
     FragmentId, FragmentRecord, Generation, MachineRecord, get_fragment_range, get_successor,

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tailwater_segment::{SegmentIdentity, SegmentWriter, WriterOptions};
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, Fragment, GroupId, ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::StoreError;
@@ -60,10 +61,6 @@ impl EncodedFragment {
         let byte_count = u32::try_from(self.data.len()).expect("a fragment is smaller than 4 GiB");
         FragmentSummary { byte_count, checksum: self.checksum, index: &self.index }
     }
-}
-
-pub(crate) fn compute_checksum(data: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, data) as u32
 }
 
 /// Lazily encodes `fragment` as any number of stored fragments, in order.

@@ -91,11 +91,6 @@ impl Shard {
         self.groups.iter().filter(|group| group.id.0 < self.context.config.group_count)
     }
 
-    /// Returns the leader that this shard's replica of the metadata group follows, or this node.
-    pub fn find_metadata_leader(&mut self) -> Option<NodeId> {
-        self.groups.get_mut(GroupId(self.context.config.group_count))?.replica.get_leader()
-    }
-
     /// Returns the term and the applied cluster map, if this shard leads the metadata group.
     pub fn find_led_cluster_map(&mut self) -> Option<(Term, Bytes)> {
         let id = GroupId(self.context.config.group_count);

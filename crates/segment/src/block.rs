@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 use std::io::Cursor;
 
+use tailwater_types::codec::compute_checksum;
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
 use crate::SegmentError;
@@ -16,11 +17,6 @@ pub(crate) const MAX_BLOCK_BYTES: usize = 1 << 20;
 thread_local! {
     static COMPRESSOR: RefCell<CCtx<'static>> = RefCell::new(CCtx::create());
     static DECOMPRESSOR: RefCell<DCtx<'static>> = RefCell::new(DCtx::create());
-}
-
-/// Returns the CRC32C of `bytes`.
-pub(crate) fn compute_checksum(bytes: &[u8]) -> u32 {
-    crc_fast::checksum(crc_fast::CrcAlgorithm::Crc32Iscsi, bytes) as u32
 }
 
 /// Fails unless the CRC32C of `bytes` is `expected`.

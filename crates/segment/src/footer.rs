@@ -4,10 +4,11 @@ use std::fmt;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::{GroupId, SegmentId, StreamId, StreamOffset, codec};
 
 use crate::SegmentError;
-use crate::block::{MAX_BLOCK_BYTES, compute_checksum, verify_checksum};
+use crate::block::{MAX_BLOCK_BYTES, verify_checksum};
 
 /// The version that this build reads and writes.
 pub const FORMAT_VERSION: u8 = 1;

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::{ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
-use crate::block::{MAX_BLOCK_BYTES, compress_block, compute_checksum};
+use crate::block::{MAX_BLOCK_BYTES, compress_block};
 use crate::footer::{BlockEntry, Position, encode_footer};
 use crate::record::{Record, encode_end_offsets};
 use crate::{RewriteOutput, SegmentIdentity};

@@ -1,9 +1,8 @@
 //! The layout of small files and objects: a magic, a version (u32), one encoded value, and a CRC32C of all that.
 
-use crc_fast::CrcAlgorithm;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tailwater_types::codec;
+use tailwater_types::codec::{self, compute_checksum};
 
 /// Identifies one kind of file.
 pub struct FileFormat {
@@ -13,11 +12,6 @@ pub struct FileFormat {
     pub version: u32,
     /// The error for a wrong checksum.
     pub damage_message: &'static str,
-}
-
-/// Returns the CRC32C of `content`.
-pub fn compute_checksum(content: &[u8]) -> u32 {
-    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, content) as u32
 }
 
 impl FileFormat {

@@ -1,4 +1,4 @@
-//! The binary encoding (postcard) of peer messages, log entries and rows.
+//! The binary encoding (postcard) of peer messages, log entries and rows, and the checksum of all formats.
 
 use serde::{Deserialize, Serialize};
 
@@ -39,4 +39,9 @@ pub fn decode<'a, T: Deserialize<'a>>(mut input: &'a [u8]) -> Result<T, DecodeEr
         let cause = postcard::Error::DeserializeBadEncoding;
         Err(DecodeError { type_name: std::any::type_name::<T>(), cause })
     }
+}
+
+/// Returns the CRC32C of `content`.
+pub fn compute_checksum(content: &[u8]) -> u32 {
+    crc_fast::crc32_iscsi(content)
 }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, ClusterMap, GroupPlacement};
-use tailwater_storage::{FileFormat, compute_checksum};
+use tailwater_storage::FileFormat;
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, GroupId, Priority};
 use tokio::time::sleep;
 

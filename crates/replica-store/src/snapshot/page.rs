@@ -3,11 +3,12 @@
 use serde::{Deserialize, Serialize};
 use tailwater_storage::RowChange;
 use tailwater_streams::{GroupHeader, RowSource};
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, LogIndex, SegmentId, codec};
 
 use super::FetchError;
 use crate::change_log::ChangeQuery;
-use crate::fragment::{EncodedFragment, compute_checksum};
+use crate::fragment::EncodedFragment;
 use crate::layout::{
     FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, MachineRecord, Table, build_replicated_key,
     get_fragment_range, get_successor,

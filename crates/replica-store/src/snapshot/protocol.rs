@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_streams::GroupHeader;
+use tailwater_types::codec::compute_checksum;
 use tailwater_types::codec::{self, DecodeError};
 use tailwater_types::{Bytes, GroupId, Message, RunId};
 
 use super::page::{Cursor, DeltaBase, Page};
-use crate::fragment::compute_checksum;
 
 const PROTOCOL_VERSION: u8 = 1;
 const PREFIX_BYTES: usize = 5;

@@ -3,9 +3,8 @@
 use std::io;
 
 use bytes::{Buf, BytesMut};
-use crc_fast::CrcAlgorithm;
 use serde::Serialize;
-use tailwater_types::codec;
+use tailwater_types::codec::{self, compute_checksum};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
@@ -25,10 +24,6 @@ const MAX_SOURCE_BUFFER_BYTES: usize = 64 << 10;
 
 pub(super) fn build_protocol_error(cause: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
-}
-
-fn compute_checksum(payload: &[u8]) -> u32 {
-    crc_fast::checksum(CrcAlgorithm::Crc32Iscsi, payload) as u32
 }
 
 /// Encodes values into frames, and holds the bytes until they are sent.

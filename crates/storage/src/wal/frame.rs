@@ -3,6 +3,7 @@
 use std::io;
 
 use tailwater_types::RunId;
+use tailwater_types::codec::compute_checksum;
 
 use crate::{DIRECT_IO_ALIGNMENT, WalPosition};
 
@@ -66,10 +67,6 @@ impl FrameBody {
         self.0.len()
     }
 
-    pub fn get_batch_bytes(&self) -> usize {
-        self.0.len() - FRAME_HEADER_BYTES
-    }
-
     /// Overwrites all of `output`, whose length must be `header.get_stored_bytes()`.
     pub fn encode_sectors(&mut self, header: &FrameHeader, output: &mut [u8]) {
         let fields = [
@@ -89,7 +86,7 @@ impl FrameBody {
             let (content, padding) = sector[SECTOR_HEADER_BYTES..].split_at_mut(chunk.len());
             content.copy_from_slice(chunk);
             padding.fill(0);
-            let checksum = crc_fast::crc32_iscsi(&sector[4..]);
+            let checksum = compute_checksum(&sector[4..]);
             sector[..4].copy_from_slice(&checksum.to_le_bytes());
         }
     }
@@ -110,7 +107,7 @@ pub fn classify_sector(sector: &[u8]) -> Sector {
     if sector == [0; SECTOR_BYTES] {
         return Sector::Unused;
     }
-    if read_u32(sector, 0) != crc_fast::crc32_iscsi(&sector[4..]) {
+    if read_u32(sector, 0) != compute_checksum(&sector[4..]) {
         return Sector::Damaged;
     }
     let id = FrameId { first_sequence: read_u64(sector, 8), run_id: RunId(read_u64(sector, 16)) };

@@ -73,11 +73,6 @@ impl WalQueue {
         self.shared.pending.lock().next_sequence
     }
 
-    /// Returns the size of the batches that the writer has not yet taken.
-    pub fn get_pending_bytes(&self) -> usize {
-        self.shared.pending.lock().body.get_batch_bytes()
-    }
-
     /// Returns the size of the files that cannot be recycled yet, including the current one.
     pub fn get_live_bytes(&self) -> u64 {
         self.shared.files.get_live_bytes()
