@@ -155,13 +155,10 @@ impl Client {
     /// this waits on the epoll descriptor with `ppoll`.
     #[cfg(target_os = "linux")]
     fn wait_for_readiness(&mut self, timeout: Duration) -> io::Result<()> {
-        use std::os::fd::AsRawFd;
+        use rustix::event::{PollFd, PollFlags, Timespec, poll};
         if !timeout.is_zero() {
-            let mut descriptor = libc::pollfd { fd: self.poll.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-            let timeout =
-                libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
-            // SAFETY: both pointers refer to live local variables, and the signal mask may be null.
-            if unsafe { libc::ppoll(&mut descriptor, 1, &timeout, std::ptr::null()) } == 0 {
+            let timeout = Timespec::try_from(timeout).map_err(io::Error::other)?;
+            if poll(&mut [PollFd::new(self.poll.registry(), PollFlags::IN)], Some(&timeout)) == Ok(0) {
                 self.readiness.clear();
                 return Ok(());
             }

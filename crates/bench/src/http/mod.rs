@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 
 pub use client::{Client, ClientConfig, RequestHandle};
+use rustix::io::Errno;
 use smallvec::SmallVec;
 
 /// A header value that is usually short enough to be stored inline.
@@ -116,7 +117,11 @@ impl From<tailwater_http::Malformed> for TransportError {
 
 impl From<std::io::Error> for TransportError {
     fn from(error: std::io::Error) -> Self {
-        if error.raw_os_error() == Some(libc::EMFILE) { Self::OpenFileLimit } else { Self::Io(error.kind()) }
+        if Errno::from_io_error(&error) == Some(Errno::MFILE) {
+            Self::OpenFileLimit
+        } else {
+            Self::Io(error.kind())
+        }
     }
 }
 
