@@ -17,6 +17,7 @@ mod erasure;
 mod error;
 mod forced_recovery;
 mod founding;
+mod handover;
 mod identity;
 mod inspection;
 mod jobs;

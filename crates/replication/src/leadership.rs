@@ -1,4 +1,5 @@
-//! When a replica campaigns, sends heartbeats, transfers leadership or steps down.
+//! When a replica campaigns, sends heartbeats, transfers leadership or steps down, and how each Raft
+//! message moves those deadlines.
 
 use std::time::Duration;
 
@@ -6,7 +7,6 @@ use rand::Rng;
 use tailwater_raft::{get_members, has_quorum, is_member, is_voter};
 use tailwater_types::{NodeId, RaftBody, RaftMessage, VotePhase};
 
-use crate::Job;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT};
 use crate::group::{Context, Group};
 
@@ -150,29 +150,6 @@ impl Group {
             && self.replica.is_verified()
             && !self.replica.is_leader()
             && !self.is_leader_alive(now)
-    }
-
-    /// Fetches a snapshot that includes `index`, from `leader` unless its files are damaged.
-    pub(crate) fn fetch_snapshot(&mut self, leader: NodeId, index: u64, context: &mut Context) {
-        if index <= self.replica.get_commit_index() || self.is_removed() {
-            return;
-        }
-        match self.snapshot_source {
-            Some(source) if source != leader && !context.peers.is_responsive(source) => {
-                context.jobs.push(Job::CancelSnapshotFetches { source });
-            }
-            Some(_) => {}
-            None => {
-                let source = self.choose_snapshot_source(leader, context);
-                self.start_snapshot_fetch(source, context);
-            }
-        }
-    }
-
-    pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
-        self.snapshot_source = Some(source);
-        let accepts_delta = !self.is_damaged(context.now);
-        context.jobs.push(Job::FetchSnapshot { group: self.id, source, accepts_delta });
     }
 
     /// Runs when the replica has gained or lost leadership.

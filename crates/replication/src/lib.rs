@@ -30,6 +30,7 @@ mod recovery;
 mod repair;
 mod row_loads;
 mod shard;
+mod snapshot_fetch;
 mod status;
 mod subscriptions;
 mod target;

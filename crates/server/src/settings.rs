@@ -1,8 +1,8 @@
 //! Settings from a TOML file, `TAILWATER_*` variables and `--set`, in ascending order of precedence.
 
+mod raw_values;
 mod security;
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -15,15 +15,13 @@ use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
 
+use self::raw_values::RawValues;
 pub(crate) use self::security::SecuritySettings;
 
 /// An append crosses about seven worker cycles, so this adds about 5 ms to its latency under load.
 const DEFAULT_BATCH_DELAY: Duration = Duration::from_micros(1500);
 /// A worker must still tick every 20 ms.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
-const VARIABLE_PREFIX: &str = "TAILWATER_";
-/// Variables of the client commands, which may share an environment with a server.
-const CLIENT_VARIABLES: [&str; 3] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN", "TAILWATER_CA_FILE"];
 const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
 /// Longer lifecycle intervals would overflow timers.
 const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
@@ -286,71 +284,6 @@ fn is_host_and_port(address: &str) -> bool {
     address
         .rsplit_once(':')
         .is_some_and(|(host, port)| !host.is_empty() && !host.contains('/') && port.parse::<u16>().is_ok())
-}
-
-struct RawValue {
-    /// The key or variable name as it was written.
-    name: String,
-    text: String,
-    origin: String,
-}
-
-/// Unparsed values. They are indexed by key with `.` replaced by `_`, which is all that a variable
-/// name preserves.
-#[derive(Default)]
-struct RawValues(BTreeMap<String, RawValue>);
-
-impl RawValues {
-    fn add(&mut self, key: &str, text: String, origin: &str) {
-        self.0.insert(key.replace('.', "_"), RawValue { name: key.into(), text, origin: origin.into() });
-    }
-
-    fn add_table(&mut self, prefix: &str, table: toml::Table, origin: &str) {
-        let to_text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), String::from);
-        for (name, value) in table {
-            let key = format!("{prefix}{name}");
-            match value {
-                toml::Value::Table(table) => self.add_table(&format!("{key}."), table, origin),
-                toml::Value::Array(items) => {
-                    self.add(&key, items.iter().map(to_text).collect::<Vec<_>>().join(","), origin);
-                }
-                value => self.add(&key, to_text(&value), origin),
-            }
-        }
-    }
-
-    fn add_variables(&mut self, variables: impl IntoIterator<Item = (String, String)>) {
-        for (name, text) in variables {
-            if let Some(key) = name.strip_prefix(VARIABLE_PREFIX)
-                && !CLIENT_VARIABLES.contains(&name.as_str())
-            {
-                self.0.insert(
-                    key.to_ascii_lowercase(),
-                    RawValue { name, text, origin: "the environment".into() },
-                );
-            }
-        }
-    }
-
-    fn take<T: FromStr<Err: Display>>(&mut self, key: &'static str) -> Result<Option<T>, SettingsError> {
-        let Some(RawValue { text, origin, .. }) = self.0.remove(&key.replace('.', "_")) else {
-            return Ok(None);
-        };
-        let build_error =
-            |error| SettingsError::Value { key, cause: format!("{text:?} in {origin}: {error}") };
-        text.trim().parse().map(Some).map_err(build_error)
-    }
-
-    fn take_duration(&mut self, key: &'static str, default_seconds: u64) -> Result<Duration, SettingsError> {
-        Ok(self.take::<humantime::Duration>(key)?.map_or(Duration::from_secs(default_seconds), Into::into))
-    }
-
-    fn reject_remaining_keys(self) -> Result<(), SettingsError> {
-        match self.0.into_values().next() {
-            Some(RawValue { name, origin, .. }) => Err(SettingsError::UnknownKey { name, origin }),
-            None => Ok(()),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -1,0 +1,84 @@
+//! Collects the text of each setting from all sources, and parses it when its key is requested.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::str::FromStr;
+use std::time::Duration;
+
+use super::SettingsError;
+
+const VARIABLE_PREFIX: &str = "TAILWATER_";
+/// Variables of the client commands, which may share an environment with a server.
+const CLIENT_VARIABLES: [&str; 3] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN", "TAILWATER_CA_FILE"];
+
+struct RawValue {
+    /// The key or variable name as it was written.
+    name: String,
+    text: String,
+    origin: String,
+}
+
+/// Unparsed values. They are indexed by key with `.` replaced by `_`, which is all that a variable
+/// name preserves.
+#[derive(Default)]
+pub(super) struct RawValues(BTreeMap<String, RawValue>);
+
+impl RawValues {
+    pub(super) fn add(&mut self, key: &str, text: String, origin: &str) {
+        self.0.insert(key.replace('.', "_"), RawValue { name: key.into(), text, origin: origin.into() });
+    }
+
+    pub(super) fn add_table(&mut self, prefix: &str, table: toml::Table, origin: &str) {
+        let to_text = |value: &toml::Value| value.as_str().map_or_else(|| value.to_string(), String::from);
+        for (name, value) in table {
+            let key = format!("{prefix}{name}");
+            match value {
+                toml::Value::Table(table) => self.add_table(&format!("{key}."), table, origin),
+                toml::Value::Array(items) => {
+                    self.add(&key, items.iter().map(to_text).collect::<Vec<_>>().join(","), origin);
+                }
+                value => self.add(&key, to_text(&value), origin),
+            }
+        }
+    }
+
+    pub(super) fn add_variables(&mut self, variables: impl IntoIterator<Item = (String, String)>) {
+        for (name, text) in variables {
+            if let Some(key) = name.strip_prefix(VARIABLE_PREFIX)
+                && !CLIENT_VARIABLES.contains(&name.as_str())
+            {
+                self.0.insert(
+                    key.to_ascii_lowercase(),
+                    RawValue { name, text, origin: "the environment".into() },
+                );
+            }
+        }
+    }
+
+    pub(super) fn take<T: FromStr<Err: Display>>(
+        &mut self,
+        key: &'static str,
+    ) -> Result<Option<T>, SettingsError> {
+        let Some(RawValue { text, origin, .. }) = self.0.remove(&key.replace('.', "_")) else {
+            return Ok(None);
+        };
+        let build_error =
+            |error| SettingsError::Value { key, cause: format!("{text:?} in {origin}: {error}") };
+        text.trim().parse().map(Some).map_err(build_error)
+    }
+
+    pub(super) fn take_duration(
+        &mut self,
+        key: &'static str,
+        default_seconds: u64,
+    ) -> Result<Duration, SettingsError> {
+        Ok(self.take::<humantime::Duration>(key)?.map_or(Duration::from_secs(default_seconds), Into::into))
+    }
+
+    pub(super) fn reject_remaining_keys(self) -> Result<(), SettingsError> {
+        match self.0.into_values().next() {
+            Some(RawValue { name, origin, .. }) => Err(SettingsError::UnknownKey { name, origin }),
+            None => Ok(()),
+        }
+    }
+}
