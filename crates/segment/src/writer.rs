@@ -33,9 +33,9 @@ impl Default for WriterOptions {
 /// The result of [`SegmentWriter::finish`].
 #[derive(Debug, Clone)]
 pub struct EncodedSegment {
-    /// The encoded segment, without any prefix that [`SegmentWriter::take_output`] returned.
+    /// The encoded segment.
     pub bytes: Bytes,
-    /// Size of the whole encoded segment.
+    /// The length of `bytes`.
     pub byte_count: u64,
     /// Size of the footer at its end, including the trailer.
     pub footer_byte_count: u32,
@@ -56,7 +56,6 @@ pub struct SegmentWriter {
     identity: SegmentIdentity,
     options: WriterOptions,
     output: Vec<u8>,
-    taken_byte_count: u64,
     blocks: Vec<BlockEntry>,
     /// The open block's records and index entry.
     records: Vec<u8>,
@@ -82,7 +81,6 @@ impl SegmentWriter {
             identity,
             options,
             output: Vec::new(),
-            taken_byte_count: 0,
             blocks: Vec::new(),
             records: Vec::new(),
             entry: BlockEntry::default(),
@@ -137,17 +135,6 @@ impl SegmentWriter {
         if is_empty { RewriteOutput::Empty } else { RewriteOutput::Segment(self.finish()) }
     }
 
-    /// Returns the size of the finished blocks, including those already taken.
-    pub fn get_byte_count(&self) -> u64 {
-        self.taken_byte_count + self.output.len() as u64
-    }
-
-    /// Removes and returns the finished blocks, for a caller that writes the segment in parts.
-    pub fn take_output(&mut self) -> Bytes {
-        self.taken_byte_count = self.get_byte_count();
-        std::mem::take(&mut self.output).into()
-    }
-
     /// Ends the last block and appends the footer.
     pub fn finish(mut self) -> EncodedSegment {
         if !self.records.is_empty() {
@@ -155,7 +142,7 @@ impl SegmentWriter {
         }
         let (footer_byte_count, footer_checksum) =
             encode_footer(self.identity, &self.blocks, &mut self.output);
-        let byte_count = self.get_byte_count();
+        let byte_count = self.output.len() as u64;
         self.output.shrink_to_fit();
         EncodedSegment { bytes: self.output.into(), byte_count, footer_byte_count, footer_checksum }
     }

@@ -45,13 +45,9 @@ fn generate_runs(random: &mut SmallRng) -> Vec<StreamRun> {
 fn encode_runs(runs: &[StreamRun], block_bytes: usize) -> Vec<u8> {
     let mut writer =
         SegmentWriter::with_options(IDENTITY, WriterOptions { block_bytes, compression_level: 1 });
-    let mut bytes = Vec::new();
-    for run in runs {
-        writer.add_run(run);
-        bytes.extend(writer.take_output());
-    }
+    runs.iter().for_each(|run| writer.add_run(run));
     let segment = writer.finish();
-    bytes.extend(segment.bytes);
+    let bytes = segment.bytes.to_vec();
     assert_eq!(segment.byte_count, bytes.len() as u64);
     assert_eq!(Footer::decode_byte_count(&bytes), Ok(segment.footer_byte_count as usize));
     assert_eq!(Footer::decode(&bytes).unwrap().get_checksum(), segment.footer_checksum);
