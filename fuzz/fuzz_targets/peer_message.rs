@@ -18,7 +18,7 @@ async fn create_streams(process: &cluster::Process) {
     for name in ["s0", "s1"].map(|name| StreamName::parse(name).unwrap()) {
         let (content_type, expiry, data) = ("text/plain".into(), Expiry::Retention, "abc".into());
         let create = Create { content_type, expiry, data, close: None, writer_timeout_seconds: None };
-        router.write(name.clone(), Operation::Create(create)).await.unwrap();
+        router.submit_write(name.clone(), Operation::Create(create)).await.unwrap();
         let mut tail = router.open_tail(name, ReadStart::Beginning).await.unwrap().unwrap();
         tokio::task::spawn_local(async move {
             while matches!(
@@ -44,8 +44,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
                 timeout(Duration::from_millis(1), node.handle_control_request(&request)).await.ok();
             } else if let Some(message) = input.take_value::<Message>() {
                 let mut dispatcher = Dispatcher::new(node.get_mailboxes().clone(), 0);
-                dispatcher.dispatch(NodeId(2 + u32::from(step % 2)), message, 0);
-                dispatcher.flush();
+                dispatcher.dispatch_message(NodeId(2 + u32::from(step % 2)), message, 0);
+                dispatcher.flush_batches();
                 sleep(Duration::from_millis(u64::from(step / 64))).await;
             }
         }

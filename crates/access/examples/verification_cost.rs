@@ -32,7 +32,11 @@ fn main() {
         for index in 0..REQUEST_COUNT {
             let (token, name) = black_box(&requests[index * 7919 % token_count]);
             let now_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
-            verifier.verify_token(token.as_bytes(), now_ms).unwrap().authorize(name, Action::Write).unwrap();
+            verifier
+                .verify_token(token.as_bytes(), now_ms)
+                .unwrap()
+                .authorize_action(name, Action::Write)
+                .unwrap();
         }
         let duration = (read_cpu_time() - start_time) / REQUEST_COUNT as u32;
         println!("{token_count} tokens, cache of {cache_bytes} bytes: {duration:?} per request");

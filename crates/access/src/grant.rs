@@ -126,7 +126,7 @@ impl Grant {
     }
 
     /// Authorizes `action` on the stream `name`.
-    pub fn authorize(&self, name: &str, action: Action) -> Result<(), Denial> {
+    pub fn authorize_action(&self, name: &str, action: Action) -> Result<(), Denial> {
         self.find_scope(action, |selector| match selector {
             Selector::Stream(allowed_name) => name == allowed_name,
             Selector::Prefix(prefix) => name.starts_with(prefix),
@@ -165,7 +165,7 @@ mod tests {
             ("b", Action::Read, false),
             ("B/1", Action::Read, false),
         ] {
-            assert_eq!(grant.authorize(name, action).is_ok(), is_allowed, "{action} {name}");
+            assert_eq!(grant.authorize_action(name, action).is_ok(), is_allowed, "{action} {name}");
         }
         for (prefix, is_allowed) in [("b/", true), ("b/x", true), ("b", false), ("", false), ("a/1", false)] {
             assert_eq!(grant.authorize_prefix(prefix, Action::Read).is_ok(), is_allowed, "{prefix}");

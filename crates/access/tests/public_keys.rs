@@ -12,7 +12,7 @@ fn verify_tokens_of_another_library_with_public_keys() {
     let fixture: serde_json::Value = serde_json::from_slice(FIXTURE).unwrap();
     for index in 0..3 {
         let mut token = fixture["tokens"][index].as_str().unwrap().as_bytes().to_vec();
-        verifier.verify_token(&token, 0).unwrap().authorize("a", Action::Read).unwrap();
+        verifier.verify_token(&token, 0).unwrap().authorize_action("a", Action::Read).unwrap();
         let signature_index = token.len() - 10;
         token[signature_index] = if token[signature_index] == b'A' { b'B' } else { b'A' };
         assert!(verifier.verify_token(&token, 0).is_err(), "token {index}");

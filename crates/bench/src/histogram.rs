@@ -17,7 +17,7 @@ impl Default for LatencyHistogram {
 }
 
 impl LatencyHistogram {
-    pub(crate) fn record(&mut self, latency_us: u64) {
+    pub(crate) fn record_latency(&mut self, latency_us: u64) {
         self.record_many(latency_us, 1);
     }
 
@@ -90,8 +90,8 @@ mod tests {
     fn merge_serialized_parts_without_loss() {
         let [mut whole, mut fast, mut slow] = std::array::from_fn(|_| LatencyHistogram::default());
         for latency_us in (0..100_000).step_by(7) {
-            whole.record(latency_us);
-            if latency_us < 90_000 { &mut fast } else { &mut slow }.record(latency_us);
+            whole.record_latency(latency_us);
+            if latency_us < 90_000 { &mut fast } else { &mut slow }.record_latency(latency_us);
         }
         fast.merge(&serde_json::from_str(&serde_json::to_string(&slow).unwrap()).unwrap());
         assert_eq!(serde_json::to_value(&fast).unwrap(), serde_json::to_value(&whole).unwrap());

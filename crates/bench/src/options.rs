@@ -216,20 +216,20 @@ pub struct WorkloadOptions {
 impl ClientOptions {
     pub(crate) fn build_client_config(&self) -> Result<ClientConfig, BenchError> {
         let header_bytes: usize = self.headers.iter().map(|(name, value)| name.len() + value.len()).sum();
-        require(
+        require_condition(
             header_bytes + self.path_prefix.len() <= MAX_HEADER_BYTES,
             "--header and --path-prefix exceed 8 KiB",
         )?;
-        require(
+        require_condition(
             self.path_prefix.starts_with('/') && self.path_prefix.parse::<http::uri::PathAndQuery>().is_ok(),
             "--path-prefix must be a URL path that starts with /",
         )?;
-        require(!self.request_timeout.is_zero(), "--request-timeout must not be zero")?;
+        require_condition(!self.request_timeout.is_zero(), "--request-timeout must not be zero")?;
         let default_headers = [("user-agent", "tailwater-bench"), ("accept", "*/*")];
         let default_headers = default_headers.map(|(name, value)| (name.to_owned(), value.to_owned()));
         let authorization =
             self.token.iter().map(|token| ("authorization".to_owned(), format!("Bearer {token}")));
-        require(
+        require_condition(
             self.token.iter().all(|token| http::HeaderValue::from_str(token).is_ok()),
             "--token is not a JWT",
         )?;
@@ -264,33 +264,39 @@ impl WorkloadOptions {
             self.history_rate > 0 || matches!(self.workload, Workload::Zipf | Workload::Spread);
         let needs_readers =
             self.idle_tails > 0 || self.viral_readers > 0 || self.workload == Workload::Shared;
-        require(!needs_streams || self.streams > 0, "zipf, spread and --history-rate need --streams")?;
-        require(
+        require_condition(
+            !needs_streams || self.streams > 0,
+            "zipf, spread and --history-rate need --streams",
+        )?;
+        require_condition(
             !needs_readers || self.readers != ReaderKind::None,
             "--readers none conflicts with --idle-tails, --viral-readers and the shared workload",
         )?;
-        require(
+        require_condition(
             http::HeaderValue::from_str(&self.content_type).is_ok(),
             "--content-type must be a valid header value",
         )?;
         let is_valid_for_json = self.workload != Workload::Shared
             && !(1..MESSAGE_OVERHEAD_BYTES as u64).contains(&self.initial_bytes.0);
-        require(
+        require_condition(
             is_valid_for_json || self.get_content_format() != ContentFormat::Json,
             "application/json conflicts with the shared workload, and with --initial-bytes 1 or 2",
         )?;
-        require(
+        require_condition(
             (1..=MAX_APPEND_BYTES).contains(&self.append_bytes.0),
             "--append-bytes must be 1 B to 64 MiB",
         )?;
-        require(
+        require_condition(
             self.batch_interval.is_none() || !self.content_type.contains(['"', '\\', '\t']),
             "with --batch-interval, --content-type must not contain quotes, backslashes or tabs",
         )?;
-        require(self.initial_bytes.0 <= MAX_APPEND_BYTES, "--initial-bytes must be at most 64 MiB")?;
-        require((0.0..=4.0).contains(&self.zipf_exponent), "--zipf-exponent must be 0 to 4")?;
-        require(self.shard.count == 1 || self.start_at.is_some(), "--shard needs --start-at")?;
-        require(
+        require_condition(
+            self.initial_bytes.0 <= MAX_APPEND_BYTES,
+            "--initial-bytes must be at most 64 MiB",
+        )?;
+        require_condition((0.0..=4.0).contains(&self.zipf_exponent), "--zipf-exponent must be 0 to 4")?;
+        require_condition(self.shard.count == 1 || self.start_at.is_some(), "--shard needs --start-at")?;
+        require_condition(
             self.viral_endpoint.is_none_or(|index| index < endpoint_count),
             "--viral-endpoint must be less than the number of endpoints",
         )
@@ -309,7 +315,7 @@ impl WorkloadOptions {
     }
 }
 
-pub fn require(condition: bool, message: &str) -> Result<(), BenchError> {
+pub fn require_condition(condition: bool, message: &str) -> Result<(), BenchError> {
     if condition { Ok(()) } else { Err(BenchError::InvalidOptions(message.to_owned())) }
 }
 

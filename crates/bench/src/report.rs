@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::options::require;
+use crate::options::require_condition;
 use crate::{BenchError, LatencyHistogram};
 
 const FORMAT_VERSION: u32 = 1;
@@ -166,7 +166,7 @@ impl Report {
         merged.shard_indexes.sort_unstable();
         let message =
             format!("expected each of {} shards once, got {:?}", merged.shard_count, merged.shard_indexes);
-        require(merged.shard_indexes.iter().copied().eq(0..merged.shard_count), &message)?;
+        require_condition(merged.shard_indexes.iter().copied().eq(0..merged.shard_count), &message)?;
         Ok(merged)
     }
 

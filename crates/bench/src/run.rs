@@ -11,7 +11,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::content::{ContentFormat, Corpus, mix_seed};
 use crate::http::ClientConfig;
-use crate::options::require;
+use crate::options::require_condition;
 use crate::record::{Record, RecordEntry};
 use crate::stream_key::StreamKind;
 use crate::worker::Worker;
@@ -181,7 +181,7 @@ pub fn verify_record(client: &ClientOptions, path: &Path) -> Result<Report, Benc
 fn load_population(workload: &WorkloadOptions) -> Result<(Vec<RecordEntry>, Vec<RecordEntry>), BenchError> {
     let Some(path) = &workload.from_record else { return Ok(Default::default()) };
     let record = Record::load(path)?;
-    require(
+    require_condition(
         record.format == workload.get_content_format(),
         "--no-spaces or a JSON --content-type differs from the run that saved --from-record",
     )?;
@@ -190,11 +190,11 @@ fn load_population(workload: &WorkloadOptions) -> Result<(Vec<RecordEntry>, Vec<
     population.sort_unstable_by_key(|entry| entry.key.number);
     let expected_numbers =
         (workload.shard.index.into()..workload.streams).step_by(workload.shard.count.into());
-    require(
+    require_condition(
         population.iter().map(|entry| entry.key.number).eq(expected_numbers),
         "--streams or --shard differs from the run that saved --from-record",
     )?;
-    require(
+    require_condition(
         population.iter().all(|entry| entry.acknowledged_length == entry.sent_length),
         "--from-record has streams of unknown length, because its run had failed writes",
     )?;

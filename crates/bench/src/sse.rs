@@ -49,7 +49,7 @@ impl SseParser {
     }
 
     /// Passes the items in `input` to `handle_item`, and stops at the first error.
-    pub fn parse(
+    pub fn parse_events(
         &mut self,
         mut input: &[u8],
         handle_item: &mut impl FnMut(SseItem) -> Result<(), String>,
@@ -145,7 +145,7 @@ mod tests {
             input
                 .as_bytes()
                 .chunks(read_bytes)
-                .for_each(|part| parser.parse(part, &mut handle_item).unwrap());
+                .for_each(|part| parser.parse_events(part, &mut handle_item).unwrap());
             assert_eq!(String::from_utf8(actual).unwrap(), expected);
         }
     }

@@ -61,14 +61,14 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 fn main() -> ExitCode {
     allocator::configure_allocator();
     let result = match CommandLine::parse().command {
-        Command::Dev(args) => commands::dev::run(args),
-        Command::Server(args) => commands::server::run(args),
-        Command::ObjectStore(args) => commands::object_store::run(args),
-        Command::Stream(command) => commands::stream::run(command),
-        Command::Bench(args) => commands::bench::run(*args),
-        Command::Cluster(args) => commands::cluster::run(args),
-        Command::Keys(args) => commands::keys::run(args),
-        Command::Token(args) => commands::token::run(args),
+        Command::Dev(args) => commands::dev::run_local_cluster(args),
+        Command::Server(args) => commands::server::run_node(args),
+        Command::ObjectStore(args) => commands::object_store::run_object_store(args),
+        Command::Stream(command) => commands::stream::run_stream_command(command),
+        Command::Bench(args) => commands::bench::run_benchmark(*args),
+        Command::Cluster(args) => commands::cluster::run_cluster_command(args),
+        Command::Keys(args) => commands::keys::run_keys_command(args),
+        Command::Token(args) => commands::token::print_token(args),
         Command::Completions { shell } => print_completions(shell),
     };
     match result {

@@ -22,7 +22,7 @@ pub use session::ServerSession;
 
 /// Largest request head: its bytes in HTTP/1.1, and its decoded field list in HTTP/2.
 pub const MAX_HEAD_BYTES: usize = 64 << 10;
-/// Most input that [`ServerSession::receive`] needs at once in order to make progress.
+/// Most input that [`ServerSession::receive_input`] needs at once in order to make progress.
 pub const MAX_UNPARSED_BYTES: usize = 2 * MAX_HEAD_BYTES + frame::HEADER_BYTES + frame::MAX_PAYLOAD_BYTES;
 /// Most concurrent requests on an HTTP/2 connection.
 pub const MAX_STREAM_COUNT: usize = 10_000;

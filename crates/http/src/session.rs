@@ -27,7 +27,7 @@ impl ServerSession {
     /// that follow it, or once [`Self::is_accepting_input`] has become true.
     ///
     /// After an error, drop all requests, send `output` and close the connection.
-    pub fn receive(
+    pub fn receive_input(
         &mut self,
         input: &mut &[u8],
         fields: &mut FieldList,
@@ -43,8 +43,8 @@ impl ServerSession {
             }
         }
         match &mut self.0 {
-            Version::Http1(session) => session.receive(input, fields, sink),
-            Version::Http2(session) => return session.receive(input, fields, output, sink),
+            Version::Http1(session) => session.receive_input(input, fields, sink),
+            Version::Http2(session) => return session.receive_input(input, fields, output, sink),
         }
         Ok(())
     }

@@ -126,7 +126,7 @@ impl RestartModel {
     pub fn create_replacement(removed_node: u32, budget: Budget) -> Self {
         let mut cluster = Cluster::create(3, 4);
         let target: Vec<NodeId> = cluster.list_nodes().filter(|id| id.0 != removed_node).collect();
-        cluster.campaign(NodeId(0));
+        cluster.start_campaign(NodeId(0));
         cluster.deliver_all();
         cluster.call_replica(NodeId(0), |replica, _| replica.advance_membership(&target));
         cluster.deliver_all();
@@ -137,7 +137,7 @@ impl RestartModel {
 
     /// Lets node 0 win an election and commit its first entry everywhere, before the search starts.
     pub fn with_leader(mut self) -> Self {
-        self.cluster.campaign(NodeId(0));
+        self.cluster.start_campaign(NodeId(0));
         self.cluster.deliver_all();
         self
     }
@@ -264,10 +264,10 @@ impl Model for RestartModel {
             Drop => drop(cluster.network.pop_front()),
             Delay => delayed_messages.extend(cluster.network.pop_front()),
             DeliverDelayed(index) => cluster.deliver_message(delayed_messages.remove(index)),
-            Campaign(id) => cluster.campaign(id),
+            Campaign(id) => cluster.start_campaign(id),
             Propose(id) => cluster.call_replica(id, |replica, _| {
                 replica.request_heartbeat();
-                replica.propose(command.into());
+                replica.propose_command(command.into());
             })?,
             ProposeAndCrash(id) => crash_before_sync(&mut cluster, id, |cluster| {
                 cluster.propose_command(id, command);

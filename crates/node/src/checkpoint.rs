@@ -129,7 +129,7 @@ async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeE
         .executor
         .run(Priority::Checkpoint, write)
         .await
-        .map_err(NodeError::during("write a checkpoint"))?;
+        .map_err(NodeError::wrap_io_error("write a checkpoint"))?;
     *shared.disk_health.checkpoint_start_time.lock() = None;
 
     node.call_workers(|context| context.shard.finish_checkpoint()).await;

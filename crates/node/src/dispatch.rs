@@ -36,7 +36,7 @@ impl Dispatcher {
 
     /// Adds `message`, of encoded size `byte_count`, to the batch of each addressed worker. A malformed
     /// message counts as lost.
-    pub fn dispatch(&mut self, source: NodeId, message: Message, byte_count: usize) {
+    pub fn dispatch_message(&mut self, source: NodeId, message: Message, byte_count: usize) {
         if !message.is_well_formed() {
             tracing::warn!(node = %source, "dropped a malformed message");
             return self.report_link_reset(source);
@@ -62,11 +62,11 @@ impl Dispatcher {
         for worker in self.get_all_workers().iter() {
             self.add_event(worker, Event::LinkReset(source), 0);
         }
-        self.flush();
+        self.flush_batches();
     }
 
     /// Hands over all batches. Returns the workers whose queues are now over their limit.
-    pub fn flush(&mut self) -> WorkerSet {
+    pub fn flush_batches(&mut self) -> WorkerSet {
         let mut full_workers = WorkerSet::default();
         for worker in std::mem::take(&mut self.pending_workers).iter() {
             let Batch { events, byte_count } = &mut self.batches[usize::from(worker)];
@@ -81,7 +81,7 @@ impl Dispatcher {
 
     /// Hands over all batches, and waits until their workers can accept more.
     pub async fn flush_and_wait_for_capacity(&mut self) {
-        for worker in self.flush().iter() {
+        for worker in self.flush_batches().iter() {
             while self.mailboxes.get_queued_byte_count(worker.into()) > MAX_MAILBOX_BYTES {
                 tokio::time::sleep(CAPACITY_POLL_INTERVAL).await;
             }

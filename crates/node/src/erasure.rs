@@ -25,11 +25,11 @@ pub(crate) async fn erase_superseded_files(node: &Node, shared: &Shared) -> Resu
         // The checkpoint below wakes the compaction task.
         let rows = node.environment.rows.clone();
         let result = executor.run(Priority::Compaction, move || rows.request_erasure()).await;
-        result.map_err(NodeError::during("request erasure in the row store"))?;
+        result.map_err(NodeError::wrap_io_error("request erasure in the row store"))?;
 
         let queue = shared.wal.queue.clone();
         let result = executor.run(Priority::Foreground, move || queue.retire_files()).await;
-        result.map_err(NodeError::during("replace the WAL files"))?;
+        result.map_err(NodeError::wrap_io_error("replace the WAL files"))?;
         // The newest file is never released, and only a checkpoint releases the others.
         shared.wal.queue.submit(&encode_empty_batch());
         shared.checkpoints.force_checkpoint();

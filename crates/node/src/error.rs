@@ -64,7 +64,7 @@ pub enum NodeError {
 
 impl NodeError {
     /// Returns a function that converts an error of `operation`.
-    pub(crate) fn during<E: Into<io::Error>>(operation: &'static str) -> impl Fn(E) -> Self {
+    pub(crate) fn wrap_io_error<E: Into<io::Error>>(operation: &'static str) -> impl Fn(E) -> Self {
         move |cause| match cause.into() {
             cause if cause.kind() == io::ErrorKind::InvalidData => Self::Corrupt { operation, cause },
             cause => Self::Disk { operation, cause },

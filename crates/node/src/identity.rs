@@ -46,7 +46,7 @@ impl Identity {
     }
 
     fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>, NodeError> {
-        let content = disk.read_file(path).map_err(NodeError::during("read the identity file"))?;
+        let content = disk.read_file(path).map_err(NodeError::wrap_io_error("read the identity file"))?;
         content.map(|content| FORMAT.decode(&content).map_err(NodeError::Identity)).transpose()
     }
 
@@ -56,6 +56,6 @@ impl Identity {
         [BACKUP_PATH, PATH]
             .iter()
             .try_for_each(|path| disk.replace_file(path, &content))
-            .map_err(NodeError::during("save the identity file"))
+            .map_err(NodeError::wrap_io_error("save the identity file"))
     }
 }

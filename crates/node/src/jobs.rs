@@ -84,9 +84,9 @@ fn start_row_loads(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, loads:
                 context.shard.complete_row_loads(loads.into_iter().zip(values))
             });
         }
-        Err(error) => {
-            drop(shared.maintenance_jobs.send(MaintenanceJob::Fail(NodeError::during("load rows")(error))))
-        }
+        Err(error) => drop(
+            shared.maintenance_jobs.send(MaintenanceJob::Fail(NodeError::wrap_io_error("load rows")(error))),
+        ),
     };
     node.environment.executor.spawn(Priority::Foreground, Box::new(load_rows));
 }
@@ -110,7 +110,7 @@ impl ReadJob {
     pub async fn run(self, node: &Node, reader: &StoredReader) -> Result<(), NodeError> {
         match self {
             Self::Read(group, read, ticket) => {
-                let result = reader.read(group, read).await;
+                let result = reader.read_stored_bytes(group, read).await;
                 node.report_read_failure(group, result.as_ref().err())?;
                 let result = result.map_err(convert_read_error);
                 node.notify_worker(node.get_worker(group), |context| {
@@ -154,7 +154,7 @@ async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: No
     let result = if accepts_delta {
         shared.snapshots.fetch_changes(source, group).await
     } else {
-        shared.snapshots.fetch(source, group).await
+        shared.snapshots.fetch_snapshot(source, group).await
     };
     let store = shared.store.clone();
     let staged =

@@ -55,7 +55,7 @@ impl Mailboxes {
 
     /// Tells `worker` that some of its messages to `destination` may have been lost.
     pub fn report_send_failure(&self, worker: WorkerIndex, destination: NodeId) {
-        self.push(worker.into(), Event::SendFailure(destination));
+        self.push_event(worker.into(), Event::SendFailure(destination));
     }
 
     /// Moves `worker`'s events into the empty vector `events`. If there are none, the next one wakes `waker`.
@@ -67,7 +67,7 @@ impl Mailboxes {
         queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
     }
 
-    pub(crate) fn push(&self, worker: usize, event: Event) {
+    pub(crate) fn push_event(&self, worker: usize, event: Event) {
         self.update_queue(worker, |queue| queue.events.push(event));
     }
 

@@ -49,7 +49,7 @@ async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
         let result = node.environment.executor.run(Priority::Foreground, check_disk).await;
         let available_bytes = match result {
             Err(error) if error.kind() == std::io::ErrorKind::StorageFull => 0,
-            result => result.map_err(NodeError::during("prepare WAL files"))?,
+            result => result.map_err(NodeError::wrap_io_error("prepare WAL files"))?,
         };
         let is_full = available_bytes < reserved_bytes;
         if shared.is_disk_full.swap(is_full, Ordering::Relaxed) != is_full {
@@ -71,7 +71,7 @@ async fn compact_rows(node: &Node, shared: &Shared) -> Result<(), NodeError> {
     loop {
         let rows = node.environment.rows.clone();
         let result = node.environment.executor.run(Priority::Compaction, move || rows.compact()).await;
-        if !result.map_err(NodeError::during("compact the row store"))? {
+        if !result.map_err(NodeError::wrap_io_error("compact the row store"))? {
             shared.checkpoints.committed.notified().await;
         }
     }

@@ -77,10 +77,10 @@ impl Node {
     /// Replicas of unknown origin must not become part of a cluster.
     fn check_empty(&self) -> Result<(), NodeError> {
         let rows = self.environment.rows.snapshot().scan(&[][..]..&[u8::MAX; 32][..], 1);
-        let rows = rows.map_err(NodeError::during("read the row store"))?;
+        let rows = rows.map_err(NodeError::wrap_io_error("read the row store"))?;
         let wal_files = match self.environment.disk.list_files(WAL_DIRECTORY) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Vec::new(),
-            result => result.map_err(NodeError::during("list the WAL files"))?,
+            result => result.map_err(NodeError::wrap_io_error("list the WAL files"))?,
         };
         if rows.is_empty() && wal_files.is_empty() {
             return Ok(());
@@ -138,7 +138,7 @@ impl Node {
 
     /// Queues `call` for the thread of `worker`.
     pub(crate) fn notify_worker(&self, worker: usize, call: impl FnOnce(&mut ShardContext) + Send + 'static) {
-        self.mailboxes.push(worker, Event::Call(Box::new(call)));
+        self.mailboxes.push_event(worker, Event::Call(Box::new(call)));
     }
 
     /// Queues `call` at once, and returns its result. Never completes if the worker has stopped.

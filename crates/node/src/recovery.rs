@@ -46,7 +46,7 @@ impl Node {
         };
         let (store, mut checkpoint) =
             ReplicaStore::open(self.environment.disk.clone(), self.environment.rows.clone(), store_config)
-                .map_err(NodeError::during("open the last checkpoint"))?;
+                .map_err(NodeError::wrap_io_error("open the last checkpoint"))?;
         if identity.needs_bootstrap && checkpoint.groups.is_empty() {
             let founding_map = ClusterMap::create_founding(&identity.descriptor);
             checkpoint.groups = self.write_founder_checkpoint(&store, &founding_map)?;
@@ -95,7 +95,7 @@ impl Node {
                 Checkpoint { groups: groups.collect(), ..Checkpoint::default() },
                 self.get_wall_time(),
             )
-            .map_err(NodeError::during("write the first checkpoint"))?;
+            .map_err(NodeError::wrap_io_error("write the first checkpoint"))?;
         Ok(saved_groups)
     }
 
@@ -121,7 +121,7 @@ impl Node {
                 replay_result = recovery.replay_batch(sequence, batch);
             }
         })
-        .map_err(NodeError::during("open the WAL"))?;
+        .map_err(NodeError::wrap_io_error("open the WAL"))?;
         replay_result?;
 
         let trust = self.decide_trust(identity, &outcome);
@@ -138,10 +138,10 @@ impl Node {
             let is_verified = outcome.trust == Trust::Verified;
             let batch = if is_verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
             recovery.replay_batch(queue.submit(&batch), &batch)?;
-            writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?;
+            writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
         }
         if queue.has_found_damage() {
-            queue.maintain_files().map_err(NodeError::during("remove damaged WAL files"))?;
+            queue.maintain_files().map_err(NodeError::wrap_io_error("remove damaged WAL files"))?;
         }
         let groups: Vec<_> = recovery.finish().collect();
         // A restart during a rejoin finds a verified WAL, but the cached map may still be outdated.

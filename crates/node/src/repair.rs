@@ -40,7 +40,7 @@ impl Node {
     /// keeps serving the intact rows.
     fn check_rows(&self) -> Result<(), NodeError> {
         let result = if self.has_other_replicas() { self.environment.rows.check_damage() } else { Ok(()) };
-        result.map_err(NodeError::during("read rows"))
+        result.map_err(NodeError::wrap_io_error("read rows"))
     }
 
     /// Tells the shard about the damage that a failed read has found, before the read is answered.

@@ -69,7 +69,7 @@ impl Shared {
             },
             environment.run_id,
             Arc::new(move |destination, message| {
-                mailboxes.push(SERVICE_WORKER.into(), Event::Send(destination, message))
+                mailboxes.push_event(SERVICE_WORKER.into(), Event::Send(destination, message))
             }),
         );
         let (read_jobs, read_receiver) = unbounded_channel();

@@ -48,7 +48,7 @@ impl Node {
     ) -> ProposalResult {
         let (sender, receiver) = oneshot::channel();
         self.notify_worker(self.get_worker(group), move |context| {
-            context.shard.propose(group, term, command, context.proposals.register_sender(sender));
+            context.shard.propose_command(group, term, command, context.proposals.register_sender(sender));
         });
         receiver.await.unwrap_or(ProposalResult::Unknown)
     }

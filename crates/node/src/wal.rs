@@ -83,7 +83,7 @@ impl WalCommitter {
     /// Writes and syncs all pending batches. Blocks on disk.
     pub fn commit_pending(&mut self) -> Result<(), NodeError> {
         let Some(sequence) =
-            self.writer.write_pending().map_err(NodeError::during("write and fsync the WAL"))?
+            self.writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?
         else {
             return Ok(());
         };
@@ -91,7 +91,7 @@ impl WalCommitter {
         self.shared.sync_count.fetch_add(1, Ordering::Relaxed);
         for (worker, is_waiting) in self.shared.waiting_workers.iter().enumerate() {
             if is_waiting.load(Ordering::Relaxed) {
-                self.mailboxes.push(worker, Event::WalSynced(sequence));
+                self.mailboxes.push_event(worker, Event::WalSynced(sequence));
             }
         }
         Ok(())

@@ -76,7 +76,7 @@ struct WorkerOutbox<S> {
 impl<S: PeerSender> Outbox for WorkerOutbox<S> {
     fn send(&mut self, destination: NodeId, message: Message) {
         if destination == self.node_id {
-            self.local.dispatch(destination, message, 0);
+            self.local.dispatch_message(destination, message, 0);
         } else {
             self.remote.send(destination, message);
         }
@@ -161,8 +161,8 @@ impl Worker {
             self.handle_events(&mut events, now, &mut outbox);
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
-                self.tick(now);
-                outbox.remote.tick(now);
+                self.handle_tick(now);
+                outbox.remote.handle_tick(now);
             }
             self.flush(now, &mut events, &mut outbox);
             if self.context.shard.has_pending_work() {
@@ -173,7 +173,7 @@ impl Worker {
         .await
     }
 
-    fn tick(&mut self, now: Duration) {
+    fn handle_tick(&mut self, now: Duration) {
         let is_over_budget =
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
         let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
@@ -186,20 +186,20 @@ impl Worker {
                 || self.shared.is_cut_off_from_store.load(Ordering::Relaxed)
                 || self.shared.declines_leadership.load(Ordering::Relaxed),
         });
-        self.context.shard.tick(now, self.node.get_wall_time());
+        self.context.shard.handle_tick(now, self.node.get_wall_time());
         self.context.router.set_wall_time(self.node.get_wall_time());
-        self.context.router.tick(now);
-        self.duties.tick(now, &self.context.router, || self.context.shard.list_groups_with_duties());
+        self.context.router.handle_tick(now);
+        self.duties.handle_tick(now, &self.context.router, || self.context.shard.list_groups_with_duties());
     }
 
     fn flush(&mut self, now: Duration, events: &mut Vec<Event>, outbox: &mut WorkerOutbox<impl PeerSender>) {
         // The router goes first, so that its requests to this shard join this turn's WAL batch.
-        self.context.router.flush(outbox);
+        self.context.router.flush_output(outbox);
         self.handle_own_events(now, events, outbox);
-        self.context.shard.flush(now, &mut self.wal, outbox);
+        self.context.shard.flush_output(now, &mut self.wal, outbox);
         start_jobs(&self.node, &self.shared, self.index.into(), &mut self.context);
         self.handle_own_events(now, events, outbox);
-        outbox.local.flush();
+        outbox.local.flush_batches();
         outbox.remote.flush();
     }
 
@@ -275,21 +275,21 @@ impl Worker {
             | Message::Request { .. }
             | Message::Unsubscribe { .. }
             | Message::Heartbeat(_) => {
-                shard.receive(source, message, now);
+                shard.receive_message(source, message, now);
             }
             Message::Reply { .. } | Message::Push { .. } | Message::SubscriptionsLost { .. } => {
-                router.receive(source, message, now);
+                router.receive_message(source, message, now);
             }
             Message::Ping { worker } => {
-                shard.receive(source, message, now);
+                shard.receive_message(source, message, now);
                 outbox.send(source, Message::Pong { worker, run_id: self.node.environment.run_id });
             }
             Message::Pong { .. } => {
-                shard.receive(source, message.clone(), now);
-                router.receive(source, message, now);
+                shard.receive_message(source, message.clone(), now);
+                router.receive_message(source, message, now);
             }
-            Message::Relay { worker, payload } => outbox.remote.receive(source, worker, &payload),
-            Message::Snapshot(payload) => self.shared.snapshots.receive(source, payload),
+            Message::Relay { worker, payload } => outbox.remote.receive_payload(source, worker, &payload),
+            Message::Snapshot(payload) => self.shared.snapshots.receive_message(source, payload),
             Message::Control(payload) => drop(self.shared.cluster_messages.try_send((source, payload))),
         }
     }

@@ -158,11 +158,11 @@ impl Layout {
     /// Replaces the replicas that must not stay, and restores the number of voters.
     fn repair_group(&mut self, group: usize) {
         for node in self.list_by_excess(group) {
-            let is_crowded =
+            let exceeds_zone_share =
                 |holder: &Holder| self.count_in_zone(&self.groups[group], holder.zone) > self.zone_limit;
             if self.groups[group].len() > self.replica_count {
                 self.remove_replica(group, node);
-            } else if self.find_holder(node).is_none_or(is_crowded) {
+            } else if self.find_holder(node).is_none_or(exceeds_zone_share) {
                 self.move_replica(group, Some(node), &[], UNCONSTRAINED);
             }
         }

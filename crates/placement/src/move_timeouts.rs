@@ -32,7 +32,7 @@ impl MoveTimeouts {
     }
 
     /// Advances the time, and makes the tables match `map`.
-    pub fn synchronize(&mut self, map: &ClusterMap, now: Duration) {
+    pub fn synchronize_with_map(&mut self, map: &ClusterMap, now: Duration) {
         self.now = now;
         self.starts.retain(|&group, (version, _)| map.get_group(group).version == *version);
         for (group, placement) in map.iter_groups().filter(|(_, placement)| placement.is_moving()) {

@@ -15,7 +15,7 @@ const LOAD_TIME_CONSTANT: Duration = Duration::from_secs(10);
 #[derive(Debug)]
 struct NodeObservation {
     /// The last sign of life, or else when the planner first saw the node in the map.
-    last_heard_at: Duration,
+    last_contact_at: Duration,
     /// The first sign of life since the node was last down.
     up_since: Option<Duration>,
     /// The node's last report without its groups, and the time of arrival.
@@ -44,15 +44,15 @@ pub(crate) struct Observations {
 
 impl Observations {
     /// Advances the time, and makes the tables match `map`.
-    pub fn synchronize(&mut self, map: &ClusterMap, now: Duration) {
+    pub fn synchronize_with_map(&mut self, map: &ClusterMap, now: Duration) {
         self.now = now;
         self.silence_timeout = MISSED_REPORT_COUNT * get_report_interval(map.iter_members().count());
         self.groups.resize(map.groups.len(), None);
         self.nodes.retain(|node, _| map.members.contains_key(node));
         for &node in map.members.keys() {
-            let unheard = NodeObservation { last_heard_at: now, up_since: None, report: None };
-            let observation = self.nodes.entry(node).or_insert(unheard);
-            if now > observation.last_heard_at + self.silence_timeout {
+            let unobserved = NodeObservation { last_contact_at: now, up_since: None, report: None };
+            let observation = self.nodes.entry(node).or_insert(unobserved);
+            if now > observation.last_contact_at + self.silence_timeout {
                 observation.up_since = None;
             }
         }
@@ -75,7 +75,7 @@ impl Observations {
 
     fn note_contact(&mut self, node: NodeId) {
         if let Some(observation) = self.nodes.get_mut(&node) {
-            observation.last_heard_at = self.now;
+            observation.last_contact_at = self.now;
             observation.up_since.get_or_insert(self.now);
         }
     }
@@ -126,8 +126,8 @@ impl Observations {
     /// Returns how long `node` has been silent, if it is down. A node that is new to the planner
     /// is neither up nor down.
     pub fn get_downtime(&self, node: NodeId) -> Option<Duration> {
-        let last_heard_at = self.nodes.get(&node).map_or(Duration::ZERO, |known| known.last_heard_at);
-        (!self.is_recent(last_heard_at)).then(|| self.now - last_heard_at)
+        let last_contact_at = self.nodes.get(&node).map_or(Duration::ZERO, |known| known.last_contact_at);
+        (!self.is_recent(last_contact_at)).then(|| self.now - last_contact_at)
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

@@ -75,7 +75,7 @@ impl Planner {
     pub fn new(config: PlannerConfig, map: &ClusterMap, now: Duration) -> Self {
         let mut planner =
             Self { config, move_timeouts: MoveTimeouts::new(config.move_timeout), ..Self::default() };
-        planner.observations.synchronize(map, now);
+        planner.observations.synchronize_with_map(map, now);
         planner
     }
 
@@ -109,8 +109,8 @@ impl Planner {
         requests: &[MemberChange],
         now: Duration,
     ) -> (MapChanges, Vec<Result<(), MemberChangeError>>) {
-        self.observations.synchronize(map, now);
-        self.move_timeouts.synchronize(map, now);
+        self.observations.synchronize_with_map(map, now);
+        self.move_timeouts.synchronize_with_map(map, now);
         let mut changes = map.begin_changes();
         self.update_members(map, &mut changes);
         let results = requests.iter().map(|request| map.plan_member_change(request, &mut changes)).collect();

@@ -25,7 +25,7 @@ struct Model {
     worker_count: usize,
     down_nodes: BTreeSet<u32>,
     /// Nodes whose reports are lost, although their peers reach them.
-    unheard_nodes: BTreeSet<u32>,
+    silent_nodes: BTreeSet<u32>,
     /// Nodes that report, but never finish copying a replica.
     hung_nodes: BTreeSet<u32>,
     /// How long a copy of each listed group takes, and since when its move is in the map.
@@ -40,7 +40,7 @@ fn describe_node(id: u32, zone: char) -> NodeDescriptor {
 
 impl Model {
     /// Founds a cluster with one node for each character of `zones`.
-    fn found(zones: &str, group_count: u32, replica_count: u8) -> Self {
+    fn create_cluster(zones: &str, group_count: u32, replica_count: u8) -> Self {
         let nodes = (0..).zip(zones.chars()).map(|(id, zone)| describe_node(id, zone)).collect();
         let map = ClusterMap::create_founding(&ClusterDescriptor {
             cluster_id: ClusterId(0),
@@ -56,7 +56,7 @@ impl Model {
             loads: vec![0; map.groups.len()],
             worker_count: 1,
             down_nodes: BTreeSet::new(),
-            unheard_nodes: BTreeSet::new(),
+            silent_nodes: BTreeSet::new(),
             hung_nodes: BTreeSet::new(),
             slow_groups: BTreeMap::new(),
             copied_replica_count: 0,
@@ -97,7 +97,7 @@ impl Model {
             groups.entry(*leader.unwrap()).or_default().push(report);
         }
         for (node, member) in
-            self.map.iter_members().filter(|(node, _)| is_up(node) && !self.unheard_nodes.contains(&node.0))
+            self.map.iter_members().filter(|(node, _)| is_up(node) && !self.silent_nodes.contains(&node.0))
         {
             let (zone, address) = (member.zone.clone(), member.address.clone());
             let groups = groups.remove(&node).unwrap_or_default();
@@ -180,7 +180,7 @@ fn move_only_the_share_of_new_nodes_within_the_concurrency_limit() {
     for (zones, added_zones, replica_count) in
         [("abc", "abcabcabc", 3), ("abcabcabcabc", "a", 3), ("abcabc", "abc", 5)]
     {
-        let mut model = Model::found(zones, 600, replica_count);
+        let mut model = Model::create_cluster(zones, 600, replica_count);
         model.add_nodes(added_zones);
         for _ in 0..100 {
             model.run_second(&[]);
@@ -205,7 +205,7 @@ fn move_only_the_share_of_new_nodes_within_the_concurrency_limit() {
 
 #[test]
 fn spread_over_zones_once_there_are_enough() {
-    let mut model = Model::found("aaaa", 100, 3);
+    let mut model = Model::create_cluster("aaaa", 100, 3);
     assert_eq!(model.map.count_zone_dependent_groups(), 0);
     model.add_nodes("bc");
     assert_eq!(model.map.count_zone_dependent_groups(), 100);
@@ -216,7 +216,7 @@ fn spread_over_zones_once_there_are_enough() {
 
 #[test]
 fn rebuild_only_after_timeout_and_refill_returning_node() {
-    let mut model = Model::found("abcabcabc", 300, 3);
+    let mut model = Model::create_cluster("abcabcabc", 300, 3);
     let replica_count = model.count_replicas(4);
     model.down_nodes.insert(4);
     model.run_for(10);
@@ -232,7 +232,7 @@ fn rebuild_only_after_timeout_and_refill_returning_node() {
 #[test]
 fn delay_repair_in_mass_outage() {
     for (zones, down_nodes) in [("aaaaaaaaaaaa", &[0, 4, 8][..]), ("abcdefabcdef", &[0, 6])] {
-        let mut model = Model::found(zones, 100, 3);
+        let mut model = Model::create_cluster(zones, 100, 3);
         model.down_nodes.extend(down_nodes);
         model.run_for(119);
         assert_eq!(model.copied_replica_count, 0);
@@ -243,15 +243,15 @@ fn delay_repair_in_mass_outage() {
 
 #[test]
 fn keep_node_that_only_the_coordinator_cannot_hear() {
-    let mut model = Model::found("aaaaaa", 100, 3);
-    model.unheard_nodes.insert(2);
+    let mut model = Model::create_cluster("aaaaaa", 100, 3);
+    model.silent_nodes.insert(2);
     model.run_for(200);
     assert_eq!((model.map.get_member_state(NodeId(2)), model.copied_replica_count), (MemberState::Active, 0));
 }
 
 #[test]
 fn redirect_moves_from_failed_destination_across_change_of_coordinator() {
-    let mut model = Model::found("aaaaa", 100, 3);
+    let mut model = Model::create_cluster("aaaaa", 100, 3);
     assert_eq!(model.run_second(&[MemberChange::Remove(vec![NodeId(0)])]), [Ok(())]);
     while !model.map.groups.iter().any(|group| group.iter_added_nodes().any(|node| node.0 == 3)) {
         model.run_second(&[]);
@@ -265,7 +265,7 @@ fn redirect_moves_from_failed_destination_across_change_of_coordinator() {
 
 #[test]
 fn redirect_repairs_from_hung_destination() {
-    let mut model = Model::found("abcabcabc", 600, 3);
+    let mut model = Model::create_cluster("abcabcabc", 600, 3);
     model.down_nodes.insert(0);
     model.hung_nodes.insert(3);
     let replica_count = model.count_replicas(3);
@@ -279,7 +279,7 @@ fn redirect_repairs_from_hung_destination() {
 
 #[test]
 fn pass_slots_of_slow_moves_to_other_groups_and_finish_them_later() {
-    let mut model = Model::found("aaaa", 400, 3);
+    let mut model = Model::create_cluster("aaaa", 400, 3);
     let slow_groups = (0..400).step_by(3).map(GroupId);
     model.slow_groups = slow_groups.map(|group| (group, (Duration::from_secs(300), model.now))).collect();
     model.run_second(&[MemberChange::Drain(vec![NodeId(3)])]).pop().unwrap().unwrap();
@@ -298,7 +298,7 @@ fn pass_slots_of_slow_moves_to_other_groups_and_finish_them_later() {
 
 #[test]
 fn refill_group_whose_voters_were_changed_by_force() {
-    let mut model = Model::found("abcabc", 10, 3);
+    let mut model = Model::create_cluster("abcabc", 10, 3);
     model.voters[3].truncate(1);
     model.run_for(10);
     assert_eq!((model.voters[3].len(), model.copied_replica_count), (3, 2));
@@ -307,7 +307,8 @@ fn refill_group_whose_voters_were_changed_by_force() {
 
 #[test]
 fn spread_hot_groups_without_oscillation() {
-    let (mut model, mut random) = (Model::found("abcabcabcabc", 3072, 3), SmallRng::seed_from_u64(1));
+    let (mut model, mut random) =
+        (Model::create_cluster("abcabcabcabc", 3072, 3), SmallRng::seed_from_u64(1));
     // Zipf loads, with the busiest groups all on the first node. Their three replicas can at best share
     // that load, which leaves each with 2.3 times the mean.
     let mut groups: Vec<_> = (0..3072).collect();
@@ -339,7 +340,7 @@ fn spread_leaders_over_workers_after_growth() {
     for (added_zones, worker_count) in
         [("abc", 16), ("abcabcabc", 8), ("abcabcabc", 3), (&"abc".repeat(7), 16)]
     {
-        let mut model = Model::found("abc", 3072, 3);
+        let mut model = Model::create_cluster("abc", 3072, 3);
         model.worker_count = worker_count;
         model.add_nodes(added_zones);
         model.run_for(400);
@@ -357,7 +358,7 @@ fn spread_leaders_over_workers_after_growth() {
 #[test]
 fn spread_hot_groups_over_workers_without_oscillation() {
     const WORKER_COUNT: usize = 8;
-    let (mut model, mut random) = (Model::found("abcabc", 3072, 3), SmallRng::seed_from_u64(1));
+    let (mut model, mut random) = (Model::create_cluster("abcabc", 3072, 3), SmallRng::seed_from_u64(1));
     model.worker_count = WORKER_COUNT;
     let mut mean_loads = vec![0; 3072];
     (0..2000).for_each(|rank| mean_loads[random.random_range(0..3072)] += 50_000 / (rank + 10));
@@ -384,10 +385,10 @@ fn spread_hot_groups_over_workers_without_oscillation() {
 
 #[test]
 fn refuse_invalid_member_changes() {
-    let mut model = Model::found("aaaa", 10, 3);
-    let impostor = NodeDescriptor { address: "other:1".into(), ..describe_node(1, 'a') };
+    let mut model = Model::create_cluster("aaaa", 10, 3);
+    let duplicate_node = NodeDescriptor { address: "other:1".into(), ..describe_node(1, 'a') };
     let results = model.run_second(&[
-        MemberChange::Join(impostor),
+        MemberChange::Join(duplicate_node),
         MemberChange::Drain(vec![NodeId(0), NodeId(9)]),
         MemberChange::Drain(vec![NodeId(0)]),
         MemberChange::Remove(vec![NodeId(1)]),
@@ -403,7 +404,7 @@ fn refuse_invalid_member_changes() {
 
 #[test]
 fn reach_current_map_from_any_earlier_version() {
-    let mut model = Model::found("abcd", 100, 3);
+    let mut model = Model::create_cluster("abcd", 100, 3);
     let mut maps = vec![model.map.clone()];
     model.add_nodes("ab");
     model.run_second(&[MemberChange::Remove(vec![NodeId(0)])]);
@@ -421,7 +422,7 @@ fn reach_current_map_from_any_earlier_version() {
 #[test]
 fn restore_equal_leader_counts_after_uneven_load_ends() {
     for (busy_node, load) in (0..3).flat_map(|node| [(node, 1), (node, 10), (node, 500)]) {
-        let mut model = Model::found("abc", 24, 3);
+        let mut model = Model::create_cluster("abc", 24, 3);
         for (group, placement) in model.map.groups[..24].iter().enumerate() {
             model.loads[group] = if placement.voters[0].0 == busy_node { load } else { 0 };
         }

@@ -49,7 +49,7 @@ impl Benchmark {
         let open_replica = |node| (Replica::open(node, RunId(0), SavedReplica::create_founder(&NODES)), 0);
         let replicas = NODES.map(|node| (0..group_count).map(|_| open_replica(node)).collect());
         let mut benchmark = Self { replicas, network: Network::default(), applied_bytes: 0 };
-        benchmark.call_leaders(0..group_count, |replica, network| replica.campaign(network));
+        benchmark.call_leaders(0..group_count, |replica, network| replica.start_campaign(network));
         benchmark
     }
 
@@ -65,7 +65,7 @@ impl Benchmark {
             std::mem::swap(&mut messages, &mut self.network.messages);
             for ((group, source), destination, message) in messages.drain(..) {
                 self.call_replica(group, destination.0 as usize, |replica, network| {
-                    replica.receive(NODES[source], message, network);
+                    replica.receive_message(NODES[source], message, network);
                 });
             }
         }
@@ -75,7 +75,7 @@ impl Benchmark {
         let (replica, applied_index) = &mut self.replicas[node][group];
         self.network.origin = (group, node);
         call(replica, &mut self.network);
-        replica.replicate(&mut self.network);
+        replica.replicate_entries(&mut self.network);
         if let Some(first_index) = replica.take_unsaved().and_then(|unsaved| unsaved.first_index) {
             replica.get_log().iter_from(first_index).for_each(|entry| _ = black_box(entry));
             replica.handle_saved(replica.get_log().get_last(), &mut self.network);
@@ -100,7 +100,7 @@ fn measure_commit(group_count: usize, seed: u64) -> f64 {
     let started_at = Instant::now();
     for round in groups.chunks(PROPOSALS_PER_ROUND) {
         benchmark.call_leaders(round.iter().copied(), |replica, _| {
-            replica.propose(Bytes::from(vec![b'x'; COMMAND_BYTES])).expect("the replica leads");
+            replica.propose_command(Bytes::from(vec![b'x'; COMMAND_BYTES])).expect("the replica leads");
         });
     }
     let elapsed = started_at.elapsed();

@@ -34,7 +34,7 @@ impl Election {
 
 impl Replica {
     /// Starts a pre-vote. A replica that cannot lead only asks the members whether it was removed.
-    pub fn campaign(&mut self, environment: &mut impl Environment) {
+    pub fn start_campaign(&mut self, environment: &mut impl Environment) {
         if self.can_campaign() {
             self.start_election(VotePhase::PreVote, environment);
         } else if !self.is_leader() {

@@ -70,7 +70,7 @@ impl Replica {
 
     /// Moves to another replica's applied state, unless this replica has committed as much.
     ///
-    /// If it returns true, the owner must durably replace its state machine and [`Replica::save`]
+    /// If it returns true, the owner must durably replace its state machine and [`Replica::build_saved_state`]
     /// together before it calls the replica again.
     pub fn restore_snapshot(&mut self, source: SavedReplica) -> bool {
         let position = source.applied;
@@ -84,7 +84,7 @@ impl Replica {
         let mut log = Log::new(position, source.membership);
         // Acknowledged entries after the snapshot may be committed, so a matching suffix must stay.
         if self.log.get_term(position.index) == Some(position.term) {
-            self.log.iter_from(position.index + 1).for_each(|entry| log.push(entry.clone()));
+            self.log.iter_from(position.index + 1).for_each(|entry| log.push_entry(entry.clone()));
         }
         self.log = log;
         self.commit_index = position.index;

@@ -28,7 +28,7 @@ pub fn may_be_overwritten(membership: &Membership, get_trust: impl Fn(NodeId) ->
     !is_sole_voter && has_any_majority(membership, |node| matches!(get_trust(node), None | Some(Trust::Lost)))
 }
 
-/// What a replica's owner does with a message before [`Replica::receive`].
+/// What a replica's owner does with a message before [`Replica::receive_message`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EpochCheck {
     /// Pass it on.
@@ -89,7 +89,7 @@ impl Replica {
 
     /// Makes this an empty replica in the epoch of `term`.
     ///
-    /// The owner must then durably discard its state machine together with [`Replica::save`].
+    /// The owner must then durably discard its state machine together with [`Replica::build_saved_state`].
     pub fn erase(&mut self, term: Term) {
         let mut saved = SavedReplica::create_empty();
         saved.hard_state.term = term >> EPOCH_SHIFT << EPOCH_SHIFT;

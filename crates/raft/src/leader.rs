@@ -27,7 +27,7 @@ pub(crate) struct Follower {
     is_probing: bool,
     /// Whether a verified response has arrived since the last quorum check.
     is_active: bool,
-    /// Whether the next [`Replica::replicate`] sends an append, even without entries.
+    /// Whether the next [`Replica::replicate_entries`] sends an append, even without entries.
     pub(crate) is_heartbeat_requested: bool,
     pub(crate) verification: Option<Verification>,
 }
@@ -52,7 +52,7 @@ pub(crate) struct Leader {
     pub(crate) first_index: LogIndex,
     /// The leader's own log is durable through this index.
     pub(crate) saved_index: LogIndex,
-    /// The last entry when [`Replica::replicate`] last ran.
+    /// The last entry when [`Replica::replicate_entries`] last ran.
     offered_index: LogIndex,
     /// Carried by every append. Acknowledging it confirms leadership for the reads that arrived before it began.
     /// It starts at one, since the rejection of an append from an earlier term carries zero.
@@ -133,7 +133,7 @@ impl Replica {
     }
 
     /// Appends a command and returns its index, if [`Replica::accepts_proposals`].
-    pub fn propose(&mut self, command: Bytes) -> Option<LogIndex> {
+    pub fn propose_command(&mut self, command: Bytes) -> Option<LogIndex> {
         self.accepts_proposals().then(|| self.append_payload(Payload::Command(command)))
     }
 
@@ -154,7 +154,7 @@ impl Replica {
         })
     }
 
-    /// Makes the next [`Replica::replicate`] send an append to every follower.
+    /// Makes the next [`Replica::replicate_entries`] send an append to every follower.
     pub fn request_heartbeat(&mut self) {
         if let Role::Leader(leader) = &mut self.role {
             leader.followers.iter_mut().for_each(|follower| follower.is_heartbeat_requested = true);
@@ -163,7 +163,7 @@ impl Replica {
 
     /// Sends new entries, heartbeats and read rounds. Returns true if entries remain that
     /// [`Environment::reserve_send_bytes`] held back.
-    pub fn replicate(&mut self, environment: &mut impl Environment) -> bool {
+    pub fn replicate_entries(&mut self, environment: &mut impl Environment) -> bool {
         let term = self.get_term();
         let Role::Leader(leader) = &mut self.role else { return false };
         let is_new_round = std::mem::take(&mut leader.is_round_requested);
@@ -318,12 +318,12 @@ impl Replica {
         if has_quorum(self.log.get_membership(), is_active) {
             leader.followers.iter_mut().for_each(|follower| follower.is_active = false);
         } else {
-            self.resign(environment);
+            self.resign_leadership(environment);
         }
     }
 
     /// Steps down and tells the followers.
-    pub fn resign(&mut self, environment: &mut impl Environment) {
+    pub fn resign_leadership(&mut self, environment: &mut impl Environment) {
         if self.is_leader() {
             self.iter_followers()
                 .for_each(|follower| self.send(follower.node, RaftBody::Resign, environment));

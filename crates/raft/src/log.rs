@@ -97,7 +97,7 @@ impl Log {
             .expect("the membership at the log base is retained")
     }
 
-    pub(crate) fn push(&mut self, entry: Entry) {
+    pub(crate) fn push_entry(&mut self, entry: Entry) {
         self.last = LogPosition { term: entry.term, index: self.last.index + 1 };
         if let Payload::Membership(membership) = &entry.payload {
             let earlier = std::mem::replace(&mut self.membership, (self.last.index, (**membership).clone()));

@@ -93,7 +93,7 @@ impl Replica {
                 self.send(successor, RaftBody::Campaign, environment);
             }
             // The replica stays until a member confirms the removal, so the owner can still apply its log.
-            self.resign(environment);
+            self.resign_leadership(environment);
         }
     }
 
@@ -106,7 +106,7 @@ impl Replica {
 
     /// Turns the replica into a tombstone, unless its log has a membership after `index`.
     ///
-    /// The owner must then durably discard its state machine together with [`Replica::save`].
+    /// The owner must then durably discard its state machine together with [`Replica::build_saved_state`].
     pub(crate) fn handle_removed(&mut self, index: LogIndex) {
         if self.log.get_membership_index() > index || self.is_leader() {
             return;

@@ -77,7 +77,7 @@ impl Replica {
     /// Opens a replica as a follower. `run_id` must differ in every process run.
     pub fn open(node: NodeId, run_id: RunId, saved: SavedReplica) -> Self {
         let mut log = Log::new(saved.applied, saved.membership);
-        saved.entries.into_iter().for_each(|entry| log.push(entry));
+        saved.entries.into_iter().for_each(|entry| log.push_entry(entry));
         Self {
             node,
             run_id,
@@ -93,7 +93,7 @@ impl Replica {
     }
 
     /// Returns the whole durable state, beside a state machine at `applied_index`.
-    pub fn save(&self, applied_index: LogIndex) -> SavedReplica {
+    pub fn build_saved_state(&self, applied_index: LogIndex) -> SavedReplica {
         let term = self.log.get_term(applied_index).expect("applied_index is within the log");
         SavedReplica {
             hard_state: self.hard_state,
@@ -166,7 +166,12 @@ impl Replica {
     }
 
     /// Handles a message from the replica on node `from`.
-    pub fn receive(&mut self, from: NodeId, message: RaftMessage, environment: &mut impl Environment) {
+    pub fn receive_message(
+        &mut self,
+        from: NodeId,
+        message: RaftMessage,
+        environment: &mut impl Environment,
+    ) {
         let RaftMessage { term, body } = message;
         if !self.accept_after_removal(&body) {
             return;
@@ -222,7 +227,7 @@ impl Replica {
     }
 
     pub(crate) fn push_entry(&mut self, entry: tailwater_types::Entry) -> LogIndex {
-        self.log.push(entry);
+        self.log.push_entry(entry);
         let index = self.log.get_last().index;
         self.first_unsaved_index = Some(self.first_unsaved_index.map_or(index, |first| first.min(index)));
         index

@@ -59,7 +59,7 @@ impl SavedReplica {
     }
 
     /// Lowers the trust to `trust`, unless it is already lower.
-    pub fn distrust(&mut self, trust: Trust) {
+    pub fn lower_trust(&mut self, trust: Trust) {
         self.hard_state.trust = self.hard_state.trust.max(trust);
     }
 
@@ -70,7 +70,7 @@ impl SavedReplica {
         let first_unapplied_index = self.applied.index + 1;
         let kept_count = first_index.saturating_sub(first_unapplied_index) as usize;
         if kept_count > self.entries.len() {
-            return self.distrust(Trust::Lost);
+            return self.lower_trust(Trust::Lost);
         }
         self.entries.truncate(kept_count);
         self.entries

@@ -70,7 +70,7 @@ fn connect_stores(stores: [&Arc<ReplicaStore>; 2]) -> SnapshotService {
     let receiver = services[1].clone();
     tokio::spawn(async move {
         while let Some((NodeId(destination), Message::Snapshot(payload))) = messages.recv().await {
-            services[destination as usize].receive(NodeId(1 - destination), payload);
+            services[destination as usize].receive_message(NodeId(1 - destination), payload);
         }
     });
     receiver
@@ -83,7 +83,7 @@ async fn copy_groups(
 ) -> Result<()> {
     let service = connect_stores([source, &receiver]);
     let snapshots =
-        try_join_all((0..group_count).map(|group| service.fetch(NodeId(0), GroupId(group)))).await?;
+        try_join_all((0..group_count).map(|group| service.fetch_snapshot(NodeId(0), GroupId(group)))).await?;
     let groups = snapshots.into_iter().map(|snapshot| GroupCheckpoint {
         group: snapshot.group,
         raft_state: snapshot.raft_state.clone(),

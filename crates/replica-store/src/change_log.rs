@@ -60,7 +60,7 @@ impl Writer {
 
     /// Returns when the first record expires.
     pub(crate) fn get_change_log_timer(&self) -> Result<Option<Timer>, StoreError> {
-        let Some(value) = self.transaction.get(&build_change_key(self.metadata.change_log.start))? else {
+        let Some(value) = self.transaction.get_row(&build_change_key(self.metadata.change_log.start))? else {
             return Ok(None);
         };
         let mut timer = self.build_expiry_timer(decode_save_time(&value)?);
@@ -85,7 +85,7 @@ impl Writer {
         visit_rows_until(&*rows, build_change_key(positions.start)..build_change_key(end), |key, value| {
             let is_expired = self.build_expiry_timer(decode_save_time(&value)?).is_expired(now);
             if is_expired {
-                self.transaction.delete(key);
+                self.transaction.delete_row(key);
                 self.metadata.change_log.start += 1;
                 self.metadata.change_log_bytes -= value.len() as u64;
             }

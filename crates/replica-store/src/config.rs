@@ -20,7 +20,7 @@ pub struct StoreConfig {
     /// The size at which the next hot file is started.
     pub hot_file_bytes: u64,
     /// A mostly trimmed hot file is rewritten once nothing in it was trimmed for this long.
-    pub straggler_delay: Duration,
+    pub sparse_file_delay: Duration,
     /// Any hot file is rewritten this long after its first fragment was trimmed.
     pub max_trimmed_age: Duration,
     /// Staged snapshot rows are committed ahead of the next checkpoint when they exceed this size.
@@ -42,7 +42,7 @@ impl Default for StoreConfig {
             compression_level: 1,
             max_compression_bytes_per_second: u64::MAX,
             hot_file_bytes: 64 << 20,
-            straggler_delay: Duration::from_secs(120),
+            sparse_file_delay: Duration::from_secs(120),
             max_trimmed_age: Duration::from_secs(3600),
             staging_buffer_bytes: 16 << 20,
             maintenance_row_count: 50_000,

@@ -39,7 +39,7 @@ impl HotFiles {
         fragment: &FragmentRecord,
     ) -> Result<Vec<u8>, StoreError> {
         let FragmentRecord { file_id, offset, summary } = *fragment;
-        let result = self.read(file_id, offset, summary.byte_count as usize).and_then(|data| {
+        let result = self.read_range(file_id, offset, summary.byte_count as usize).and_then(|data| {
             if compute_checksum(&data) == summary.checksum {
                 return Ok(data);
             }

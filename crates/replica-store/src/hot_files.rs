@@ -44,7 +44,7 @@ impl HotFiles {
     }
 
     /// Reads bytes that a row refers to, so that their absence is corruption.
-    pub(crate) fn read(
+    pub(crate) fn read_range(
         &self,
         file_id: FileId,
         offset: u64,
@@ -130,7 +130,7 @@ impl ActiveFile {
     }
 
     /// Appends a fragment and returns its offset.
-    pub(crate) fn append(&mut self, fragment_id: FragmentId, data: &[u8]) -> io::Result<u64> {
+    pub(crate) fn append_fragment(&mut self, fragment_id: FragmentId, data: &[u8]) -> io::Result<u64> {
         let offset = self.get_byte_count();
         self.new_fragments.push(fragment_id);
         self.buffer.extend_from_slice(data);

@@ -1,4 +1,4 @@
-//! Frees space: trims uploaded segments, purges old generations and copies stragglers.
+//! Frees space: trims uploaded segments, purges old generations and empties mostly trimmed hot files.
 //!
 //! All of it joins a checkpoint's transaction. A trim is therefore never durable before the object
 //! commit that permits it, and maintenance costs no commit of its own.
@@ -59,7 +59,7 @@ impl Writer {
         self.trim_segments(now, is_disk_low)?;
         self.purge_garbage(now)?;
         self.expire_changes(now)?;
-        self.copy_stragglers(now, is_disk_low)
+        self.copy_remaining_fragments(now, is_disk_low)
     }
 
     pub(crate) fn build_maintenance_schedule(&self) -> Result<MaintenanceSchedule, StoreError> {
@@ -87,7 +87,7 @@ impl Writer {
         if queue.is_empty() {
             return Ok(None);
         }
-        match self.transaction.get(&build_trim_key(queue.start))? {
+        match self.transaction.get_row(&build_trim_key(queue.start))? {
             Some(value) => Ok(Some(codec::decode(&value)?)),
             None => Err(StoreError::Corrupt(format!("trim queue entry {} is missing", queue.start))),
         }
@@ -113,10 +113,10 @@ impl Writer {
             }
             let key = build_trim_key(self.metadata.trim_queue.start);
             if entry.targets.is_empty() {
-                self.transaction.delete(key);
+                self.transaction.delete_row(key);
                 self.metadata.trim_queue.start += 1;
             } else {
-                self.transaction.put(key, &entry);
+                self.transaction.put_row(key, &entry);
             }
         }
         Ok(())
@@ -138,7 +138,7 @@ impl Writer {
         );
         machine.first_local_segment = segments.end;
         self.put_group(target.group, record);
-        let fragments = self.transaction.scan(get_fragment_range(target.generation, segments))?;
+        let fragments = self.transaction.scan_rows(get_fragment_range(target.generation, segments))?;
         let fragment_count = fragments.len();
         for (key, value) in fragments {
             self.delete_fragment(key, &value, now)?;
@@ -149,7 +149,7 @@ impl Writer {
     fn delete_fragment(&mut self, key: Bytes, value: &[u8], now: UnixMillis) -> Result<(), StoreError> {
         let file = self.release_fragment(&codec::decode(value)?)?;
         file.trim_times = Some((file.trim_times.map_or(now, |(first_time, _)| first_time), now));
-        self.transaction.delete(key);
+        self.transaction.delete_row(key);
         Ok(())
     }
 
@@ -172,7 +172,7 @@ impl Writer {
                 self.garbage.push_front(garbage);
                 break;
             }
-            self.transaction.delete(build_detached_key(garbage.generation));
+            self.transaction.delete_row(build_detached_key(garbage.generation));
         }
         Ok(())
     }
@@ -204,7 +204,7 @@ impl Writer {
     fn get_copy_timer(&self, file: &FileRecord, is_disk_low: bool) -> Option<Timer> {
         let (first_time, last_time) = file.trim_times.filter(|_| file.live_bytes > 0)?;
         let age_timer = Timer { start: first_time, duration: self.config.max_trimmed_age };
-        let idle_timer = Timer { start: last_time, duration: self.config.straggler_delay };
+        let idle_timer = Timer { start: last_time, duration: self.config.sparse_file_delay };
         Some(match (file.live_bytes <= file.fragment_bytes / 2, is_disk_low) {
             (true, true) => Timer::EXPIRED,
             (true, false) => std::cmp::min_by_key(age_timer, idle_timer, Timer::get_deadline),
@@ -212,7 +212,7 @@ impl Writer {
         })
     }
 
-    fn copy_stragglers(&mut self, now: UnixMillis, is_disk_low: bool) -> Result<(), StoreError> {
+    fn copy_remaining_fragments(&mut self, now: UnixMillis, is_disk_low: bool) -> Result<(), StoreError> {
         let is_due = |file| self.get_copy_timer(file, is_disk_low).is_some_and(|timer| timer.is_expired(now));
         let mut due_files: Vec<_> = (self.files.iter().filter(|(_, file)| is_due(&file.record)))
             .map(|(file_id, file)| (file.record.live_bytes, *file_id))
@@ -222,16 +222,16 @@ impl Writer {
         due_files.iter().try_for_each(|(_, file_id)| self.close_file(*file_id))?;
         let mut row_count = 0;
         for (_, file_id) in due_files {
-            for (key, value) in self.transaction.scan(get_file_contents_range(file_id))? {
+            for (key, value) in self.transaction.scan_rows(get_file_contents_range(file_id))? {
                 let mut fragment_ids: Vec<FragmentId> = codec::decode(&value)?;
                 while let Some(fragment_id) = fragment_ids.pop() {
                     row_count += 1 + self.copy_fragment(fragment_id, file_id)? / COPIED_BYTES_PER_ROW;
                     if row_count >= self.config.maintenance_row_count {
-                        self.transaction.put(key, &fragment_ids);
+                        self.transaction.put_row(key, &fragment_ids);
                         return Ok(());
                     }
                 }
-                self.transaction.delete(key);
+                self.transaction.delete_row(key);
             }
         }
         Ok(())
@@ -239,7 +239,7 @@ impl Writer {
 
     /// Moves a fragment to the active file if it is still in `file_id`. Returns the copied size.
     fn copy_fragment(&mut self, fragment_id: FragmentId, file_id: FileId) -> Result<usize, StoreError> {
-        let Some(value) = self.transaction.get(&fragment_id.build_key())? else { return Ok(0) };
+        let Some(value) = self.transaction.get_row(&fragment_id.build_key())? else { return Ok(0) };
         let fragment: FragmentRecord = codec::decode(&value)?;
         if fragment.file_id != file_id {
             return Ok(0);

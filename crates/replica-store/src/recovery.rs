@@ -42,12 +42,12 @@ pub(crate) fn recover_writer(
         detached_generations: Vec::new(),
         garbage: VecDeque::new(),
     };
-    match writer.transaction.get(&Table::Metadata.build_key(&[]))? {
+    match writer.transaction.get_row(&Table::Metadata.build_key(&[]))? {
         Some(value) => writer.metadata = Metadata::decode(&value)?,
         None if is_initialized || !file_ids.is_empty() => {
             return Err(StoreError::Corrupt("the row store is empty, but it held a checkpoint".into()));
         }
-        None => writer.commit()?,
+        None => writer.commit_changes()?,
     }
     load_tables(&mut writer)?;
     remove_unreferenced_files(&writer, &file_ids)?;

@@ -111,9 +111,9 @@ impl ReplicaStore {
         self.with_writer(|writer| {
             let machine = snapshot.machine.get_or_insert_with(|| {
                 let machine = writer.create_machine(header.clone());
-                writer.transaction.put(build_detached_key(machine.generation), &());
+                writer.transaction.put_row(build_detached_key(machine.generation), &());
                 if snapshot.delta.is_none() {
-                    writer.transaction.put(build_detached_key(machine.row_generation), &());
+                    writer.transaction.put_row(build_detached_key(machine.row_generation), &());
                 }
                 machine
             });

@@ -146,7 +146,7 @@ impl ReplicaStore {
     }
 
     pub(crate) fn commit_and_publish(&self, writer: &mut Writer) -> Result<(), StoreError> {
-        writer.commit()?;
+        writer.commit_changes()?;
         let state = Arc::new(writer.build_committed_state());
         // The previous state is dropped outside the lock, and releases its pins unless a view holds it.
         let previous_state = std::mem::replace(&mut *self.committed.lock(), state);

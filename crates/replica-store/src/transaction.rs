@@ -57,7 +57,7 @@ impl Transaction {
         Self { committed, local_rows: BTreeMap::new(), replicated_rows: BTreeMap::new(), byte_count: 0 }
     }
 
-    pub(crate) fn put(&mut self, key: Bytes, value: &impl Serialize) {
+    pub(crate) fn put_row(&mut self, key: Bytes, value: &impl Serialize) {
         self.put_encoded(key, codec::encode(value).into());
     }
 
@@ -66,7 +66,7 @@ impl Transaction {
         self.local_rows.insert(key, Some(value));
     }
 
-    pub(crate) fn delete(&mut self, key: Bytes) {
+    pub(crate) fn delete_row(&mut self, key: Bytes) {
         self.local_rows.insert(key, None);
     }
 
@@ -93,7 +93,7 @@ impl Transaction {
         }
     }
 
-    pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+    pub(crate) fn get_row(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         match self.local_rows.get(key) {
             Some(value) => Ok(value.clone()),
             None => Ok(self.committed.get(key)?),
@@ -101,7 +101,7 @@ impl Transaction {
     }
 
     /// Returns all rows of `range` in a local table, including the uncommitted changes.
-    pub(crate) fn scan(&self, range: Range<Bytes>) -> Result<BTreeMap<Bytes, Bytes>, StoreError> {
+    pub(crate) fn scan_rows(&self, range: Range<Bytes>) -> Result<BTreeMap<Bytes, Bytes>, StoreError> {
         let mut rows = BTreeMap::new();
         visit_rows(&*self.committed, range.clone(), |key, value| {
             rows.insert(key, value);

@@ -88,7 +88,7 @@ impl Writer {
         }
         if !targets.is_empty() {
             let key = build_trim_key(self.metadata.trim_queue.end);
-            self.transaction.put(key, &TrimEntry { saved_at: now, targets });
+            self.transaction.put_row(key, &TrimEntry { saved_at: now, targets });
             self.metadata.trim_queue.end += 1;
         }
         Ok(())
@@ -118,7 +118,7 @@ impl Writer {
         assert!(uploaded.start <= uploaded.end, "group {group}: first_uncommitted_segment decreased");
         if !uploaded.is_empty() {
             targets.push(TrimTarget { group, generation, end_segment: uploaded.end });
-            for value in self.transaction.scan(get_fragment_range(generation, uploaded))?.values() {
+            for value in self.transaction.scan_rows(get_fragment_range(generation, uploaded))?.values() {
                 let byte_count = codec::decode::<FragmentRecord>(value)?.summary.byte_count;
                 machine.untiered_bytes = subtract_bytes(machine.untiered_bytes, byte_count)?;
             }
@@ -140,10 +140,10 @@ impl Writer {
             return None;
         };
         machine.applied_index = applied_index;
-        self.transaction.delete(build_detached_key(machine.generation));
+        self.transaction.delete_row(build_detached_key(machine.generation));
         let Some(delta) = &mut snapshot.delta else {
             self.detach_machine(previous);
-            self.transaction.delete(build_detached_key(machine.row_generation));
+            self.transaction.delete_row(build_detached_key(machine.row_generation));
             machine.last_change = ChangeLink { applied_index, position: None };
             return Some(machine);
         };
@@ -179,12 +179,12 @@ impl Writer {
     }
 
     fn detach_generation(&mut self, generation: Generation) {
-        self.transaction.put(build_detached_key(generation), &());
+        self.transaction.put_row(build_detached_key(generation), &());
         self.detached_generations.push(generation);
     }
 
     pub(crate) fn put_group(&mut self, group: GroupId, record: GroupRecord) {
-        self.transaction.put(build_group_key(group), &record);
+        self.transaction.put_row(build_group_key(group), &record);
         self.groups.insert(group, Arc::new(record));
     }
 
@@ -222,9 +222,9 @@ impl Writer {
                 )?)
             }
         };
-        let offset = active_file.append(fragment_id, data)?;
+        let offset = active_file.append_fragment(fragment_id, data)?;
         let (file_id, byte_count) = (active_file.file_id, active_file.get_byte_count());
-        self.transaction.put(fragment_id.build_key(), &FragmentRecord { file_id, offset, summary });
+        self.transaction.put_row(fragment_id.build_key(), &FragmentRecord { file_id, offset, summary });
         let record = self.change_file(file_id)?;
         record.fragment_bytes += data.len() as u64;
         record.live_bytes += data.len() as u64;
@@ -257,18 +257,18 @@ impl Writer {
         file.sync()?;
         let (file_id, byte_count) = (file.file_id, file.get_byte_count());
         let fragment_ids = std::mem::take(&mut file.new_fragments);
-        self.transaction.put(build_file_contents_key(file_id, byte_count), &fragment_ids);
+        self.transaction.put_row(build_file_contents_key(file_id, byte_count), &fragment_ids);
         self.change_file(file_id)?.byte_count = byte_count;
         Ok(())
     }
 
     /// Syncs the fragments, then commits the rows.
-    pub(crate) fn commit(&mut self) -> Result<(), StoreError> {
+    pub(crate) fn commit_changes(&mut self) -> Result<(), StoreError> {
         self.sync_active_file()?;
         for file_id in std::mem::take(&mut self.changed_files) {
             let record = &self.files[&file_id].record;
             if record.live_bytes > 0 {
-                self.transaction.put(build_file_key(file_id), record);
+                self.transaction.put_row(build_file_key(file_id), record);
             } else {
                 self.retire_file(file_id)?;
             }
@@ -282,10 +282,10 @@ impl Writer {
 
     fn retire_file(&mut self, file_id: FileId) -> Result<(), StoreError> {
         self.close_file(file_id)?;
-        for key in self.transaction.scan(get_file_contents_range(file_id))?.into_keys() {
-            self.transaction.delete(key);
+        for key in self.transaction.scan_rows(get_file_contents_range(file_id))?.into_keys() {
+            self.transaction.delete_row(key);
         }
-        self.transaction.delete(build_file_key(file_id));
+        self.transaction.delete_row(build_file_key(file_id));
         self.retired_files.extend(self.files.remove(&file_id).map(|file| file.pin));
         Ok(())
     }

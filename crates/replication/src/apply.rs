@@ -60,7 +60,7 @@ impl Group {
                 && encoded_record.len() <= MAX_PREFETCH_ENTRY_BYTES
                 && let Ok(record) = codec::decode::<LogRecord>(encoded_record)
             {
-                context.machines.prefetch(self.id, &record.command);
+                context.machines.prefetch_rows(self.id, &record.command);
             }
         }
     }
@@ -78,9 +78,9 @@ impl Group {
             let proposal = self.proposals.front().filter(|proposal| proposal.index == index);
             let is_proposed = proposal.is_some();
             let applied = match proposal {
-                Some(proposal) => context.machines.apply(self.id, position, &proposal.record)?,
+                Some(proposal) => context.machines.apply_record(self.id, position, &proposal.record)?,
                 None => match decoded_record.map_or_else(|| codec::decode(encoded_record), Ok) {
-                    Ok(record) => context.machines.apply(self.id, position, &record)?,
+                    Ok(record) => context.machines.apply_record(self.id, position, &record)?,
                     Err(error) => {
                         tracing::error!(group = %self.id, index, %error, "the replica stops at a committed entry");
                         self.has_undecodable_entry = true;

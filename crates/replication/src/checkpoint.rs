@@ -126,7 +126,8 @@ impl Shard {
         });
         let wal_sequence = self.wal.get_last_sequence();
         let raft_state =
-            RaftState { wal_sequence, replica: group.replica.save(group.applied_index) }.encode();
+            RaftState { wal_sequence, replica: group.replica.build_saved_state(group.applied_index) }
+                .encode();
         GroupCapture { group: id, raft_state, applied_index: group.applied_index, wal_sequence, action }
     }
 

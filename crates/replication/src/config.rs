@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{NodeId, RunId, WorkerIndex};
 
-/// How often the owner calls [`crate::Shard::tick`].
+/// How often the owner calls [`crate::Shard::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// Interval of a shard's heartbeat to each node that it shares a group with.
 pub(crate) const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);

@@ -45,7 +45,7 @@ impl Group {
                 self.call_replica(context, |replica, environment| {
                     replica.erase(message.term);
                     if matches!(message.body, RaftBody::Removed { .. }) {
-                        replica.receive(from, message.clone(), environment);
+                        replica.receive_message(from, message.clone(), environment);
                     }
                 });
                 self.begin_removal(context);

@@ -56,7 +56,7 @@ pub enum Job {
     RequestCheckpoint,
     /// Start a checkpoint that only a move waits for. No quorum depends on it, so many moves may share one.
     RequestMoveCheckpoint,
-    /// Pass on the result of [`crate::Shard::propose`].
+    /// Pass on the result of [`crate::Shard::propose_command`].
     ReportProposal {
         /// The ID given to `propose`.
         proposal_id: u64,

@@ -133,7 +133,9 @@ impl Group {
             _ => {}
         }
         let previous_state = *self.replica.get_hard_state();
-        self.call_replica(context, |replica, environment| replica.receive(from, message, environment));
+        self.call_replica(context, |replica, environment| {
+            replica.receive_message(from, message, environment)
+        });
         let state = self.replica.get_hard_state();
         if state.removed_at.is_some() && previous_state.removed_at.is_none() {
             return self.begin_removal(context);
@@ -189,7 +191,7 @@ impl Group {
     }
 
     /// Makes a leader reconsider its leadership in the next tick.
-    pub(crate) fn expedite_leader_duties(&mut self, now: Duration) {
+    pub(crate) fn schedule_leader_tasks_now(&mut self, now: Duration) {
         if self.replica.is_leader() {
             self.timers.deadline = now;
         }
@@ -210,10 +212,10 @@ impl Group {
         if self.timers.deadline > now {
             return;
         }
-        if self.replica.is_leader() { self.perform_leader_duties(context) } else { self.campaign(context) }
+        if self.replica.is_leader() { self.run_leader_tasks(context) } else { self.start_campaign(context) }
     }
 
-    fn campaign(&mut self, context: &mut Context) {
+    fn start_campaign(&mut self, context: &mut Context) {
         let now = context.now;
         if self.timers.is_stagger_pending {
             let delay = CAMPAIGN_STAGGER * self.get_campaign_rank(context);
@@ -233,7 +235,7 @@ impl Group {
         if context.time.is_some() && !context.is_disk_stalled {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
             context.stats.campaign_count += 1;
-            self.call_replica(context, |replica, environment| replica.campaign(environment));
+            self.call_replica(context, |replica, environment| replica.start_campaign(environment));
         }
     }
 
@@ -259,16 +261,16 @@ impl Group {
         get_members(membership).into_iter().filter(is_ahead).count() as u32 + penalty
     }
 
-    fn perform_leader_duties(&mut self, context: &mut Context) {
+    fn run_leader_tasks(&mut self, context: &mut Context) {
         let (now, own_node) = (context.now, context.config.node_id);
         self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
         // A connection that closed may be open again at once, so only silence counts here.
-        let is_heard =
+        let is_responsive =
             |node| node == own_node || context.peers.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
-        if !has_quorum(self.replica.get_log().get_membership(), is_heard)
+        if !has_quorum(self.replica.get_log().get_membership(), is_responsive)
             || self.must_yield_to_followers(context)
         {
-            return self.call_replica(context, |replica, environment| replica.resign(environment));
+            return self.call_replica(context, |replica, environment| replica.resign_leadership(environment));
         }
         if now >= self.timers.last_contact_at + GROUP_TIMEOUT {
             self.timers.last_contact_at = now;

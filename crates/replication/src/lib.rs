@@ -2,9 +2,9 @@
 //!
 //! The owner of a [`Shard`] repeats one turn:
 //!
-//! 1. Pass in all input that is ready: [`Shard::receive`], [`Shard::handle_link_reset`],
-//!    [`Shard::handle_wal_synced`], job results, and [`Shard::tick`] every [`TICK_INTERVAL`].
-//! 2. Call [`Shard::flush`]. It submits at most one WAL batch and emits the messages of all groups.
+//! 1. Pass in all input that is ready: [`Shard::receive_message`], [`Shard::handle_link_reset`],
+//!    [`Shard::handle_wal_synced`], job results, and [`Shard::handle_tick`] every [`TICK_INTERVAL`].
+//! 2. Call [`Shard::flush_output`]. It submits at most one WAL batch and emits the messages of all groups.
 //! 3. Start the [`Job`]s from [`Shard::take_jobs`]. If [`Shard::has_pending_work`], do not sleep.
 //!
 //! A checkpoint is [`Shard::begin_checkpoint`], [`Shard::capture_checkpoint`] until it returns

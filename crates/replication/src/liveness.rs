@@ -103,17 +103,17 @@ impl Context {
 
 impl Shard {
     /// Advances the timers. Call it every [`crate::TICK_INTERVAL`].
-    pub fn tick(&mut self, now: Duration, wall_time: UnixMillis) {
+    pub fn handle_tick(&mut self, now: Duration, wall_time: UnixMillis) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.liveness.last_tick_at, now));
         self.liveness.wall_time = Some(wall_time);
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
-        self.context.parking_budget.tick();
+        self.context.parking_budget.handle_tick();
         let wait_starts = [self.wal.get_oldest_submit_time(), self.liveness.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
         self.context.is_disk_stalled = disk_wait >= DISK_STALL_TIMEOUT;
         self.context.is_disk_hung = disk_wait >= DISK_HANG_TIMEOUT;
-        for node in self.context.peers.tick(now, elapsed) {
+        for node in self.context.peers.handle_tick(now, elapsed) {
             self.handle_node_failure(node);
         }
         let declines_leadership = self.context.declines_leadership();
@@ -126,7 +126,7 @@ impl Shard {
         self.check_reservation();
         if now >= self.liveness.next_heartbeat_at {
             self.send_heartbeats(wall_time);
-            self.relieve_log_pressure();
+            self.reduce_log_memory();
         }
         let local_time = self.liveness.is_sole_voter.then(|| get_local_time(wall_time));
         if let Some(time) = self.context.peers.estimate_time(now, wall_time).or(local_time) {
@@ -185,7 +185,7 @@ impl Shard {
 
     fn expedite_leader_duties(&mut self) {
         self.groups.visit_all(|group| {
-            group.expedite_leader_duties(self.context.now);
+            group.schedule_leader_tasks_now(self.context.now);
             group.replica.is_leader()
         });
     }

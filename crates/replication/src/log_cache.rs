@@ -77,7 +77,7 @@ impl Group {
 }
 
 impl Shard {
-    pub(crate) fn relieve_log_pressure(&mut self) {
+    pub(crate) fn reduce_log_memory(&mut self) {
         let budget_bytes = self.context.get_log_budget_bytes();
         for pressure in
             [LogPressure::Moderate, LogPressure::High, LogPressure::Exhausted, LogPressure::OverBudget]

@@ -41,7 +41,7 @@ pub(crate) struct ParkingBudget {
 }
 
 impl ParkingBudget {
-    pub(crate) fn tick(&mut self) {
+    pub(crate) fn handle_tick(&mut self) {
         self.gap_bytes = self.gap_bytes.saturating_sub(GAP_BYTES_PER_TICK);
     }
 
@@ -87,7 +87,7 @@ impl ParkedWrites {
         (!self.is_empty()).then_some(self.first_deadline)
     }
 
-    fn insert(&mut self, write: ParkedWrite, budget: &mut ParkingBudget) {
+    fn insert_write(&mut self, write: ParkedWrite, budget: &mut ParkingBudget) {
         if self.is_empty() {
             self.first_deadline = write.deadline;
         }
@@ -169,7 +169,10 @@ impl Group {
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Refusal::GroupOverloaded)));
         }
         let deadline = context.now + PARK_TIMEOUT;
-        parked.insert(ParkedWrite { command, requester, deadline, rejection }, &mut context.parking_budget);
+        parked.insert_write(
+            ParkedWrite { command, requester, deadline, rejection },
+            &mut context.parking_budget,
+        );
         context.send_reply(requester, Reply::Parked);
     }
 
@@ -190,7 +193,7 @@ impl Group {
                 return;
             }
             for ParkedWrite { command, requester, .. } in successors {
-                self.propose(
+                self.propose_command(
                     Command::Stream(command),
                     Proposer::Router { requester, may_park: true },
                     context,
@@ -213,7 +216,7 @@ impl Group {
                 }
                 None => {
                     let proposer = Proposer::Router { requester, may_park: false };
-                    self.propose(Command::Stream(command), proposer, context);
+                    self.propose_command(Command::Stream(command), proposer, context);
                 }
             }
         }

@@ -21,7 +21,7 @@ const MAX_HEARTBEAT_DELAY_MS: u64 = 8_000;
 
 #[derive(Debug)]
 struct Peer {
-    last_heard_at: Duration,
+    last_contact_at: Duration,
     /// Absent while the node is down.
     up_since: Option<Duration>,
     /// The last heartbeat and its arrival time.
@@ -39,9 +39,10 @@ pub(crate) struct PeerTable {
 impl PeerTable {
     /// Notes a message from `node`. Returns true if the node was down.
     pub(crate) fn note_contact(&mut self, node: NodeId, now: Duration) -> bool {
-        let create_peer = || Peer { last_heard_at: now, up_since: None, heartbeat: None, catch_up_bytes: 1 };
+        let create_peer =
+            || Peer { last_contact_at: now, up_since: None, heartbeat: None, catch_up_bytes: 1 };
         let peer = self.peers.entry(node).or_insert_with(create_peer);
-        peer.last_heard_at = now;
+        peer.last_contact_at = now;
         let was_down = peer.up_since.is_none();
         peer.up_since.get_or_insert(now);
         was_down
@@ -65,14 +66,14 @@ impl PeerTable {
     }
 
     /// Returns the nodes that have timed out since the previous tick, `elapsed` ago.
-    pub(crate) fn tick(&mut self, now: Duration, elapsed: Duration) -> SmallVec<[NodeId; 2]> {
+    pub(crate) fn handle_tick(&mut self, now: Duration, elapsed: Duration) -> SmallVec<[NodeId; 2]> {
         let mut timed_out_nodes = SmallVec::new();
         self.is_any_full = false;
         self.peers.retain(|&node, peer| {
             if elapsed > LOCAL_PAUSE_THRESHOLD {
-                peer.last_heard_at = now.min(peer.last_heard_at + elapsed);
+                peer.last_contact_at = now.min(peer.last_contact_at + elapsed);
             }
-            let silence = now.saturating_sub(peer.last_heard_at);
+            let silence = now.saturating_sub(peer.last_contact_at);
             if silence > NODE_TIMEOUT && peer.up_since.take().is_some() {
                 timed_out_nodes.push(node);
             }
@@ -98,7 +99,7 @@ impl PeerTable {
     }
 
     pub(crate) fn get_silence(&self, node: NodeId, now: Duration) -> Duration {
-        self.peers.get(&node).map_or(Duration::MAX, |peer| now.saturating_sub(peer.last_heard_at))
+        self.peers.get(&node).map_or(Duration::MAX, |peer| now.saturating_sub(peer.last_contact_at))
     }
 
     /// Returns whether `node` has been up and willing to lead for at least `duration`.

@@ -101,7 +101,10 @@ impl Group {
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
                 // One renewal is enough, however long its commit takes.
                 read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
-                return Some(PendingRead { index: self.propose(command, Proposer::Read, context), ..read });
+                return Some(PendingRead {
+                    index: self.propose_command(command, Proposer::Read, context),
+                    ..read
+                });
             }
             Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
             Ok(ReadPlan::Ready(result)) => {

@@ -115,7 +115,7 @@ impl Recovery {
                 }
                 WalRecord::Distrust(trust) => {
                     for group in self.groups.keys().copied().collect::<Vec<_>>() {
-                        self.update_replica(group, sequence, |replica| replica.distrust(trust));
+                        self.update_replica(group, sequence, |replica| replica.lower_trust(trust));
                     }
                 }
             }

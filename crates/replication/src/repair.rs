@@ -119,7 +119,7 @@ impl Group {
         repair.next_attempt_at =
             now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
         self.notify_members(RaftBody::Damaged { index: log.get_base().index }, context);
-        self.expedite_leader_duties(now);
+        self.schedule_leader_tasks_now(now);
         // The first attempt only lets the peers write the checkpoint that later attempts fetch.
         let mut sources = self.list_intact_peers(context);
         if sources.is_empty() {

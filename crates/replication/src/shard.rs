@@ -125,7 +125,7 @@ impl Shard {
     }
 
     /// Handles a message from a worker of node `from`. Any message counts as a sign of life.
-    pub fn receive(&mut self, from: NodeId, message: Message, now: Duration) {
+    pub fn receive_message(&mut self, from: NodeId, message: Message, now: Duration) {
         self.context.now = now;
         if from != self.context.config.node_id && self.context.peers.note_contact(from, now) {
             self.handle_node_recovery(from);
@@ -205,7 +205,7 @@ impl Shard {
     }
 
     /// Submits the changes of all groups to the WAL, applies committed entries, and emits messages.
-    pub fn flush(&mut self, now: Duration, wal: &mut impl WalSink, outbox: &mut impl Outbox) {
+    pub fn flush_output(&mut self, now: Duration, wal: &mut impl WalSink, outbox: &mut impl Outbox) {
         self.context.now = now;
         let mut ids =
             std::mem::replace(&mut self.groups.ready_groups, std::mem::take(&mut self.flushed_groups));
@@ -229,7 +229,7 @@ impl Shard {
         let group = self.groups.get_mut(id).expect("groups are never dropped");
         if group.replica.is_leader() {
             let is_held_back =
-                group.call_replica(context, |replica, environment| replica.replicate(environment));
+                group.call_replica(context, |replica, environment| replica.replicate_entries(environment));
             let is_lagging = |follower: tailwater_raft::FollowerStatus| {
                 follower.match_index < group.replica.get_log().get_last().index
                     && context.peers.is_up(follower.node)
@@ -240,7 +240,7 @@ impl Shard {
             group.wal_batch = self.wal.record_changes(id, &group.replica, unsaved, wal, context.now);
             group.is_changed = true;
             if group.replica.is_leader() {
-                self.wal.defer(AfterSync::ReportSaved {
+                self.wal.defer_action(AfterSync::ReportSaved {
                     group: id,
                     position: group.replica.get_log().get_last(),
                 });
@@ -263,7 +263,7 @@ impl Shard {
                     *index = offered_index;
                 }
                 if !self.wal.is_durable(group.wal_batch) {
-                    self.wal.defer(AfterSync::Send { group: id, destination, message });
+                    self.wal.defer_action(AfterSync::Send { group: id, destination, message });
                     continue;
                 }
             }
@@ -316,7 +316,7 @@ impl Shard {
         let unsaved_budget_bytes = condition.limit_budget(config.unsaved_budget_bytes);
         // Entries that only a lagging follower needs must go before any write is refused.
         if self.log_bytes > log_budget_bytes && !self.context.is_overloaded {
-            self.relieve_log_pressure();
+            self.reduce_log_memory();
         }
         let context = &mut self.context;
         context.received_entry_bytes = 0;
@@ -342,7 +342,7 @@ impl Shard {
         self.context.jobs.drain(..)
     }
 
-    /// Returns whether another [`Shard::flush`] would make progress without new input.
+    /// Returns whether another [`Shard::flush_output`] would make progress without new input.
     pub fn has_pending_work(&self) -> bool {
         !self.groups.ready_groups.is_empty() || !self.context.messages.is_empty()
     }

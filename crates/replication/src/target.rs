@@ -78,7 +78,7 @@ impl Shard {
         match self.groups.get_ready(id) {
             Some(group) => {
                 if target.is_moving {
-                    group.expedite_leader_duties(self.context.now);
+                    group.schedule_leader_tasks_now(self.context.now);
                 }
                 group.target = target;
             }

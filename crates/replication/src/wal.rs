@@ -128,7 +128,7 @@ impl WalWriter {
     }
 
     /// Queues `action` until everything recorded so far is durable. Something must be undurable.
-    pub(crate) fn defer(&mut self, action: AfterSync) {
+    pub(crate) fn defer_action(&mut self, action: AfterSync) {
         self.actions.push_back(action);
         match self.unsynced_batches.back_mut() {
             Some(batch) if self.buffer.is_empty() => batch.action_count += 1,

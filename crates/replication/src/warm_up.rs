@@ -18,7 +18,7 @@ const MAX_BATCHED_ENTRY_BYTES: usize = 4 << 10;
 type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 
 impl Shard {
-    /// Prepares the CPU cache for [`Self::receive`] of up to [`WARM_UP_BATCH_LENGTH`] `messages`.
+    /// Prepares the CPU cache for [`Self::receive_message`] of up to [`WARM_UP_BATCH_LENGTH`] `messages`.
     pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
         let (mut appending_groups, mut requests, mut commands) = (Batch::new(), Batch::new(), Batch::new());
         for message in messages {

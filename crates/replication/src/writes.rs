@@ -57,7 +57,11 @@ impl Group {
             return self.park_write(command, requester, None, context);
         }
         let predecessor = (!self.parked_writes.is_empty()).then(|| command.clone());
-        self.propose(Command::Stream(command), Proposer::Router { requester, may_park: true }, context);
+        self.propose_command(
+            Command::Stream(command),
+            Proposer::Router { requester, may_park: true },
+            context,
+        );
         if let Some(predecessor) = predecessor {
             self.propose_successors(&predecessor, context);
         }
@@ -86,18 +90,18 @@ impl Group {
     }
 
     /// Appends `command` to the log of a replica that accepts proposals.
-    pub(crate) fn propose(
+    pub(crate) fn propose_command(
         &mut self,
         command: Command,
         proposer: Proposer,
         context: &mut Context,
     ) -> LogIndex {
-        context.machines.prefetch(self.id, &command);
+        context.machines.prefetch_rows(self.id, &command);
         let record = LogRecord { time: context.get_time(), command };
         context.encode_buffer.clear();
         codec::encode_into(&record, &mut context.encode_buffer);
         let byte_count = context.encode_buffer.len() + size_of::<Proposal>();
-        let index = self.replica.propose(Bytes::copy_from_slice(&context.encode_buffer));
+        let index = self.replica.propose_command(Bytes::copy_from_slice(&context.encode_buffer));
         let index = index.expect("the caller checked that the replica accepts proposals");
         self.pending_bytes += byte_count;
         self.proposals.push_back(Proposal { index, record, proposer, byte_count });
@@ -176,7 +180,7 @@ impl Group {
 impl Shard {
     /// Proposes a maintenance command if this node leads `group` in `term`. The result comes as
     /// [`Job::ReportProposal`].
-    pub fn propose(
+    pub fn propose_command(
         &mut self,
         group: tailwater_types::GroupId,
         term: tailwater_types::Term,
@@ -185,7 +189,7 @@ impl Shard {
     ) {
         match self.groups.get_ready(group) {
             Some(group) if group.led_term == Some(term) && group.replica.accepts_proposals() => {
-                group.propose(command, Proposer::Maintenance { proposal_id }, &mut self.context);
+                group.propose_command(command, Proposer::Maintenance { proposal_id }, &mut self.context);
             }
             _ => {
                 self.context.jobs.push(Job::ReportProposal { proposal_id, result: ProposalResult::Rejected })

@@ -42,10 +42,10 @@ fn build_reply(request: Request) -> Reply {
 }
 
 fn answer_requests(router: &RouterHandle, outbox: &mut Vec<(NodeId, Message)>) {
-    router.flush(outbox);
+    router.flush_output(outbox);
     for (node, message) in outbox.drain(..) {
         if let Message::Request { worker, request_id, request, .. } = message {
-            router.receive(
+            router.receive_message(
                 node,
                 Message::Reply { worker, request_id, reply: Box::new(build_reply(*request)) },
                 Duration::ZERO,
@@ -64,7 +64,9 @@ fn measure_writes(router: &RouterHandle, label: &str, producer: Option<ProducerT
     let (mut outbox, mut writes) = (Vec::new(), Vec::new());
     let start_time = Instant::now();
     for batch in names.chunks(BATCH_SIZE).cycle().take(OPERATION_COUNT / BATCH_SIZE) {
-        writes.extend(batch.iter().map(|name| router.write(name.clone(), Operation::Append(append.clone()))));
+        writes.extend(
+            batch.iter().map(|name| router.submit_write(name.clone(), Operation::Append(append.clone()))),
+        );
         assert!(writes.iter_mut().all(|write| poll_future(write).is_pending()));
         answer_requests(router, &mut outbox);
         assert!(writes.drain(..).all(|mut write| matches!(poll_future(&mut write), Poll::Ready(Ok(_)))));
@@ -88,7 +90,7 @@ fn measure_pushes(router: &RouterHandle, tails: &mut [Tail]) {
             TailEvent::Appended { offset: tails[index].get_offset(), data: PAYLOAD, close_reason: None };
         let stream_id = StreamId(index as u64 + 1);
         let push = Message::Push { workers: WorkerSet(1), group: groups[index], stream_id, event };
-        router.receive(LEADER, push, Duration::ZERO);
+        router.receive_message(LEADER, push, Duration::ZERO);
         assert!(tails[index].poll_next(&mut context).is_ready());
         assert!(tails[index].poll_next(&mut context).is_pending());
     }
@@ -126,7 +128,7 @@ fn main() {
     );
 
     let start_time = Instant::now();
-    (1..=30).for_each(|count| router.tick(TICK_INTERVAL * count));
+    (1..=30).for_each(|count| router.handle_tick(TICK_INTERVAL * count));
     print_time("tick with idle tails", start_time, 30);
     measure_pushes(&router, &mut tails[..ACTIVE_STREAM_COUNT]);
 
@@ -136,7 +138,7 @@ fn main() {
 
     let (start_time, mut outbox, mut flush_count) = (Instant::now(), Vec::new(), 0);
     while !outbox.iter().any(|(_, message)| matches!(message, Message::Request { .. })) {
-        router.flush(&mut outbox);
+        router.flush_output(&mut outbox);
         flush_count += 1;
     }
     print_time(&format!("each of {flush_count} flushes until the first probe"), start_time, flush_count);

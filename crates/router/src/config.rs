@@ -7,7 +7,7 @@ use tailwater_types::{NodeId, WorkerIndex};
 /// A time on the router's clock, or a duration, in milliseconds.
 pub(crate) type Millis = u64;
 
-/// The longest interval between calls of [`crate::RouterHandle::tick`] that the timeouts assume.
+/// The longest interval between calls of [`crate::RouterHandle::handle_tick`] that the timeouts assume.
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Settings of one worker's router.

@@ -49,7 +49,7 @@ impl RouterHandle {
         self.update_router(|router| router.tails.requests.set_replicas(group, replicas));
     }
 
-    /// Sets the waker that is woken whenever [`Self::flush`] has work.
+    /// Sets the waker that is woken whenever [`Self::flush_output`] has work.
     pub fn set_waker(&self, waker: Waker) {
         self.update_router(|router| {
             router.node_waker = Some(waker);
@@ -58,11 +58,11 @@ impl RouterHandle {
     }
 
     /// Handles a `Reply`, `Push`, `SubscriptionsLost` or `Pong`. The node answers `Ping` itself.
-    pub fn receive(&self, from: NodeId, message: Message, now: Duration) {
-        self.update_router(|router| router.receive(from, message, now));
+    pub fn receive_message(&self, from: NodeId, message: Message, now: Duration) {
+        self.update_router(|router| router.receive_message(from, message, now));
     }
 
-    /// Prepares the CPU cache for [`Self::receive`] of `messages`.
+    /// Prepares the CPU cache for [`Self::receive_message`] of `messages`.
     pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
         let requests = &self.0.borrow().tails.requests;
         for message in messages {
@@ -89,15 +89,15 @@ impl RouterHandle {
     }
 
     /// Runs timers. Call it every [`crate::TICK_INTERVAL`].
-    pub fn tick(&self, now: Duration) {
-        self.update_router(|router| router.tick(now));
+    pub fn handle_tick(&self, now: Duration) {
+        self.update_router(|router| router.handle_tick(now));
     }
 
     /// Sends the queued messages, and wakes one time slice of the readers of large streams.
     ///
     /// Let other tasks run between calls. `outbox` must not call the router.
-    pub fn flush(&self, outbox: &mut impl Outbox) {
-        self.update_router(|router| router.flush(outbox));
+    pub fn flush_output(&self, outbox: &mut impl Outbox) {
+        self.update_router(|router| router.flush_output(outbox));
     }
 
     /// Is ready after a flush that has left its time slice to the caller, who must then call
@@ -130,16 +130,16 @@ impl RouterHandle {
     ///
     /// The request is submitted by this call, not by the first poll. Dropping the future stops the
     /// retries; an attempt that was already submitted may still be executed.
-    pub fn write(
+    pub fn submit_write(
         &self,
         name: StreamName,
         operation: Operation,
     ) -> impl Future<Output = Result<Outcome, RouteError>> + Unpin + use<> {
-        self.write_for_client(name, operation, ClientClass::Busy)
+        self.submit_client_write(name, operation, ClientClass::Busy)
     }
 
-    /// Like [`Self::write`], but waits in the queue of `class` if the leader's window is full.
-    pub fn write_for_client(
+    /// Like [`Self::submit_write`], but waits in the queue of `class` if the leader's window is full.
+    pub fn submit_client_write(
         &self,
         name: StreamName,
         operation: Operation,
@@ -154,7 +154,7 @@ impl RouterHandle {
 
     /// Reads one page, which is shorter than `request.max_bytes` under memory pressure.
     /// `request.subscribes` is ignored.
-    pub fn read(
+    pub fn submit_read(
         &self,
         request: ReadRequest,
     ) -> impl Future<Output = Result<ReadResult, RouteError>> + Unpin + use<> {
@@ -173,7 +173,7 @@ impl RouterHandle {
     }
 
     /// Asks the leader of `group`.
-    pub fn query(
+    pub fn submit_query(
         &self,
         group: GroupId,
         query: Query,

@@ -55,7 +55,7 @@ impl Router {
         self.tails.requests.now += elapsed_time.min(MAX_CLOCK_STEP);
     }
 
-    pub fn receive(&mut self, sender: NodeId, message: Message, now: Duration) {
+    pub fn receive_message(&mut self, sender: NodeId, message: Message, now: Duration) {
         self.advance_clock(now);
         let requests = &mut self.tails.requests;
         requests.peers.record_message(sender, matches!(message, Message::Pong { .. }), requests.now);
@@ -88,7 +88,7 @@ impl Router {
         self.tails.handle_node_failure(node);
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    pub fn handle_tick(&mut self, now: Duration) {
         self.advance_clock(now);
         let requests = &mut self.tails.requests;
         let RouterConfig { node_id, worker, .. } = requests.config;
@@ -105,7 +105,7 @@ impl Router {
         self.tick_wakers.drain(..).for_each(Waker::wake);
     }
 
-    pub fn flush(&mut self, outbox: &mut impl Outbox) {
+    pub fn flush_output(&mut self, outbox: &mut impl Outbox) {
         self.is_flush_requested = false;
         self.tails.run_time_slice();
         self.tails.requests.send_queued_writes();

@@ -29,7 +29,7 @@ pub(crate) fn start_memory_monitor(
         loop {
             // The read also fails while the process has no free file descriptor.
             if let Some(resident_bytes) = read_resident_bytes() {
-                node.set_memory_low(monitor.update(resident_bytes, || {
+                node.set_memory_low(monitor.record_resident_bytes(resident_bytes, || {
                     release_free_memory();
                     read_resident_bytes().unwrap_or(resident_bytes)
                 }));
@@ -47,7 +47,11 @@ struct Monitor {
 
 impl Monitor {
     /// Returns whether memory is low. `release_memory` returns the resident bytes that remain.
-    fn update(&mut self, mut resident_bytes: u64, release_memory: impl FnOnce() -> u64) -> bool {
+    fn record_resident_bytes(
+        &mut self,
+        mut resident_bytes: u64,
+        release_memory: impl FnOnce() -> u64,
+    ) -> bool {
         let get_limit = |percent| self.budget_bytes / 100 * percent;
         if resident_bytes > get_limit(RELEASE_PERCENT) {
             resident_bytes = release_memory();
@@ -72,10 +76,10 @@ mod tests {
     #[test]
     fn release_free_pages_before_shrinking_queues() {
         let mut monitor = Monitor { budget_bytes: 1000, is_low: false };
-        assert!(!monitor.update(700, || panic!("memory was released below RELEASE_PERCENT")));
-        assert!(!monitor.update(950, || 750));
-        assert!(monitor.update(950, || 850));
-        assert!(monitor.update(800, || 750));
-        assert!(!monitor.update(750, || 650));
+        assert!(!monitor.record_resident_bytes(700, || panic!("memory was released below RELEASE_PERCENT")));
+        assert!(!monitor.record_resident_bytes(950, || 750));
+        assert!(monitor.record_resident_bytes(950, || 850));
+        assert!(monitor.record_resident_bytes(800, || 750));
+        assert!(!monitor.record_resident_bytes(750, || 650));
     }
 }

@@ -16,7 +16,7 @@ struct Exposition(String);
 
 impl Exposition {
     /// A name that ends in `_total` is a counter; any other is a gauge.
-    fn add(&mut self, name: &str, help: &str, value: u64) {
+    fn add_metric(&mut self, name: &str, help: &str, value: u64) {
         self.add_header(name, help, if name.ends_with("_total") { "counter" } else { "gauge" });
         self.add_sample(name, value);
     }
@@ -55,24 +55,36 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     add_gateway_metrics(&mut output, server);
     add_latency_metrics(&mut output, server);
     add_forecast_metrics(&mut output, server);
-    output.add("ready", "Whether /readyz answers 200.", (check_readiness(server).await.status == 200).into());
+    output.add_metric(
+        "ready",
+        "Whether /readyz answers 200.",
+        (check_readiness(server).await.status == 200).into(),
+    );
     let group_count = server.node.get_descriptor().map_or(0, |descriptor| descriptor.group_count);
-    output.add("groups", "Groups in the cluster.", group_count.into());
+    output.add_metric("groups", "Groups in the cluster.", group_count.into());
     add_transport_metrics(&mut output, &server.transport_metrics);
     for (name, help, value) in server.node.list_tiering_counters() {
-        output.add(&format!("tiering_{name}_total"), help, value);
+        output.add_metric(&format!("tiering_{name}_total"), help, value);
     }
     if let Some(byte_count) = read_resident_bytes() {
-        output.add("resident_memory_bytes", "Resident memory of the process.", byte_count);
+        output.add_metric("resident_memory_bytes", "Resident memory of the process.", byte_count);
     }
     let invalid_file_count = server.credentials.invalid_file_count.load(Ordering::Relaxed) as u64;
-    output.add(
+    output.add_metric(
         "invalid_credential_files",
         "Key or certificate files that cannot be reloaded.",
         invalid_file_count,
     );
-    output.add("memory_budget_bytes", "The setting node.memory_budget.", server.settings.memory_budget_bytes);
-    output.add("hot_budget_bytes", "The setting storage.hot_budget.", server.settings.hot_budget_bytes);
+    output.add_metric(
+        "memory_budget_bytes",
+        "The setting node.memory_budget.",
+        server.settings.memory_budget_bytes,
+    );
+    output.add_metric(
+        "hot_budget_bytes",
+        "The setting storage.hot_budget.",
+        server.settings.hot_budget_bytes,
+    );
     output.0
 }
 
@@ -137,14 +149,14 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("damaged_replicas", "Replicas with damaged hot files.", stats.damaged_replica_count as u64),
         ("checkpoints_total", "Checkpoints written.", stats.checkpoint_count),
     ] {
-        output.add(name, help, value);
+        output.add_metric(name, help, value);
     }
 }
 
 fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     let mut add_sum = |name, help, select: fn(&GatewayMetrics) -> &Metric| {
         let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
-        output.add(name, help, workers.map(|metrics| select(metrics).get_value()).sum());
+        output.add_metric(name, help, workers.map(|metrics| select(metrics).get_value()).sum());
     };
     add_sum("http_connections", "Open client connections.", |m| &m.open_connections);
     add_sum("http_tails", "Open SSE responses and waiting long-polls.", |m| &m.open_tails);
@@ -196,7 +208,7 @@ fn add_forecast_metrics(output: &mut Exposition, server: &Server) {
     output.add_header(name, "At the last five minutes' growth of untiered bytes.", "gauge");
     output.add_sample(name, format_float(forecast.estimate_minutes()));
     if let Some(byte_count) = forecast.get_headroom_bytes() {
-        output.add(
+        output.add_metric(
             "storage_headroom_bytes",
             "Untiered bytes that fit before appends are refused.",
             byte_count,
@@ -215,6 +227,6 @@ fn add_transport_metrics(output: &mut Exposition, metrics: &TransportMetrics) {
             &metrics.rejected_connection_count,
         ),
     ] {
-        output.add(name, help, counter.load(Ordering::Relaxed));
+        output.add_metric(name, help, counter.load(Ordering::Relaxed));
     }
 }

@@ -146,7 +146,7 @@ impl Settings {
         for assignment in assignments {
             let (key, value) =
                 assignment.split_once('=').ok_or_else(|| SettingsError::Assignment(assignment.clone()))?;
-            values.add(key.trim(), value.to_owned(), "--set");
+            values.add_value(key.trim(), value.to_owned(), "--set");
         }
         let settings = Self::parse(&mut values)?;
         values.reject_remaining_keys()?;
@@ -155,51 +155,52 @@ impl Settings {
     }
 
     fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
-        let memory_budget_bytes = values.take("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64();
+        let memory_budget_bytes =
+            values.take_value("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let planner = PlannerConfig::default();
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         Ok(Self {
-            node_id: NodeId(values.take("node.id")?.unwrap_or(1)),
-            data_directory: values.take("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
-            zone: values.take("node.zone")?.unwrap_or_else(|| "default".into()),
+            node_id: NodeId(values.take_value("node.id")?.unwrap_or(1)),
+            data_directory: values.take_value("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
+            zone: values.take_value("node.zone")?.unwrap_or_else(|| "default".into()),
             worker_count: values
-                .take("node.threads")?
+                .take_value("node.threads")?
                 .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes))),
             memory_budget_bytes,
-            http_listen: values.take("http.listen")?.unwrap_or(loopback_address(4437)),
+            http_listen: values.take_value("http.listen")?.unwrap_or(loopback_address(4437)),
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
-            max_batch_delay: (values.take::<humantime::Duration>("node.max_batch_delay")?)
+            max_batch_delay: (values.take_value::<humantime::Duration>("node.max_batch_delay")?)
                 .map_or(DEFAULT_BATCH_DELAY, Into::into),
             sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 60)?,
-            peer_listen: values.take("peer.listen")?.unwrap_or(loopback_address(4537)),
-            shares_connections: values.take("peer.share_connections")?,
-            peer_advertise: values.take("peer.advertise")?,
+            peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
+            shares_connections: values.take_value("peer.share_connections")?,
+            peer_advertise: values.take_value("peer.advertise")?,
             security: SecuritySettings::parse(values)?,
-            log_format: values.take("log.format")?.unwrap_or(LogFormat::Text),
-            seeds: split_list(&values.take::<String>("cluster.seeds")?.unwrap_or_default()),
+            log_format: values.take_value("log.format")?.unwrap_or(LogFormat::Text),
+            seeds: split_list(&values.take_value::<String>("cluster.seeds")?.unwrap_or_default()),
             planner: PlannerConfig {
                 repair_timeout: values
                     .take_duration("cluster.repair_timeout", planner.repair_timeout.as_secs())?,
                 move_concurrency: values
-                    .take("cluster.move_concurrency")?
+                    .take_value("cluster.move_concurrency")?
                     .unwrap_or(planner.move_concurrency),
                 move_timeout: values.take_duration("cluster.move_timeout", planner.move_timeout.as_secs())?,
                 ..planner
             },
-            hot_budget_bytes: values.take("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
+            hot_budget_bytes: values.take_value("storage.hot_budget")?.unwrap_or(ByteSize::gib(16)).as_u64(),
             catch_up_window: values.take_duration("storage.catch_up_window", 1800)?,
             flush_interval: values.take_duration("tiering.flush_interval", 60)?,
             hot_retention: values.take_duration("tiering.hot_retention", 600)?,
             lifecycle: parse_lifecycle(values)?,
             object_store: ObjectStoreConfig {
-                url: values.take("object_store.url")?.unwrap_or_default(),
-                endpoint: values.take("object_store.endpoint")?,
-                region: values.take("object_store.region")?,
-                access_key_id: values.take("object_store.access_key_id")?,
-                secret_access_key: values.take("object_store.secret_access_key")?,
+                url: values.take_value("object_store.url")?.unwrap_or_default(),
+                endpoint: values.take_value("object_store.endpoint")?,
+                region: values.take_value("object_store.region")?,
+                access_key_id: values.take_value("object_store.access_key_id")?,
+                secret_access_key: values.take_value("object_store.secret_access_key")?,
                 use_ambient_credentials: values
-                    .take("object_store.use_ambient_credentials")?
+                    .take_value("object_store.use_ambient_credentials")?
                     .unwrap_or(false),
             },
         })
@@ -261,8 +262,8 @@ impl Settings {
 
 fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsError> {
     let defaults = LifecycleConfig::default();
-    let compaction_rate = values.take::<ByteSize>("tiering.compaction_rate")?;
-    let accepted_epoch = values.take("tiering.accepted_epoch")?.unwrap_or(defaults.accepted_epoch);
+    let compaction_rate = values.take_value::<ByteSize>("tiering.compaction_rate")?;
+    let accepted_epoch = values.take_value("tiering.accepted_epoch")?.unwrap_or(defaults.accepted_epoch);
     let mut take_duration = |key, default: Duration| values.take_duration(key, default.as_secs());
     Ok(LifecycleConfig {
         retention: take_duration("streams.retention", defaults.retention)?,

@@ -72,13 +72,13 @@ impl Client {
         Some((process, router))
     }
 
-    pub async fn write(&self, stream: &Stream, operation: Operation) -> Result<Outcome, RouteError> {
+    pub async fn submit_write(&self, stream: &Stream, operation: Operation) -> Result<Outcome, RouteError> {
         let (process, router) = self.draw_router().ok_or(UNREACHABLE)?;
         let invocation = stream.model.borrow_mut().begin_write(&operation);
         let start_time = Instant::now();
         let (name, sent_operation) = (stream.name.clone(), operation.clone());
         let result =
-            self.send_request(&process, async move { router.write(name, sent_operation).await }).await;
+            self.send_request(&process, async move { router.submit_write(name, sent_operation).await }).await;
         let result = result.unwrap_or(Err(RouteError::Unknown));
         let (byte_count, producer) = (operation.get_byte_count(), operation.get_producer());
         tracing::debug!(name = %stream.name, via = %process.node_id, byte_count, ?producer, ?result, "write");
@@ -98,7 +98,7 @@ impl Client {
         result.inspect_err(|error| check_error(*error))
     }
 
-    pub async fn read(
+    pub async fn submit_read(
         &self,
         stream: &Stream,
         start: ReadStart,
@@ -110,7 +110,7 @@ impl Client {
         let request =
             ReadRequest { name: stream.name.clone(), start, max_bytes, renews_ttl, subscribes: false };
         let sent_request = request.clone();
-        let result = self.send_request(&process, async move { router.read(sent_request).await }).await;
+        let result = self.send_request(&process, async move { router.submit_read(sent_request).await }).await;
         let result = result.unwrap_or(Err(UNREACHABLE)).inspect_err(|error| check_error(*error));
         let summary = result.as_ref().map(|result| result.as_ref().map(|page| (&page.info, page.data.len())));
         tracing::debug!(name = %stream.name, via = %process.node_id, ?start, ?summary, "read");

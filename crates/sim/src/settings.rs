@@ -143,7 +143,7 @@ fn draw_node_config(max_record_bytes: usize) -> NodeConfig {
     store.max_compression_bytes_per_second = if store.hot_file_bytes % 2 == 1 { 1000 } else { u64::MAX };
     store.change_retention = draw_duration(1, 120_000);
     store.change_budget_bytes = draw_limit(store.change_budget_bytes as usize, 1, 64 << 10) as u64;
-    store.straggler_delay = draw_duration(1, 10_000);
+    store.sparse_file_delay = draw_duration(1, 10_000);
     store.staging_buffer_bytes = draw_limit(store.staging_buffer_bytes, 1, 4096);
     store.maintenance_row_count = draw_limit(store.maintenance_row_count, 8, 100);
     tiering.seal_bytes = draw_limit(tiering.seal_bytes as usize, record_bytes, 30 * record_bytes) as u64;

@@ -51,7 +51,7 @@ fn create_streams(stream_count: usize) -> StateMachines {
             close: None,
         };
         let (group, record) = build_record(stream_index, Operation::Create(create));
-        while machines.apply(group, POSITION, &record).is_err() {
+        while machines.apply_record(group, POSITION, &record).is_err() {
             machines.take_row_loads().into_iter().for_each(|load| machines.complete_row_load(load, None));
         }
     }
@@ -83,7 +83,7 @@ fn measure_appends(stream_count: usize) {
             });
             measure_duration(&mut apply, || {
                 for (group, record) in &batch {
-                    let applied = black_box(machines.apply(*group, POSITION, record).unwrap());
+                    let applied = black_box(machines.apply_record(*group, POSITION, record).unwrap());
                     assert!(matches!(applied.result, ApplyResult::Outcome(Outcome::Appended(_))));
                 }
             });

@@ -77,7 +77,7 @@ impl StateMachines {
     }
 
     /// Queues loads for the rows that `command` needs, so that they overlap with its replication.
-    pub fn prefetch(&mut self, group: GroupId, command: &Command) {
+    pub fn prefetch_rows(&mut self, group: GroupId, command: &Command) {
         get_group(&mut self.groups, group).prefetch_rows(&mut self.cache, command);
     }
 
@@ -92,7 +92,7 @@ impl StateMachines {
     }
 
     /// Applies the committed entry at `position`.
-    pub fn apply(
+    pub fn apply_record(
         &mut self,
         group: GroupId,
         position: LogPosition,

@@ -19,7 +19,7 @@ pub const WARM_UP_BATCH_LENGTH: usize = 32;
 type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 
 impl StateMachines {
-    /// Prepares the CPU cache for [`Self::prefetch`] of `commands`.
+    /// Prepares the CPU cache for [`Self::prefetch_rows`] of `commands`.
     pub fn warm_up_rows(&self, commands: &[(GroupId, &StreamCommand)]) {
         for &(group, command) in commands {
             self.find_open_group(group).inspect(|group| prefetch_value(&group.owner));
@@ -28,7 +28,7 @@ impl StateMachines {
         self.locate_rows(commands);
     }
 
-    /// Prepares the CPU cache for [`Self::apply`] of `commands`.
+    /// Prepares the CPU cache for [`Self::apply_record`] of `commands`.
     pub fn warm_up_buffers(&self, commands: &[(GroupId, &StreamCommand)]) {
         for &(group, command) in commands {
             self.find_open_group(group).inspect(|group| prefetch_value(*group));

@@ -128,7 +128,7 @@ async fn measure_reads(node: &TestNode, conversations: &[Conversation]) {
     let (mut durations, initial_get_count) = (Vec::new(), node.store.state.lock().get_count);
     for conversation in conversations.iter().cycle().take(READ_COUNT) {
         let (read, start) = (node.plan_named_read(GROUP, &conversation.name, 0, 1 << 20), Instant::now());
-        node.reader.read(GROUP, read).await.expect("the store has no faults");
+        node.reader.read_stored_bytes(GROUP, read).await.expect("the store has no faults");
         durations.push(start.elapsed().as_millis());
     }
     durations.sort_unstable();

@@ -73,11 +73,13 @@ impl Client {
     }
 
     /// Queues `request`. A failure to connect is reported as an event, like any other failure.
-    pub fn send(&mut self, endpoint_index: usize, request: &Request) -> Option<RequestHandle> {
+    pub fn send_request(&mut self, endpoint_index: usize, request: &Request) -> Option<RequestHandle> {
         let pool_index = endpoint_index * 2 + usize::from(request.is_write());
+        let index = self
+            .find_connection(pool_index)
+            .map_or_else(|| self.open_connection(endpoint_index, pool_index), Ok);
         let index =
-            self.find_connection(pool_index).map_or_else(|| self.connect(endpoint_index, pool_index), Ok);
-        let index = index.map_err(|error| self.batch.push(request.id, Event::Failed(error.into()))).ok()?;
+            index.map_err(|error| self.batch.push_event(request.id, Event::Failed(error.into()))).ok()?;
 
         let mut digits = itoa::Buffer::new();
         let content_length = ("content-length", digits.format(request.body.len()).as_bytes());
@@ -89,9 +91,9 @@ impl Client {
         let authority = &self.config.endpoints[endpoint_index].authority;
         let Connection { session, output, .. } = &mut self.connections[index];
         let stream_id = match session {
-            Session::Http2(session) => session.send(request, authority, headers, output),
+            Session::Http2(session) => session.send_request(request, authority, headers, output),
             Session::Http1(session) => {
-                session.send(request, authority, headers, output);
+                session.send_request(request, authority, headers, output);
                 0
             }
         };
@@ -100,12 +102,12 @@ impl Client {
     }
 
     /// Abandons a request, unless it has ended. Events that were already produced are still reported.
-    pub fn cancel(&mut self, handle: RequestHandle, request_id: RequestId) {
+    pub fn cancel_request(&mut self, handle: RequestHandle, request_id: RequestId) {
         let index = handle.connection_index as usize;
         let Some(Connection { session, output, .. }) = self.connections.get_mut(index) else { return };
         match session {
             Session::Http2(session) => {
-                session.cancel(handle.stream_id, request_id, output);
+                session.cancel_request(handle.stream_id, request_id, output);
                 self.queue_flush(index);
             }
             Session::Http1(session) if session.request_id == Some(request_id) => {
@@ -116,7 +118,7 @@ impl Client {
     }
 
     /// Writes the queued output, with one system call per connection.
-    pub fn flush(&mut self) {
+    pub fn flush_connections(&mut self) {
         while let Some(index) = self.flush_queue.pop() {
             if let Some(connection) = self.connections.get_mut(index)
                 && std::mem::take(&mut connection.is_flush_queued)
@@ -128,7 +130,7 @@ impl Client {
     }
 
     /// Waits up to `timeout` for events, and replaces the content of `batch` with them.
-    pub fn poll(&mut self, timeout: Duration, batch: &mut EventBatch) -> io::Result<()> {
+    pub fn poll_events(&mut self, timeout: Duration, batch: &mut EventBatch) -> io::Result<()> {
         match self.wait_for_readiness(if self.batch.events.is_empty() { timeout } else { Duration::ZERO }) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
@@ -206,7 +208,7 @@ impl Client {
         connection_indexes.last().copied()
     }
 
-    fn connect(&mut self, endpoint_index: usize, pool_index: usize) -> io::Result<usize> {
+    fn open_connection(&mut self, endpoint_index: usize, pool_index: usize) -> io::Result<usize> {
         let mut socket = TcpStream::connect(self.config.endpoints[endpoint_index].address)?;
         socket.set_nodelay(true)?;
         let index = self.connections.vacant_key();
@@ -224,7 +226,7 @@ impl Client {
     }
 
     /// Closes every connection to an endpoint and fails their requests.
-    pub fn disconnect(&mut self, endpoint_index: usize) {
+    pub fn disconnect_endpoint(&mut self, endpoint_index: usize) {
         let connections =
             self.connections.iter().filter(|(_, connection)| connection.endpoint_index == endpoint_index);
         for index in connections.map(|(index, _)| index).collect::<Vec<_>>() {

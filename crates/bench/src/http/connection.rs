@@ -91,8 +91,8 @@ impl Connection {
 
     fn parse_input(&mut self, mut input: &[u8], batch: &mut EventBatch) -> Result<(), TransportError> {
         match &mut self.session {
-            Session::Http1(session) => session.receive(&mut input, batch)?,
-            Session::Http2(session) => session.receive(&mut input, &mut self.output, batch)?,
+            Session::Http1(session) => session.receive_input(&mut input, batch)?,
+            Session::Http2(session) => session.receive_input(&mut input, &mut self.output, batch)?,
         }
         if input.len() > MAX_UNPARSED_BYTES {
             return Err(TransportError::Protocol("response head exceeds 64 KiB"));
@@ -102,7 +102,7 @@ impl Connection {
     }
 
     pub fn fail_requests(&self, error: TransportError, batch: &mut EventBatch) {
-        let fail_request = |request_id| batch.push(request_id, Event::Failed(error));
+        let fail_request = |request_id| batch.push_event(request_id, Event::Failed(error));
         match &self.session {
             Session::Http1(session) => session.request_id.into_iter().for_each(fail_request),
             Session::Http2(session) => session.get_request_ids().for_each(fail_request),

@@ -31,7 +31,7 @@ pub struct Http1Session {
 }
 
 impl Http1Session {
-    pub fn send<'a>(
+    pub fn send_request<'a>(
         &mut self,
         request: &Request,
         authority: &'a str,
@@ -63,7 +63,7 @@ impl Http1Session {
     }
 
     /// Consumes as much of `input` as can be parsed.
-    pub fn receive(&mut self, input: &mut &[u8], batch: &mut EventBatch) -> Result<(), TransportError> {
+    pub fn receive_input(&mut self, input: &mut &[u8], batch: &mut EventBatch) -> Result<(), TransportError> {
         while !input.is_empty() {
             let request_id = self.request_id.ok_or(MALFORMED_RESPONSE)?;
             let previous_length = input.len();
@@ -117,14 +117,14 @@ impl Http1Session {
         if self.is_head_request || matches!(head.status, 204 | 304) {
             self.expected = Expected::Body(BodyDecoder::for_length(0));
         }
-        batch.push(request_id, Event::Head(head));
+        batch.push_event(request_id, Event::Head(head));
         Ok(Some(length))
     }
 
     fn end_response(&mut self, batch: &mut EventBatch) {
         self.expected = Expected::Head;
         if let Some(request_id) = self.request_id.take() {
-            batch.push(request_id, Event::End);
+            batch.push_event(request_id, Event::End);
         }
     }
 }
@@ -143,7 +143,7 @@ mod tests {
             for part in response.chunks(read_bytes) {
                 buffer.extend_from_slice(part);
                 let mut input = &buffer[..];
-                session.receive(&mut input, &mut batch).unwrap();
+                session.receive_input(&mut input, &mut batch).unwrap();
                 buffer = input.to_vec();
             }
             assert!(matches!(&batch.events[0], (7, Event::Head(head)) if head.next_offset[..] == *b"5"));

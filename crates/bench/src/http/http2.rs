@@ -71,7 +71,7 @@ impl Http2Session {
     }
 
     /// Encodes `request` and returns its stream ID.
-    pub fn send<'a>(
+    pub fn send_request<'a>(
         &mut self,
         request: &Request,
         authority: &str,
@@ -105,7 +105,7 @@ impl Http2Session {
         stream_id
     }
 
-    pub fn cancel(&mut self, stream_id: u32, request_id: RequestId, output: &mut Vec<u8>) {
+    pub fn cancel_request(&mut self, stream_id: u32, request_id: RequestId, output: &mut Vec<u8>) {
         if self.streams.get(&stream_id).is_some_and(|stream| stream.request_id == request_id) {
             self.streams.remove(&stream_id);
             self.remove_upload(stream_id);
@@ -118,7 +118,7 @@ impl Http2Session {
     }
 
     /// Consumes the complete frames at the start of `input`.
-    pub fn receive(
+    pub fn receive_input(
         &mut self,
         input: &mut &[u8],
         output: &mut Vec<u8>,
@@ -204,7 +204,7 @@ impl Http2Session {
         self.fields.iter_fields().for_each(|(name, value)| head.set_header(name.as_bytes(), value));
         // Trailers have no status, and informational responses have a status below 200.
         if let Some(stream) = self.streams.get(&frame.stream_id).filter(|_| head.status >= 200) {
-            batch.push(stream.request_id, Event::Head(head));
+            batch.push_event(stream.request_id, Event::Head(head));
         }
         if self.header_block_ends_stream {
             self.end_stream(frame.stream_id, output, batch);
@@ -239,7 +239,7 @@ impl Http2Session {
 
     fn end_stream(&mut self, stream_id: u32, output: &mut Vec<u8>, batch: &mut EventBatch) {
         if let Some(stream) = self.streams.remove(&stream_id) {
-            batch.push(stream.request_id, Event::End);
+            batch.push_event(stream.request_id, Event::End);
         }
         if self.remove_upload(stream_id) {
             write_reset(output, stream_id, CANCEL);
@@ -248,7 +248,7 @@ impl Http2Session {
 
     fn fail_stream(&mut self, stream_id: u32, error: TransportError, batch: &mut EventBatch) {
         if let Some(stream) = self.streams.remove(&stream_id) {
-            batch.push(stream.request_id, Event::Failed(error));
+            batch.push_event(stream.request_id, Event::Failed(error));
             self.remove_upload(stream_id);
         }
     }

@@ -1,7 +1,7 @@
 //! A minimal event-driven HTTP/1.1 and HTTP/2 client.
 //!
-//! There is no task, timer or allocation per request. [`Client::send`] appends to a connection's output
-//! buffer, [`Client::flush`] makes one write per connection, and [`Client::poll`] reports responses as
+//! There is no task, timer or allocation per request. [`Client::send_request`] appends to a connection's output
+//! buffer, [`Client::flush_connections`] makes one write per connection, and [`Client::poll_events`] reports responses as
 //! [`Event`]s.
 
 mod client;
@@ -142,7 +142,7 @@ pub struct EventBatch {
 }
 
 impl EventBatch {
-    fn push(&mut self, id: RequestId, event: Event) {
+    fn push_event(&mut self, id: RequestId, event: Event) {
         self.events.push((id, event));
     }
 
@@ -150,7 +150,7 @@ impl EventBatch {
         if !bytes.is_empty() {
             let start = self.data.len();
             self.data.extend_from_slice(bytes);
-            self.push(id, Event::Data(start..self.data.len()));
+            self.push_event(id, Event::Data(start..self.data.len()));
         }
     }
 }

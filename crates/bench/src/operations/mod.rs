@@ -15,7 +15,7 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 use self::operation::{Operation, StreamSet};
 use self::runner::Runner;
 use crate::content::{ContentFormat, Corpus};
-use crate::options::require;
+use crate::options::require_condition;
 use crate::{BenchError, ClientOptions, LatencyHistogram};
 
 /// The streams that the operations use.
@@ -65,7 +65,7 @@ pub fn run_operations(
     options: &OperationOptions,
 ) -> Result<OperationReport, BenchError> {
     let is_valid_length = (1..=MAX_APPEND_BYTES as u64).contains(&options.initial_bytes.0);
-    require(is_valid_length, "--initial-bytes must be 1 B to 8 MiB")?;
+    require_condition(is_valid_length, "--initial-bytes must be 1 B to 8 MiB")?;
     let streams = StreamSet {
         corpus: Corpus::generate(ContentFormat::Text),
         path_prefix: client.path_prefix.trim_end_matches('/').to_owned(),

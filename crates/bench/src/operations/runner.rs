@@ -58,8 +58,8 @@ impl Runner {
             } else if last_progress_time.elapsed() > self.progress_timeout {
                 return Err(create_error("no response within --drain-timeout".to_owned()));
             }
-            self.client.flush();
-            self.client.poll(POLL_TIMEOUT, &mut batch)?;
+            self.client.flush_connections();
+            self.client.poll_events(POLL_TIMEOUT, &mut batch)?;
             for (id, event) in batch.events.drain(..) {
                 let request = &mut self.requests[id as usize];
                 match event {
@@ -69,7 +69,7 @@ impl Runner {
                     Event::End => {
                         let PendingRequest { index, start, head, body } = self.requests.remove(id as usize);
                         last_progress_time = Instant::now();
-                        latency.record((last_progress_time - start).as_micros() as u64);
+                        latency.record_latency((last_progress_time - start).as_micros() as u64);
                         streams.check_response(operation, index, &head, &body).map_err(create_error)?;
                     }
                 }
@@ -89,6 +89,6 @@ impl Runner {
             body: &prepared.body,
             receive_mode: if prepared.method == "GET" { ReceiveMode::Bulk } else { ReceiveMode::Normal },
         };
-        self.client.send(rand::random_range(0..self.endpoint_count), &request);
+        self.client.send_request(rand::random_range(0..self.endpoint_count), &request);
     }
 }

@@ -75,7 +75,7 @@ impl Worker<'_> {
         let (path, body) = (b"/v1/batch", &self.open_batch.body);
         let request =
             Request { id, method: "POST", path, headers: &[], body, receive_mode: ReceiveMode::Bulk };
-        self.client.send(endpoint_index.into(), &request);
+        self.client.send_request(endpoint_index.into(), &request);
         self.open_batch.body.clear();
     }
 

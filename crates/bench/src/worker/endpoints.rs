@@ -73,7 +73,7 @@ impl Worker<'_> {
             match self.endpoints[index] {
                 EndpointState::Suspended { probe_time } if probe_time <= self.now => self.send_probe(index),
                 EndpointState::Probing { deadline, .. } if deadline <= self.now => {
-                    self.client.disconnect(index)
+                    self.client.disconnect_endpoint(index)
                 }
                 _ => {}
             }
@@ -90,7 +90,7 @@ impl Worker<'_> {
         let (id, path) = (attempt.encode(), &self.path_buffer);
         let request =
             Request { id, method: "GET", path, headers: &[], body: &[], receive_mode: ReceiveMode::Normal };
-        self.client.send(index, &request);
+        self.client.send_request(index, &request);
     }
 
     pub(super) fn handle_probe_event(&mut self, probe: Attempt, event: Event) {

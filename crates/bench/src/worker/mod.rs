@@ -179,7 +179,7 @@ impl<'a> Worker<'a> {
 
     /// Sends what is queued, waits for responses or the next timer, and handles both.
     fn run_turn(&mut self) -> Result<(), BenchError> {
-        self.client.flush();
+        self.client.flush_connections();
         let resolution = to_micros(self.run.workload.timer_resolution).max(1);
         let next_timer_time =
             self.timers.peek().map_or(u64::MAX, |timer| timer.0.0.next_multiple_of(resolution));
@@ -190,7 +190,7 @@ impl<'a> Worker<'a> {
             std::thread::sleep(Duration::from_micros(std::mem::take(&mut timeout)));
         }
         let mut batch = std::mem::take(&mut self.batch);
-        self.client.poll(Duration::from_micros(timeout), &mut batch)?;
+        self.client.poll_events(Duration::from_micros(timeout), &mut batch)?;
         self.now = self.run.get_time();
         for (request_id, event) in batch.events.drain(..) {
             let attempt = Attempt::decode(request_id);

@@ -26,7 +26,7 @@ impl Worker<'_> {
         self.run_until(|_| run.start_time.get().is_some() || run.is_aborted.load(Ordering::Relaxed))?;
         let Some(&start_time) = run.start_time.get() else { return Ok(Vec::new()) };
         self.offer_load(start_time)?;
-        self.drain()?;
+        self.drain_requests()?;
         Ok(self.collect_record_entries())
     }
 
@@ -103,7 +103,8 @@ impl Worker<'_> {
         self.population = Population::new(self.run, self.worker_index, self.worker_count);
         self.run_setup_step(self.population.get_member_count() as u64, |worker, member_index| {
             if worker.run.existing_population.is_empty() {
-                let stream = worker.population.activate(member_index as usize, worker.streams.vacant_key());
+                let stream =
+                    worker.population.activate_member(member_index as usize, worker.streams.vacant_key());
                 worker.create_stream(stream, worker.now);
             } else if worker.run.workload.workload == Workload::Zipf {
                 let stream_index = worker.activate_member(member_index as usize);
@@ -169,7 +170,7 @@ impl Worker<'_> {
     }
 
     /// Waits for outstanding writes and deliveries, and reports those that do not complete.
-    fn drain(&mut self) -> Result<(), BenchError> {
+    fn drain_requests(&mut self) -> Result<(), BenchError> {
         let deadline = self.now + to_micros(self.run.client.drain_timeout);
         while self.now < deadline
             && (!self.writes.is_empty()
@@ -198,7 +199,7 @@ impl Worker<'_> {
             }
             self.remove_reader(index);
         }
-        self.client.flush();
+        self.client.flush_connections();
     }
 
     /// Unacknowledged appends enter the percentiles with the time that they have waited.
@@ -210,9 +211,9 @@ impl Worker<'_> {
             self.report.failed_write_count += 1;
             if self.measured_interval.contains(&append.scheduled_time) {
                 let traffic = get_traffic_report(&mut self.report, stream.key);
-                traffic.acknowledgement.record(self.now - append.scheduled_time);
+                traffic.acknowledgement.record_latency(self.now - append.scheduled_time);
                 if stream.reader_index.is_some() {
-                    traffic.delivery.record(self.now - append.scheduled_time);
+                    traffic.delivery.record_latency(self.now - append.scheduled_time);
                 }
             }
         }

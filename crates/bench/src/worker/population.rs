@@ -84,14 +84,14 @@ impl Population {
     }
 
     /// Returns the `Stream` that the caller stores at `stream_index`.
-    pub fn activate(&mut self, member_index: usize, stream_index: usize) -> Stream {
+    pub fn activate_member(&mut self, member_index: usize, stream_index: usize) -> Stream {
         let key = self.build_record_entry(member_index).key;
         let member = &mut self.members[member_index];
         member.stream_index = stream_index as u32;
         Stream { is_transient: true, ..Stream::new(key, member.length, member.next_sequence) }
     }
 
-    pub fn deactivate(&mut self, stream: &Stream) {
+    pub fn deactivate_stream(&mut self, stream: &Stream) {
         self.members[(stream.key.number / self.worker_count) as usize] = Member {
             length: stream.acknowledged_length,
             next_sequence: stream.sent_count,

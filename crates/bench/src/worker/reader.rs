@@ -134,7 +134,7 @@ impl Worker<'_> {
         let next_attempt = self.create_attempt(RequestKind::Read, index);
         let reader = &mut self.readers[index];
         if let Some(handle) = reader.handle.take() {
-            self.client.cancel(handle, reader.attempt.encode());
+            self.client.cancel_request(handle, reader.attempt.encode());
         }
         reader.cursor.discard_uncommitted_bytes();
         (reader.attempt, reader.state, reader.waiting_since) = (next_attempt, next_state, 0);
@@ -202,7 +202,7 @@ impl Worker<'_> {
         }
         let request = Request { id, method: "GET", path, headers: &[], body: &[], receive_mode };
         reader.endpoint_index = endpoint_index;
-        reader.handle = self.client.send(endpoint_index.into(), &request);
+        reader.handle = self.client.send_request(endpoint_index.into(), &request);
     }
 
     fn schedule_read_retry(&mut self, index: usize, retry_after_seconds: Option<u16>) {
@@ -286,7 +286,7 @@ impl Worker<'_> {
                 Purpose::CatchUp { .. } => &mut self.report.history_first_byte,
                 _ => &mut get_traffic_report(&mut self.report, reader.cursor.key).resume,
             };
-            histogram.record(self.now - reader.resume_time);
+            histogram.record_latency(self.now - reader.resume_time);
         }
     }
 

@@ -136,7 +136,7 @@ impl Worker<'_> {
 
     /// Adds a member of the population that exists on the server to the active streams.
     pub(super) fn activate_member(&mut self, member_index: usize) -> usize {
-        let stream = self.population.activate(member_index, self.streams.vacant_key());
+        let stream = self.population.activate_member(member_index, self.streams.vacant_key());
         self.streams.insert(Stream { is_created: true, ..stream })
     }
 

@@ -100,7 +100,7 @@ impl Worker<'_> {
             return self.verify_content(index, bytes);
         };
         let mut parser = std::mem::take(parser);
-        let result = parser.parse(bytes, &mut |item| match item {
+        let result = parser.parse_events(bytes, &mut |item| match item {
             SseItem::Data(content) => self.verify_content(index, content),
             SseItem::Control(control) => {
                 let cache_cursor = control.stream_cursor.unwrap_or_default().as_bytes();
@@ -236,12 +236,12 @@ impl Worker<'_> {
         let traffic = get_traffic_report(&mut self.report, reader.cursor.key);
         traffic.delivered_appends += 1;
         if self.measured_interval.contains(&scheduled_time) {
-            traffic.delivery.record(latency);
+            traffic.delivery.record_latency(latency);
         }
         if reader.cursor.key.kind != StreamKind::Viral
             && let Some(row) = self.get_timeline_second(self.now)
         {
-            row.delivery.record(latency);
+            row.delivery.record_latency(latency);
         }
     }
 
@@ -264,7 +264,7 @@ impl Worker<'_> {
         match scheduled_time {
             None => self.report.read_back_stream_count += 1,
             Some(time) if self.measured_interval.contains(&time) => {
-                self.report.history_complete.record(self.now - time)
+                self.report.history_complete.record_latency(self.now - time)
             }
             Some(_) => {}
         }

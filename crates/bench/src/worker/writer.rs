@@ -56,7 +56,7 @@ impl Worker<'_> {
             row.scheduled_appends += 1;
         }
         if self.measured_interval.contains(&scheduled_time) {
-            self.report.generator.scheduling_lag.record(self.now - scheduled_time);
+            self.report.generator.scheduling_lag.record_latency(self.now - scheduled_time);
         }
         self.send_queued_appends(stream_index);
     }
@@ -151,7 +151,7 @@ impl Worker<'_> {
         }
         let body = &self.body_buffer;
         let request = Request { id, method, path, headers, body, receive_mode: ReceiveMode::Normal };
-        self.writes[write_index].handle = self.client.send(endpoint_index.into(), &request);
+        self.writes[write_index].handle = self.client.send_request(endpoint_index.into(), &request);
     }
 
     pub(super) fn set_write_endpoint(&mut self, attempt: Attempt, endpoint_index: u16) {
@@ -252,7 +252,7 @@ impl Worker<'_> {
                     return;
                 }
                 if let Some(handle) = handle {
-                    self.client.cancel(handle, attempt.encode());
+                    self.client.cancel_request(handle, attempt.encode());
                 }
                 self.count_error(operation.get_name(), "timeout");
                 self.suspend_endpoint(endpoint_index);
@@ -281,7 +281,9 @@ impl Worker<'_> {
         let stream = &mut self.streams[stream_index];
         stream.is_created = true;
         if self.measured_interval.contains(&scheduled_time) {
-            get_traffic_report(&mut self.report, stream.key).creation.record(self.now - scheduled_time);
+            get_traffic_report(&mut self.report, stream.key)
+                .creation
+                .record_latency(self.now - scheduled_time);
         }
         self.report.setup_stream_count += u64::from(scheduled_time < self.start_time);
         self.attach_reader(stream_index);
@@ -299,12 +301,12 @@ impl Worker<'_> {
         traffic.acknowledged_appends += 1;
         traffic.acknowledged_bytes += u64::from(append.length);
         if self.measured_interval.contains(&append.scheduled_time) {
-            traffic.acknowledgement.record(latency);
+            traffic.acknowledgement.record_latency(latency);
         }
         if stream.key.kind != StreamKind::Viral
             && let Some(row) = self.get_timeline_second(self.now)
         {
-            row.acknowledgement.record(latency);
+            row.acknowledgement.record_latency(latency);
         }
     }
 
@@ -333,7 +335,7 @@ impl Worker<'_> {
             self.remove_reader(reader_index as usize);
         }
         if stream.key.kind == StreamKind::Population {
-            self.population.deactivate(&stream);
+            self.population.deactivate_stream(&stream);
         } else if self.needs_record() {
             self.retired_streams.push(stream.build_record_entry());
         }

@@ -51,7 +51,7 @@ enum Command {
     },
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run_benchmark(args: Args) -> anyhow::Result<()> {
     let Credentials { token, authorities } = args.credentials.load_credentials()?;
     let add_credentials = |client: &ClientOptions| {
         let mut client = client.clone();

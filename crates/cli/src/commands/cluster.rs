@@ -81,7 +81,7 @@ enum Operation {
 }
 
 /// Runs the operation.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
     // Of a list of endpoints, as the stream commands accept, the first is used.
     let endpoint = args.endpoint.split(',').next().unwrap_or_default().trim_end_matches('/');
     let agent = build_agent(&args.credentials.load_credentials()?, REQUEST_TIMEOUT)?;

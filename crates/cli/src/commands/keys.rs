@@ -60,7 +60,7 @@ fn parse_host(text: &str) -> anyhow::Result<String> {
 }
 
 /// Runs the operation.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
     let directory = std::path::absolute(&args.directory)?;
     match args.operation {
         Operation::Generate(HostArgs { hosts }) => generate_files(&directory, hosts),

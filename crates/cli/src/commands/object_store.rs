@@ -23,7 +23,7 @@ pub struct Args {
 }
 
 /// Serves until the process is terminated. Acknowledged requests are durable, so any signal is safe.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run_object_store(args: Args) -> anyhow::Result<()> {
     crate::allocator::disable_huge_pages();
     // A stall keeps thousands of connections open. If this fails, the lower limit still works.
     let limit = getrlimit(Resource::Nofile);

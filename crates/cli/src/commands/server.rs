@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 /// Runs the node until SIGTERM, SIGINT or a fatal error.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run_node(args: Args) -> anyhow::Result<()> {
     let mut settings = load_settings(args.config.as_deref(), &args.assignments)?;
     if args.insecure {
         settings.allow_insecure_access();

@@ -43,7 +43,7 @@ struct Selection {
 }
 
 /// Prints the token.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn print_token(args: Args) -> anyhow::Result<()> {
     let Selection { streams, prefixes, all } = args.selection;
     ensure!(all || !args.allow.contains(&Action::Metrics), "--allow metrics requires --all");
     ensure!(!args.ttl.is_zero(), "--ttl must be above zero");

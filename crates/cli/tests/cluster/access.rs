@@ -29,12 +29,18 @@ impl TokenCluster {
             .with_setting("http.long_poll_timeout", "1h");
         let full_token = keys.sign_token(&format!("--all --allow {}", ACTIONS.join(",")));
         let this = Self { cluster: start_cluster(options), keys, full_token };
-        assert_eq!(this.send(&this.full_token, "PUT /v1/stream/chat/1", &[], "first").status, 201);
+        assert_eq!(this.send_with_token(&this.full_token, "PUT /v1/stream/chat/1", &[], "first").status, 201);
         this
     }
 
     /// `request` is a method and a target.
-    fn send(&self, token: &str, request: &str, headers: &[(&str, &str)], body: &str) -> HttpResponse {
+    fn send_with_token(
+        &self,
+        token: &str,
+        request: &str,
+        headers: &[(&str, &str)],
+        body: &str,
+    ) -> HttpResponse {
         let (method, target) = request.split_once(' ').unwrap();
         let authorization = format!("Bearer {token}");
         let mut headers = [headers, &[TEXT_TYPE]].concat();
@@ -48,7 +54,7 @@ impl TokenCluster {
     }
 
     fn read_stream(&self) -> String {
-        self.send(&self.full_token, "GET /v1/stream/chat/1", &[], "").get_text()
+        self.send_with_token(&self.full_token, "GET /v1/stream/chat/1", &[], "").get_text()
     }
 }
 
@@ -78,7 +84,7 @@ fn require_exactly_the_documented_action_for_each_request() {
     let foreign_token = KeyDirectory::generate().sign_token("--all --allow read,write,close,delete,admin");
     for &(request, headers, body, allowed_actions) in requests {
         for token in ["", "text", &other_token, &foreign_token] {
-            let response = cluster.send(token, request, headers, body);
+            let response = cluster.send_with_token(token, request, headers, body);
             assert_eq!(
                 (response.status, response.get_header("www-authenticate")),
                 (401, Some("Bearer")),
@@ -86,16 +92,16 @@ fn require_exactly_the_documented_action_for_each_request() {
             );
         }
         for (action, token) in &tokens {
-            let status = cluster.send(token, request, headers, body).status;
+            let status = cluster.send_with_token(token, request, headers, body).status;
             let expected_statuses = if allowed_actions.contains(action) { 200..205 } else { 401..402 };
             assert!(expected_statuses.contains(&status), "{request} with {action}: {status}");
         }
     }
     for request in ["POST /v1/cluster/init", "POST /v1/cluster/remove", "POST /v1/batch", "GET /v2/unknown"] {
-        assert_problem(&cluster.send("", request, &[], ""), 401, "token_missing");
+        assert_problem(&cluster.send_with_token("", request, &[], ""), 401, "token_missing");
     }
     assert_eq!(
-        ["GET /healthz", "GET /readyz"].map(|request| cluster.send("", request, &[], "").status),
+        ["GET /healthz", "GET /readyz"].map(|request| cluster.send_with_token("", request, &[], "").status),
         [200; 2]
     );
     let log = cluster.cluster.read_node_log(0);
@@ -113,32 +119,37 @@ fn keep_forks_listings_and_purges_within_the_token() {
         ("--stream chat/1 --allow read,write", 401),
         ("--prefix chat/ --allow read,write", 201),
     ] {
-        let response =
-            cluster.send(&cluster.keys.sign_token(scopes), "PUT /v1/stream/chat/fork", &[source], "");
+        let response = cluster.send_with_token(
+            &cluster.keys.sign_token(scopes),
+            "PUT /v1/stream/chat/fork",
+            &[source],
+            "",
+        );
         assert_eq!(response.status, expected_status, "{scopes}");
     }
     let token = cluster.keys.sign_token("--prefix chat/f --stream chat/1 --allow read,delete");
-    let listing = cluster.send(&token, "GET /v1/streams?prefix=chat/f&after=a", &[], "").get_text();
+    let listing =
+        cluster.send_with_token(&token, "GET /v1/streams?prefix=chat/f&after=a", &[], "").get_text();
     assert!(listing.contains("chat/fork") && !listing.contains("chat/1"), "{listing}");
     for request in ["GET /v1/streams", "GET /v1/streams?prefix=chat/1", "DELETE /v1/stream/chat/1?purge=true"]
     {
-        assert_problem(&cluster.send(&token, request, &[], ""), 401, "token_insufficient");
+        assert_problem(&cluster.send_with_token(&token, request, &[], ""), 401, "token_insufficient");
     }
 }
 
 #[test]
 fn authorize_each_batch_item() {
     let cluster = TokenCluster::start();
-    assert_eq!(cluster.send(&cluster.full_token, "PUT /v1/stream/chat/2", &[], "").status, 201);
+    assert_eq!(cluster.send_with_token(&cluster.full_token, "PUT /v1/stream/chat/2", &[], "").status, 201);
     let token = cluster.keys.sign_token("--stream chat/1 --allow write");
     let items = [r#""stream":"chat/2""#, r#""stream":"chat/1","stream-closed":true"#, r#""stream":"chat/1""#];
     let body =
         items.map(|fields| format!("{{{fields},\"content-type\":\"text/plain\",\"length\":1}}\nx")).concat();
-    let results = cluster.send(&token, "POST /v1/batch", &[], &body).get_text();
+    let results = cluster.send_with_token(&token, "POST /v1/batch", &[], &body).get_text();
     let statuses = results.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()["status"].clone());
     assert_eq!(statuses.collect::<Vec<_>>(), [401, 401, 204], "{results}");
     assert_eq!(cluster.read_stream(), "firstx");
-    assert_eq!(cluster.send(&cluster.full_token, "GET /v1/stream/chat/2", &[], "").get_text(), "");
+    assert_eq!(cluster.send_with_token(&cluster.full_token, "GET /v1/stream/chat/2", &[], "").get_text(), "");
 }
 
 #[test]
@@ -147,29 +158,33 @@ fn end_tails_at_token_expiry_and_resume_exactly() {
     let token = cluster.keys.sign_token("--stream chat/1 --allow read --ttl 5s");
     let request = format!("GET /v1/stream/chat/1?offset=-1&live=sse&token={token}");
     let events = std::thread::scope(|scope| {
-        let poll =
-            scope.spawn(|| cluster.send(&token, "GET /v1/stream/chat/1?offset=now&live=long-poll", &[], ""));
-        let events = cluster.send("", &request, &[], "").get_text();
+        let poll = scope.spawn(|| {
+            cluster.send_with_token(&token, "GET /v1/stream/chat/1?offset=now&live=long-poll", &[], "")
+        });
+        let events = cluster.send_with_token("", &request, &[], "").get_text();
         assert_eq!(poll.join().unwrap().status, 204);
         events
     });
     let last_event = events.trim_end().rsplit("\n\n").next().unwrap();
     assert!(events.contains("data:first\n") && last_event.starts_with("event: control\n"), "{events}");
     wait_until("the token is refused", || {
-        cluster.send(&token, "HEAD /v1/stream/chat/1", &[], "").status == 401
+        cluster.send_with_token(&token, "HEAD /v1/stream/chat/1", &[], "").status == 401
     });
-    assert_problem(&cluster.send("", &request, &[], ""), 401, "token_expired");
+    assert_problem(&cluster.send_with_token("", &request, &[], ""), 401, "token_expired");
 
-    assert_eq!(cluster.send(&cluster.full_token, "POST /v1/stream/chat/1", &[CLOSE], "second").status, 204);
+    assert_eq!(
+        cluster.send_with_token(&cluster.full_token, "POST /v1/stream/chat/1", &[CLOSE], "second").status,
+        204
+    );
     let last_event_id = ("last-event-id", last_event.rsplit_once("id:").unwrap().1);
-    let events = cluster.send(&cluster.full_token, &request, &[last_event_id], "").get_text();
+    let events = cluster.send_with_token(&cluster.full_token, &request, &[last_event_id], "").get_text();
     assert!(events.starts_with("event: data\ndata:second\n"), "{events}");
 }
 
 #[test]
 fn rotate_keys_without_a_restart() {
     let cluster = TokenCluster::start();
-    let get_status = |token: &str| cluster.send(token, "GET /v1/stream/chat/1", &[], "").status;
+    let get_status = |token: &str| cluster.send_with_token(token, "GET /v1/stream/chat/1", &[], "").status;
     let mut token = String::new();
     for expected_status in [200, 401] {
         cluster.keys.run_keys_command(&["rotate"]);
@@ -180,7 +195,7 @@ fn rotate_keys_without_a_restart() {
     std::fs::write(cluster.keys.get_path("token-keys.json"), "{").unwrap();
     wait_until("the invalid file is reported", || {
         cluster
-            .send(&token, "GET /metrics", &[], "")
+            .send_with_token(&token, "GET /metrics", &[], "")
             .get_text()
             .contains("tailwater_invalid_credential_files 1")
     });
@@ -206,7 +221,7 @@ fn send_cors_headers_only_to_allowed_origins() {
     let cluster = TokenCluster::start();
     let get_list =
         |response: &HttpResponse, name| response.get_header(name).unwrap_or_default().to_lowercase();
-    let preflight = cluster.send("", "OPTIONS /v1/stream/chat/1", &[APP_ORIGIN], "");
+    let preflight = cluster.send_with_token("", "OPTIONS /v1/stream/chat/1", &[APP_ORIGIN], "");
     assert_eq!(preflight.status, 204);
     for name in
         ["authorization", "content-type", "if-none-match", "last-event-id", "producer-seq", "stream-closed"]
@@ -218,14 +233,16 @@ fn send_cors_headers_only_to_allowed_origins() {
         ("", "GET /v1/stream/chat/1"),
         (&cluster.full_token, "GET /v1/stream/chat/1"),
     ] {
-        let response = cluster.send(token, request, &[APP_ORIGIN], "");
+        let response = cluster.send_with_token(token, request, &[APP_ORIGIN], "");
         assert_eq!(response.get_header("access-control-allow-origin"), Some(APP_ORIGIN.1), "{request}");
         assert_eq!(response.get_header("access-control-allow-credentials"), None);
         for name in ["etag", "location", "retry-after", "stream-sse-data-encoding", "stream-next-offset"] {
             assert!(get_list(&response, "access-control-expose-headers").contains(name), "{name}");
         }
         assert_eq!(
-            cluster.send(token, request, &[OTHER_ORIGIN], "").get_header("access-control-allow-origin"),
+            cluster
+                .send_with_token(token, request, &[OTHER_ORIGIN], "")
+                .get_header("access-control-allow-origin"),
             None
         );
     }

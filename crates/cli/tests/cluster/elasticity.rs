@@ -245,7 +245,7 @@ fn measure_each_step_at_full_size() {
 }
 
 #[test]
-fn tell_unavailable_groups_from_unknown_ones() {
+fn distinguish_unavailable_groups_from_unknown_ones() {
     let mut cluster = start_cluster(ClusterOptions { node_count: 6, ..ClusterOptions::default() });
     // Each node is the first of three consecutive replicas for 4 of the 24 groups.
     (3..6).for_each(|index| cluster.kill_node(index));
@@ -257,7 +257,7 @@ fn tell_unavailable_groups_from_unknown_ones() {
 }
 
 #[test]
-fn drain_node_and_give_its_replicas_back() {
+fn drain_node_and_undrain_it() {
     let mut cluster = start_cluster(ClusterOptions::default());
     let refusal = run_cluster_command(&cluster, &["drain", "3"]).unwrap_err();
     assert!(refusal.contains("add a node first"), "{refusal}");

@@ -78,7 +78,7 @@ fn erase_deleted_bytes_from_an_object_with_live_streams() {
 }
 
 #[test]
-fn expire_streams_that_nobody_reads() {
+fn expire_unread_streams() {
     let cluster = start_cluster(build_lifecycle_options().with_setting("streams.retention", "2s"));
     let create_stream = |name, headers: &[_]| {
         let url = cluster.get_stream_url(0, name);

@@ -47,28 +47,28 @@ pub(super) fn authorize_batch(
 }
 
 fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> {
-    let write_result = grant.authorize(head.name.as_str(), Action::Write);
+    let write_result = grant.authorize_action(head.name.as_str(), Action::Write);
     if head.append.close.is_none() {
         return write_result;
     }
     head.allows_body = write_result.is_ok();
-    grant.authorize(head.name.as_str(), Action::Close)
+    grant.authorize_action(head.name.as_str(), Action::Close)
 }
 
 fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
     match request {
         StreamRequest::Append(head) => authorize_append(grant, head),
         StreamRequest::Create { name, create: _, location: _ } => {
-            grant.authorize(name.as_str(), Action::Write)
+            grant.authorize_action(name.as_str(), Action::Write)
         }
-        StreamRequest::Delete(name) => grant.authorize(name.as_str(), Action::Delete),
+        StreamRequest::Delete(name) => grant.authorize_action(name.as_str(), Action::Delete),
         // A producer needs the content type, and its appends reveal the rest.
         StreamRequest::Head(name) => grant
-            .authorize(name.as_str(), Action::Write)
-            .or_else(|_| grant.authorize(name.as_str(), Action::Read)),
+            .authorize_action(name.as_str(), Action::Write)
+            .or_else(|_| grant.authorize_action(name.as_str(), Action::Read)),
         StreamRequest::Read(query) => {
             query.token_deadline = get_tail_deadline(grant);
-            grant.authorize(query.name.as_str(), Action::Read)
+            grant.authorize_action(query.name.as_str(), Action::Read)
         }
         StreamRequest::Preflight => Ok(()),
         StreamRequest::Extended(request) => authorize_extended_request(grant, request),
@@ -78,13 +78,13 @@ fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Resul
 fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Result<(), Denial> {
     match request {
         ExtendedRequest::Fork { request, location: _ } => {
-            grant.authorize(request.source.as_str(), Action::Read)?;
-            grant.authorize(request.name.as_str(), Action::Write)
+            grant.authorize_action(request.source.as_str(), Action::Read)?;
+            grant.authorize_action(request.name.as_str(), Action::Write)
         }
-        ExtendedRequest::Trim { name, end: _ } => grant.authorize(name.as_str(), Action::Delete),
+        ExtendedRequest::Trim { name, end: _ } => grant.authorize_action(name.as_str(), Action::Delete),
         // The forks that it deletes can have any name.
         ExtendedRequest::Purge(_) => grant.authorize_prefix("", Action::Delete),
-        ExtendedRequest::Inspect(name) => grant.authorize(name.as_str(), Action::Admin),
+        ExtendedRequest::Inspect(name) => grant.authorize_action(name.as_str(), Action::Admin),
         ExtendedRequest::List { prefix, after: _, limit: _ } => grant.authorize_prefix(prefix, Action::Read),
     }
 }

@@ -24,7 +24,7 @@ impl StreamService {
     pub(super) async fn read_metadata(&self, name: StreamName) -> Result<Response, Problem> {
         let request =
             ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
-        let page = self.router.read(request).await??;
+        let page = self.router.submit_read(request).await??;
         Ok(ResponseHead::from_info(200, page.info).into())
     }
 
@@ -37,7 +37,7 @@ impl StreamService {
             renews_ttl: true,
             subscribes: false,
         };
-        let page = self.router.read(request).await??;
+        let page = self.router.submit_read(request).await??;
         self.respond_with_page(query, page).await
     }
 

@@ -39,8 +39,13 @@ impl PageSource {
         let (stream_id, name) = (self.stream_id, self.name.clone());
         let max_bytes = (range.end - range.start).min(MAX_READ_PAGE_BYTES as u64) as u32;
         let start = ReadStart::At(OffsetToken { stream_id, offset: range.start });
-        let reply =
-            self.router.read(ReadRequest { name, start, max_bytes, renews_ttl: true, subscribes: false });
+        let reply = self.router.submit_read(ReadRequest {
+            name,
+            start,
+            max_bytes,
+            renews_ttl: true,
+            subscribes: false,
+        });
         async move {
             let page = reply.await??;
             assert!(

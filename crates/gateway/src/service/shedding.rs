@@ -127,7 +127,7 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn delay_refusals_that_no_admission_or_time_pays_for() {
+    async fn delay_refusals_beyond_the_credit_from_admissions_and_time() {
         let pacer = RefusalPacer::default();
         let is_immediate = |refusal_count| pacer.pace_refusals(refusal_count).now_or_never().is_some();
         assert!(is_immediate(MAX_REFUSAL_CREDIT as usize));

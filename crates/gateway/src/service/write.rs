@@ -25,7 +25,7 @@ impl StreamService {
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);
         let start_time = std::time::Instant::now();
-        let outcome = self.router.write_for_client(name, Operation::Append(append), class);
+        let outcome = self.router.submit_client_write(name, Operation::Append(append), class);
         Ok(outcome.map(move |outcome| {
             self.metrics.append_duration.record_duration(start_time.elapsed());
             self.describe_append(outcome?, byte_count, sequence)
@@ -71,13 +71,13 @@ impl StreamService {
     ) -> Result<Response, Problem> {
         create.data = convert_to_stored_form(&MediaType::parse(&create.content_type), body)?;
         respond_to_creation(
-            self.router.write_for_client(name, Operation::Create(create), class).await?,
+            self.router.submit_client_write(name, Operation::Create(create), class).await?,
             location,
         )
     }
 
     pub(super) async fn delete_stream(&self, name: StreamName) -> Result<Response, Problem> {
-        match self.router.write(name, Operation::Delete).await? {
+        match self.router.submit_write(name, Operation::Delete).await? {
             Outcome::Fork(ForkOutcome::Removed(release)) => {
                 // The fork's group has queued the release too, and performs it if this does not finish.
                 Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();

@@ -181,9 +181,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             return Ok(false);
         }
         let input_length = input.len();
-        if let Err(error) =
-            self.session.receive(&mut input, &mut buffers.fields, &mut buffers.output, &mut self.exchanges)
-        {
+        if let Err(error) = self.session.receive_input(
+            &mut input,
+            &mut buffers.fields,
+            &mut buffers.output,
+            &mut self.exchanges,
+        ) {
             tracing::debug!(%error, "closing a client connection after a protocol error");
             self.exchanges.cancel_all_requests();
         }

@@ -35,7 +35,7 @@ impl Responder<'_> {
     }
 }
 
-/// Why [`Exchange::advance`] has returned.
+/// Why [`Exchange::advance_response`] has returned.
 pub enum Progress {
     /// The request's waker, or the session, reports when it can continue.
     Pending,
@@ -76,7 +76,7 @@ impl Exchange {
         let head = match head {
             Ok(head) => head,
             Err(error) => {
-                return Self::execute(dispatcher, reject_head(error).into(), Ok(Bytes::new()), None);
+                return Self::execute_request(dispatcher, reject_head(error).into(), Ok(Bytes::new()), None);
             }
         };
         let RequestHead { method, path, query, authority, .. } = *head;
@@ -84,18 +84,18 @@ impl Exchange {
             .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
         dispatcher.admit_request(&mut request, request_count);
         let Some(limit_bytes) = request.get_body_limit() else {
-            return Self::execute(dispatcher, request, Ok(Bytes::new()), None);
+            return Self::execute_request(dispatcher, request, Ok(Bytes::new()), None);
         };
         match Upload::new(&dispatcher.service.request_budget, head.content_length, limit_bytes) {
             Ok(upload) => {
                 let expects_continue = head.expects_continue;
                 Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue }))
             }
-            Err(problem) => Self::execute(dispatcher, request, Err(problem), None),
+            Err(problem) => Self::execute_request(dispatcher, request, Err(problem), None),
         }
     }
 
-    fn execute(
+    fn execute_request(
         dispatcher: &Rc<Dispatcher>,
         request: ParsedRequest,
         body: Result<Bytes, Problem>,
@@ -108,7 +108,7 @@ impl Exchange {
         }))
     }
 
-    /// Returns whether [`Self::advance`] has work after a change that came from the session.
+    /// Returns whether [`Self::advance_response`] has work after a change that came from the session.
     pub fn is_runnable(&self) -> bool {
         match self {
             Self::Vacant | Self::Sending(_) => false,
@@ -135,10 +135,10 @@ impl Exchange {
         *self = match (std::mem::replace(self, Self::Vacant), result) {
             (Self::Receiving(incoming), Ok(())) => {
                 let (body, permit) = incoming.upload.into_body();
-                Self::execute(dispatcher, incoming.request, Ok(body), Some(permit))
+                Self::execute_request(dispatcher, incoming.request, Ok(body), Some(permit))
             }
             (Self::Receiving(incoming), Err(problem)) => {
-                Self::execute(dispatcher, incoming.request, Err(problem), None)
+                Self::execute_request(dispatcher, incoming.request, Err(problem), None)
             }
             (other, _) => other,
         };
@@ -169,7 +169,7 @@ impl Exchange {
 
     /// Requests are executed also while the client does not read, so that they release the router's
     /// budget. Only bodies wait for room.
-    pub fn advance(
+    pub fn advance_response(
         &mut self,
         key: RequestKey,
         context: &mut Context<'_>,
@@ -195,7 +195,7 @@ impl Exchange {
                     return Progress::Finished;
                 }
                 *self = Self::Sending(OutgoingBody { body, remainder: None, stall: StallCounter::default() });
-                self.advance(key, context, responder)
+                self.advance_response(key, context, responder)
             }
             Self::Sending(outgoing) => {
                 outgoing.send_parts(key, context, responder).unwrap_or_else(|Aborted| {

@@ -87,7 +87,7 @@ impl ExchangeTable {
 
     fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
         let Slot { exchange, waker, needs_room } = &mut self.slots[key];
-        match exchange.advance(key, &mut Context::from_waker(&waker_ref(waker)), responder) {
+        match exchange.advance_response(key, &mut Context::from_waker(&waker_ref(waker)), responder) {
             Progress::NeedsRoom if !std::mem::replace(needs_room, true) => {
                 self.room_keys.push_back(key as u32)
             }

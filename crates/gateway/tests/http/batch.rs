@@ -34,7 +34,7 @@ fn summarize_result(result: &Value) -> String {
 }
 
 #[test]
-fn give_each_item_its_own_result() {
+fn return_one_result_for_each_item() {
     run_test(async |server| {
         let client = server.create_http2_client().await;
         client.create_stream("a%20%25", &[TEXT], "").await;

@@ -102,15 +102,15 @@ async fn run_leader(
     poll_fn(|context| {
         router.set_waker(context.waker().clone());
         while ticks.poll_tick(context).is_ready() {
-            router.tick(start.elapsed());
+            router.handle_tick(start.elapsed());
         }
         let mut messages = Vec::new();
-        router.flush(&mut messages);
+        router.flush_output(&mut messages);
         if !messages.is_empty() {
             context.waker().wake_by_ref();
         }
         messages.into_iter().for_each(|(_, message)| leader.handle_message(message));
-        leader.output.drain(..).for_each(|message| router.receive(NODE, message, start.elapsed()));
+        leader.output.drain(..).for_each(|message| router.receive_message(NODE, message, start.elapsed()));
         Poll::Pending
     })
     .await
@@ -161,7 +161,7 @@ impl Leader {
         self.index += 1;
         let position = LogPosition { term: 1, index: self.index };
         let record = LogRecord { time: QuorumTime::default(), command: Command::Stream(command) };
-        let applied = self.retry_row_misses(|machines| machines.apply(GROUP, position, &record));
+        let applied = self.retry_row_misses(|machines| machines.apply_record(GROUP, position, &record));
         if let Some((stream_id, event)) = applied.event {
             self.output.push(Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event });
         }

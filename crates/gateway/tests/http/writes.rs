@@ -11,7 +11,7 @@ async fn send_as_producer(client: &Client, epoch: &str, sequence: &str, body: &s
 }
 
 #[test]
-fn run_stream_life_cycle_on_both_http_versions() {
+fn run_stream_lifecycle_on_both_http_versions() {
     run_test(async |server| {
         for client in [server.create_http1_client(), server.create_http2_client().await] {
             let created = client.send("PUT", "a/b%20c", &[TEXT, ("stream-ttl", "60")], "ab").await;

@@ -89,7 +89,8 @@ impl Decoder {
         fields.add_decoded_field(&name.text, value, is_valid);
         if is_inserted {
             let field_bytes = name.text.len() + value.len();
-            self.table.insert(Entry { name, value: SmallVec::from_slice(value), is_valid }, field_bytes);
+            self.table
+                .insert_entry(Entry { name, value: SmallVec::from_slice(value), is_valid }, field_bytes);
         }
         Ok(())
     }

@@ -74,7 +74,7 @@ impl RequestEncoder {
             encode_string(name.as_bytes(), output);
         }
         encode_string(value, output);
-        table.insert(hashes, name.len() + value.len());
+        table.insert_entry(hashes, name.len() + value.len());
     }
 }
 
@@ -137,7 +137,7 @@ impl ResponseEncoder {
         encode_string(entry.0.as_bytes(), output);
         encode_plain_string(value, output);
         if is_inserted {
-            self.0.entries.insert(entry, field_bytes);
+            self.0.entries.insert_entry(entry, field_bytes);
         }
     }
 }

@@ -45,7 +45,7 @@ pub fn get_encoded_length(input: &[u8]) -> usize {
     input.iter().map(|&byte| usize::from(CODES[usize::from(byte)].0)).sum::<usize>().div_ceil(8)
 }
 
-pub fn encode(input: &[u8], output: &mut Vec<u8>) {
+pub fn encode_string(input: &[u8], output: &mut Vec<u8>) {
     let (mut bits, mut bit_count) = (0u64, 0);
     for &byte in input {
         let (length, code) = CODES[usize::from(byte)];
@@ -60,7 +60,7 @@ pub fn encode(input: &[u8], output: &mut Vec<u8>) {
     output.extend_from_slice(&(padded_bits as u32).to_be_bytes()[..usize::from(bit_count.div_ceil(8))]);
 }
 
-pub fn decode(input: &[u8], output: &mut Vec<u8>) -> Result<(), Malformed> {
+pub fn decode_string(input: &[u8], output: &mut Vec<u8>) -> Result<(), Malformed> {
     // The `bit_count` unread bits are the most significant bits of `bits`.
     let (mut bits, mut bit_count) = (0u64, 0u8);
     let mut bytes = input.iter();
@@ -106,19 +106,19 @@ mod tests {
         for length in 0..300 {
             let input: Vec<u8> = (0..length % 50).map(|_| rng.random()).collect();
             let (mut encoded, mut expected, mut decoded) = (Vec::new(), Vec::new(), Vec::new());
-            encode(&input, &mut encoded);
+            encode_string(&input, &mut encoded);
             httlib_huffman::encode(&input, &mut expected).unwrap();
             assert_eq!(encoded, expected);
             assert_eq!(encoded.len(), get_encoded_length(&input));
-            decode(&encoded, &mut decoded).unwrap();
+            decode_string(&encoded, &mut decoded).unwrap();
             assert_eq!(decoded, input);
         }
     }
 
     #[test]
     fn reject_invalid_padding() {
-        assert!(decode(&[0xff], &mut Vec::new()).is_err());
-        assert!(decode(&[0xff; 4], &mut Vec::new()).is_err());
-        assert!(decode(&[0x00], &mut Vec::new()).is_err());
+        assert!(decode_string(&[0xff], &mut Vec::new()).is_err());
+        assert!(decode_string(&[0xff; 4], &mut Vec::new()).is_err());
+        assert!(decode_string(&[0x00], &mut Vec::new()).is_err());
     }
 }

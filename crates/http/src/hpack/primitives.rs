@@ -20,7 +20,7 @@ pub fn encode_string(text: &[u8], output: &mut Vec<u8>) {
     let encoded_length = huffman::get_encoded_length(text);
     if encoded_length < text.len() {
         encode_integer(0x80, 7, encoded_length, output);
-        huffman::encode(text, output);
+        huffman::encode_string(text, output);
     } else {
         encode_plain_string(text, output);
     }
@@ -59,6 +59,6 @@ pub fn decode_string<'a, 'b: 'a>(
         return Ok(text);
     }
     buffer.clear();
-    huffman::decode(text, buffer)?;
+    huffman::decode_string(text, buffer)?;
     Ok(buffer)
 }

@@ -43,7 +43,7 @@ impl<T> Default for DynamicTable<T> {
 }
 
 impl<T> DynamicTable<T> {
-    pub fn insert(&mut self, entry: T, field_bytes: usize) {
+    pub fn insert_entry(&mut self, entry: T, field_bytes: usize) {
         self.entries.push_front((entry, field_bytes + FIELD_OVERHEAD_BYTES));
         self.used_bytes += field_bytes + FIELD_OVERHEAD_BYTES;
         self.set_capacity(self.capacity_bytes);

@@ -40,7 +40,7 @@ impl Http1Session {
         self.is_closing && !self.is_response_open && self.body.is_none()
     }
 
-    pub fn receive(&mut self, input: &mut &[u8], fields: &mut FieldList, sink: &mut impl RequestSink) {
+    pub fn receive_input(&mut self, input: &mut &[u8], fields: &mut FieldList, sink: &mut impl RequestSink) {
         while !input.is_empty() && self.is_accepting_input() {
             let previous_length = input.len();
             if self.body.is_some() {

@@ -156,7 +156,7 @@ impl Http2Session {
             write_fields(&mut writer);
             writer.add_content_length(framing);
         });
-        self.earn_credit();
+        self.add_frame_credit();
         if !framing.has_body {
             self.end_response(key, output);
         }
@@ -179,7 +179,7 @@ impl Http2Session {
             self.end_response(key, output);
         }
         if length > 0 {
-            self.earn_credit();
+            self.add_frame_credit();
         }
         length
     }
@@ -246,7 +246,7 @@ impl Http2Session {
         self.reset_ids.push_back(stream_id);
     }
 
-    fn earn_credit(&mut self) {
+    fn add_frame_credit(&mut self) {
         self.credit = MAX_CREDIT.min(self.credit + 1);
     }
 

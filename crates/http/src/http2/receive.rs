@@ -58,7 +58,7 @@ fn collect_block<'a>(
 }
 
 impl Http2Session {
-    pub fn receive(
+    pub fn receive_input(
         &mut self,
         input: &mut &[u8],
         fields: &mut FieldList,

@@ -69,7 +69,8 @@ impl Peer {
     pub fn send_bytes(&mut self, bytes: &[u8]) {
         self.unparsed.extend_from_slice(bytes);
         let mut input = &self.unparsed[..];
-        if self.session.receive(&mut input, &mut self.fields, &mut self.output, &mut self.sink).is_err() {
+        if self.session.receive_input(&mut input, &mut self.fields, &mut self.output, &mut self.sink).is_err()
+        {
             assert!(self.session.is_finished());
             self.sink.bodies.clear();
         }

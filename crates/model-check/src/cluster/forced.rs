@@ -52,7 +52,11 @@ impl Cluster {
                 let node = self.get_node_mut(destination);
                 node.replica.erase(message.term);
                 if matches!(message.body, RaftBody::Removed { .. }) {
-                    node.replica.receive(source, message.clone(), &mut super::CallEnvironment::default());
+                    node.replica.receive_message(
+                        source,
+                        message.clone(),
+                        &mut super::CallEnvironment::default(),
+                    );
                 }
                 node.queue_replacement();
                 if self.syncs_immediately {

@@ -58,9 +58,9 @@ impl History {
             log.get_term(index).is_some_and(|term| term != entry.term)
         };
         if (1..).zip(&entries).take(kept_count).any(is_replaced) {
-            self.report(Violation::ReplacedCommit);
+            self.report_violation(Violation::ReplacedCommit);
         } else if must_keep_all && kept_count < entries.len() {
-            self.report(Violation::AvoidableLoss);
+            self.report_violation(Violation::AvoidableLoss);
         }
         entries.truncate(survivor.get_commit_index() as usize);
         self.committed_logs.insert(get_epoch(survivor.get_term()), entries);
@@ -71,23 +71,25 @@ impl History {
         self.leaders.len()
     }
 
-    pub(super) fn report(&mut self, violation: Violation) {
+    pub(super) fn report_violation(&mut self, violation: Violation) {
         self.violation.get_or_insert(violation);
     }
 
     pub(super) fn observe_replica(&mut self, id: NodeId, replica: &Replica, previous_commit_index: LogIndex) {
         if replica.is_leader() && *self.leaders.entry(replica.get_term()).or_insert(id) != id {
-            self.report(Violation::DuplicateLeader);
+            self.report_violation(Violation::DuplicateLeader);
         }
         if replica.is_leader() && !self.is_complete(replica) {
-            self.report(Violation::IncompleteLeader);
+            self.report_violation(Violation::IncompleteLeader);
         }
         for index in previous_commit_index + 1..=replica.get_commit_index() {
             let entry = replica.get_log().get_entry(index).expect("a newly committed entry is in the log");
             let committed_entries = self.committed_logs.entry(get_epoch(replica.get_term())).or_default();
             match committed_entries.get(index as usize - 1) {
                 None => committed_entries.push((entry.clone(), replica.get_term())),
-                Some((committed, _)) if committed != entry => self.report(Violation::DivergentCommit),
+                Some((committed, _)) if committed != entry => {
+                    self.report_violation(Violation::DivergentCommit)
+                }
                 Some(_) => {}
             }
         }
@@ -96,7 +98,7 @@ impl History {
             let committed = self.get_committed_log(replica.get_term()).get(position);
             if committed.map(|(entry, _)| entry.term) != replica.get_log().get_term(position as LogIndex + 1)
             {
-                self.report(Violation::DivergentCommit);
+                self.report_violation(Violation::DivergentCommit);
             }
         }
     }

@@ -130,10 +130,10 @@ impl Cluster {
         let was_removed = node.replica.get_hard_state().removed_at.is_some();
         let mut environment = CallEnvironment::default();
         let result = call(&mut node.replica, &mut environment);
-        node.replica.replicate(&mut environment);
+        node.replica.replicate_entries(&mut environment);
         self.history.observe_replica(id, &node.replica, previous_commit_index);
         if let Some(violation) = node.complete_read() {
-            self.history.report(violation);
+            self.history.report_violation(violation);
         }
         if !was_removed && node.replica.get_hard_state().removed_at.is_some() {
             node.queue_replacement();
@@ -202,7 +202,7 @@ impl Cluster {
             }
         } else {
             self.call_replica(destination, |replica, environment| {
-                replica.receive(source, message, environment)
+                replica.receive_message(source, message, environment)
             });
         }
     }
@@ -215,7 +215,7 @@ impl Cluster {
                 self.deliver_message(envelope);
             }
         }
-        self.history.report(Violation::UnboundedMessageExchange);
+        self.history.report_violation(Violation::UnboundedMessageExchange);
     }
 
     /// Delivers the messages between `nodes` until none is left, and drops all others.
@@ -246,8 +246,8 @@ impl Cluster {
     }
 
     /// Starts an election on a node.
-    pub fn campaign(&mut self, id: NodeId) {
-        self.call_replica(id, |replica, environment| replica.campaign(environment));
+    pub fn start_campaign(&mut self, id: NodeId) {
+        self.call_replica(id, |replica, environment| replica.start_campaign(environment));
     }
 
     /// Makes a leader send an append to every follower.
@@ -257,7 +257,7 @@ impl Cluster {
 
     /// Proposes a command and returns its index, if the node accepts proposals.
     pub fn propose_command(&mut self, id: NodeId, command: impl Into<Bytes>) -> Option<LogIndex> {
-        self.call_replica(id, |replica, _| replica.propose(command.into()))?
+        self.call_replica(id, |replica, _| replica.propose_command(command.into()))?
     }
 
     /// Starts a read on a leader. It must observe everything committed so far, if it completes.
@@ -282,6 +282,6 @@ impl Cluster {
     /// Restarts a node, which loses its unsynced writes and what `fault` destroys.
     pub fn restart_node(&mut self, id: NodeId, fault: Fault) {
         let trusts_disk = self.weakness == Some(Weakness::TrustDiskAfterReboot);
-        self.get_node_mut(id).restart(id, fault, trusts_disk);
+        self.get_node_mut(id).restart_replica(id, fault, trusts_disk);
     }
 }

@@ -118,7 +118,9 @@ impl Node {
     }
 
     pub(super) fn queue_replacement(&mut self) {
-        self.queue_write(Change::Replacement(self.replica.save(self.replica.get_commit_index())));
+        self.queue_write(Change::Replacement(
+            self.replica.build_saved_state(self.replica.get_commit_index()),
+        ));
     }
 
     fn queue_write(&mut self, change: Change) {
@@ -143,7 +145,7 @@ impl Node {
 
     pub(super) fn write_checkpoint(&mut self, index: LogIndex) {
         let index = index.clamp(self.disk.applied.index, self.replica.get_commit_index());
-        self.disk = self.replica.save(index);
+        self.disk = self.replica.build_saved_state(index);
         self.replica.compact_through(index);
     }
 
@@ -151,13 +153,13 @@ impl Node {
         self.backup = self.disk.clone();
     }
 
-    pub(super) fn restart(&mut self, id: NodeId, fault: Fault, trusts_disk: bool) {
+    pub(super) fn restart_replica(&mut self, id: NodeId, fault: Fault, trusts_disk: bool) {
         match fault {
             Fault::Crash | Fault::Reboot => {}
             Fault::Rollback { .. } => self.disk = self.backup.clone(),
             Fault::Wipe => self.disk = SavedReplica::create_empty(),
         }
-        self.disk.distrust(match fault {
+        self.disk.lower_trust(match fault {
             Fault::Crash => Trust::Verified,
             Fault::Reboot | Fault::Rollback { is_detected: false } if trusts_disk => Trust::Verified,
             Fault::Reboot | Fault::Rollback { is_detected: false } => Trust::Unverified,

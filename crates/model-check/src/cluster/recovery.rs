@@ -21,7 +21,7 @@ impl Cluster {
             match self.find_leader() {
                 Some(leader) => self.is_recovered(leader, target),
                 None => {
-                    self.campaign(NodeId(round % node_count));
+                    self.start_campaign(NodeId(round % node_count));
                     self.deliver_all();
                     false
                 }

@@ -61,7 +61,7 @@ pub enum TieringAction {
     Checkpoint { node: usize },
     Flush { node: usize, end: u8 },
     Compact { node: usize, start: u8, end: u8 },
-    LandPut { upload: usize },
+    StoreUpload { upload: usize },
     ApplyCommit { upload: usize },
     TimeOutCommit { upload: usize },
     Trim { node: usize },
@@ -82,7 +82,7 @@ impl TieringState {
         actions.extend((self.term + 1 < model.term_count).then_some(ElectLeader));
         actions.extend((self.machine.sealed_count < model.segment_count).then_some(Seal));
         for (upload, &Upload { key, .. }) in self.uploads.iter().enumerate() {
-            actions.extend([LandPut { upload }, ApplyCommit { upload }, TimeOutCommit { upload }]);
+            actions.extend([StoreUpload { upload }, ApplyCommit { upload }, TimeOutCommit { upload }]);
             actions.extend([
                 ApplyFence { key },
                 ApplyOrphan { key },
@@ -134,7 +134,7 @@ impl TieringState {
                 inputs[segments.clone()].copy_from_slice(&self.nodes[node].checkpoint.manifest[segments]);
                 self.start_upload(model, node, start, end, Some(inputs));
             }
-            LandPut { upload } => self.land_put(model, upload),
+            StoreUpload { upload } => self.store_uploaded_object(model, upload),
             ApplyCommit { upload } => self.apply_commit(model, upload),
             TimeOutCommit { upload } => self.time_out_commit(model, upload),
             Trim { node } => self.trim_segments(model, node),
@@ -183,7 +183,7 @@ impl TieringState {
         self.uploads.sort_by_key(|upload| upload.key);
     }
 
-    fn land_put(&mut self, model: &TieringModel, index: usize) {
+    fn store_uploaded_object(&mut self, model: &TieringModel, index: usize) {
         let upload = self.uploads[index];
         if upload.is_stored || (upload.is_acknowledged && self.late_put_count == model.late_put_count) {
             return;

@@ -18,7 +18,7 @@ pub(super) struct Coordinator {
 pub(super) struct CoordinatorHint {
     coordinator: Option<Coordinator>,
     /// The last message from `coordinator` itself.
-    last_heard_at: Option<Instant>,
+    last_contact_at: Option<Instant>,
     /// Whether a report has gone to `coordinator` while it was not live.
     is_tried: bool,
 }
@@ -26,7 +26,7 @@ pub(super) struct CoordinatorHint {
 impl CoordinatorHint {
     /// Returns the coordinator if it has been heard within `silence_timeout`.
     pub fn find_live_coordinator(&self, silence_timeout: Duration) -> Option<Coordinator> {
-        self.coordinator.filter(|_| self.last_heard_at.is_some_and(|time| time.elapsed() < silence_timeout))
+        self.coordinator.filter(|_| self.last_contact_at.is_some_and(|time| time.elapsed() < silence_timeout))
     }
 
     /// Returns a coordinator that is not live, once for each time that some node names it.
@@ -52,8 +52,8 @@ impl CoordinatorHint {
         if !(is_newer || has_failed || (is_current && is_direct)) {
             return false;
         }
-        let last_heard_at = is_direct.then(Instant::now);
-        *self = Self { coordinator: Some(coordinator), last_heard_at, is_tried: false };
+        let last_contact_at = is_direct.then(Instant::now);
+        *self = Self { coordinator: Some(coordinator), last_contact_at, is_tried: false };
         is_newer || (is_direct && live_coordinator.is_none())
     }
 }

@@ -88,7 +88,7 @@ impl Node {
     }
 
     fn send_encoded_message(&self, destination: NodeId, payload: Bytes) {
-        self.mailboxes.push(SERVICE_WORKER.into(), Event::Send(destination, Message::Control(payload)));
+        self.mailboxes.push_event(SERVICE_WORKER.into(), Event::Send(destination, Message::Control(payload)));
     }
 
     /// Sends each node the changes since the version that it has.

@@ -116,7 +116,7 @@ impl<S: PeerSender> RelayingSender<S> {
         self.paths.get(&node).is_some_and(|path| path.session.is_some())
     }
 
-    pub fn tick(&mut self, now: Duration) {
+    pub fn handle_tick(&mut self, now: Duration) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick_at, now));
         self.now += elapsed / self.addresses.count_nodes().div_ceil(MAX_FULL_RATE_NODE_COUNT).max(1) as u32;
         let now = self.now;
@@ -133,7 +133,7 @@ impl<S: PeerSender> RelayingSender<S> {
     }
 
     /// Handles a [`Message::Relay`] from `sender`.
-    pub fn receive(&mut self, sender: NodeId, worker: WorkerIndex, payload: &[u8]) {
+    pub fn receive_payload(&mut self, sender: NodeId, worker: WorkerIndex, payload: &[u8]) {
         match codec::decode(payload) {
             Ok(Envelope::Direct(body)) => self.receive_body(sender, None, worker, body),
             Ok(Envelope::Forwarded { source, body }) => self.receive_body(source, Some(sender), worker, body),
@@ -171,7 +171,7 @@ impl<S: PeerSender> RelayingSender<S> {
             self.dispatcher.report_link_reset(source);
         }
         match codec::decode(message) {
-            Ok(decoded) => self.dispatcher.dispatch(source, decoded, message.len()),
+            Ok(decoded) => self.dispatcher.dispatch_message(source, decoded, message.len()),
             Err(_) if message.is_empty() => {}
             Err(error) => {
                 tracing::warn!(%source, %error, "dropping an invalid relayed message");
@@ -226,7 +226,7 @@ impl<S: PeerSender> RelayingSender<S> {
                 self.send_body(node, None, self.worker, Body::Data { position, message: Bytes::new() });
             }
         }
-        self.mailboxes.push(self.worker.into(), Event::LinkReset(node));
+        self.mailboxes.push_event(self.worker.into(), Event::LinkReset(node));
     }
 
     fn send_data(&mut self, destination: NodeId, message: Bytes) {
@@ -267,7 +267,7 @@ impl<S: PeerSender> Outbox for RelayingSender<S> {
 
 impl<S: PeerSender> PeerSender for RelayingSender<S> {
     fn flush(&mut self) {
-        self.dispatcher.flush();
+        self.dispatcher.flush_batches();
         self.transport.flush();
     }
 }

@@ -85,7 +85,7 @@ fn report_corruption_and_keep_data_when_every_copy_is_damaged() {
             renews_ttl: false,
             subscribes: false,
         };
-        let result = processes[0].wait_for_router().await.read(request).await;
+        let result = processes[0].wait_for_router().await.submit_read(request).await;
         assert!(matches!(result, Err(RouteError::Corrupt)), "{result:?}");
         sleep(Duration::from_secs(10)).await;
         // Flipping the same bits again restores the files, which must all still exist.
@@ -181,7 +181,8 @@ fn refuse_appends_on_full_disks_drain_and_resume() {
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         machines.iter().zip(&processes).for_each(|(machine, process)| fill_disk(machine, process));
         sleep(Duration::from_millis(300)).await;
-        let result = processes[0].wait_for_router().await.write(build_name(0), build_append("x")).await;
+        let result =
+            processes[0].wait_for_router().await.submit_write(build_name(0), build_append("x")).await;
         assert!(
             matches!(result, Err(RouteError::Unavailable(UnavailableCause::HotBudgetExhausted))),
             "{result:?}"

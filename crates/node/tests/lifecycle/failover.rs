@@ -27,7 +27,7 @@ async fn write_stream(router: &RouterHandle, name: StreamName, is_done: &Cell<bo
     while !is_done.get() {
         let (data, start_time) = (format!("[{}]", content.len()), Instant::now());
         content.extend(data.as_bytes());
-        let result = router.write(name.clone(), build_append(data)).await;
+        let result = router.submit_write(name.clone(), build_append(data)).await;
         assert!(
             matches!(&result, Ok(Outcome::Appended(ack)) if ack.end.offset == content.len() as u64),
             "{result:?}"
@@ -37,7 +37,7 @@ async fn write_stream(router: &RouterHandle, name: StreamName, is_done: &Cell<bo
     }
     let Operation::Append(append) = build_append("") else { unreachable!() };
     router
-        .write(name, Operation::Append(Append { close: Some(CloseReason::Completed), ..append }))
+        .submit_write(name, Operation::Append(Append { close: Some(CloseReason::Completed), ..append }))
         .await
         .unwrap();
     (content, max_duration)
@@ -129,7 +129,7 @@ fn refuse_requests_in_bounded_time_without_quorum() {
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         launcher.add_faults(|faults| faults.cut_links.extend([(1, 2), (1, 3), (2, 1), (3, 1)]));
         let (router, start_time) = (processes[0].wait_for_router().await, Instant::now());
-        let writes = (0..STREAM_COUNT).map(|index| router.write(build_name(index), build_append("x")));
+        let writes = (0..STREAM_COUNT).map(|index| router.submit_write(build_name(index), build_append("x")));
         for result in join_all(writes).await {
             assert!(matches!(result, Err(RouteError::Unavailable(_) | RouteError::Unknown)), "{result:?}");
         }
@@ -149,10 +149,10 @@ fn continue_tail_after_late_unsubscribe() {
         let unsubscribe = Message::Unsubscribe { group, worker: 0, stream_id: tail.get_info().stream_id };
         for process in &processes {
             let mut dispatcher = Dispatcher::new(process.node.get_mailboxes().clone(), 0);
-            dispatcher.dispatch(NodeId(1), unsubscribe.clone(), 0);
-            dispatcher.flush();
+            dispatcher.dispatch_message(NodeId(1), unsubscribe.clone(), 0);
+            dispatcher.flush_batches();
         }
-        router.write(name, build_append("new")).await.unwrap();
+        router.submit_write(name, build_append("new")).await.unwrap();
         let item = timeout(Duration::from_secs(1), poll_fn(|context| tail.poll_next(context))).await;
         assert!(matches!(&item, Ok(TailItem::Chunk(chunk)) if chunk.data == "new"), "{item:?}");
     });

@@ -36,7 +36,10 @@ async fn lose_majority_after_uploads(
             sleep(Duration::from_secs(6)).await;
         }
         for name in (0..STREAM_COUNT).map(build_name) {
-            assert!(matches!(router.write(name, build_append("lost")).await, Ok(Outcome::Appended(_))));
+            assert!(matches!(
+                router.submit_write(name, build_append("lost")).await,
+                Ok(Outcome::Appended(_))
+            ));
         }
     }
     create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
@@ -57,7 +60,7 @@ pub async fn recover_groups(process: &Process) -> u32 {
 async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
     let router = process.wait_for_router().await;
     for name in indexes.map(build_name) {
-        let result = router.write(name.clone(), build_append("other")).await;
+        let result = router.submit_write(name.clone(), build_append("other")).await;
         let Ok(Outcome::Rejected(Rejection::Closed { end, reason })) = result else { panic!("{result:?}") };
         assert_eq!((end.offset, reason), (name.as_str().len() as u64, CloseReason::Failed));
     }
@@ -66,7 +69,7 @@ async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
 pub async fn get_stream_info(process: &Process, index: usize) -> StreamInfo {
     let (name, start) = (build_name(index), ReadStart::Tail);
     let request = ReadRequest { name, start, max_bytes: 0, renews_ttl: false, subscribes: false };
-    process.wait_for_router().await.read(request).await.unwrap().unwrap().info
+    process.wait_for_router().await.submit_read(request).await.unwrap().unwrap().info
 }
 
 async fn wait_until_replicated(processes: &[&Process]) {
@@ -166,7 +169,7 @@ fn use_new_epoch_after_each_rollback_of_survivor() {
 }
 
 #[test]
-fn finish_recovery_after_power_loss_at_any_moment() {
+fn finish_recovery_after_power_loss_at_any_step() {
     for delay_ms in [0, 1, 2, 3, 5, 100, 260, 280, 300, 400] {
         run_test(async |mut launcher| {
             let (machines, survivor) = lose_majority(&mut launcher).await;
@@ -199,7 +202,7 @@ fn keep_uncommitted_entries_of_lone_survivor_only_on_request() {
             for (process, data) in [(&processes[2], "stale"), (&processes[0], "acknowledged")] {
                 let router = process.wait_for_router().await;
                 let appends =
-                    (0..STREAM_COUNT).map(|index| router.write(build_name(index), build_append(data)));
+                    (0..STREAM_COUNT).map(|index| router.submit_write(build_name(index), build_append(data)));
                 futures::future::join_all(appends).await;
             }
             processes.drain(..2);

@@ -84,7 +84,7 @@ fn suspend_restore_at_unknown_version_of_reference_list() {
         let path = prepare_bucket(&mut launcher, &suffix, encode_version_2(b"TWRL")).await;
         let processes = restore_cluster(&mut launcher).await;
         let router = processes[0].wait_for_router().await;
-        assert!(router.write(build_name(0), Operation::Delete).await.is_err());
+        assert!(router.submit_write(build_name(0), Operation::Delete).await.is_err());
 
         launcher.object_store.delete(&path).await.unwrap();
         sleep(Duration::from_secs(60)).await;

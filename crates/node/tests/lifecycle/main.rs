@@ -33,7 +33,7 @@ async fn create_streams(process: &Process, indexes: std::ops::Range<usize>) {
             data,
             close: None,
         };
-        let result = router.write(name, Operation::Create(create)).await;
+        let result = router.submit_write(name, Operation::Create(create)).await;
         assert!(matches!(result, Ok(Outcome::Created(_))), "{result:?}");
     }
 }
@@ -44,7 +44,7 @@ async fn check_streams(process: &Process, stream_count: usize) {
         let start = ReadStart::Beginning;
         let request =
             ReadRequest { name: name.clone(), start, max_bytes: 100, renews_ttl: false, subscribes: false };
-        assert_eq!(router.read(request).await.unwrap().unwrap().data, name.as_str());
+        assert_eq!(router.submit_read(request).await.unwrap().unwrap().data, name.as_str());
     }
 }
 
@@ -182,7 +182,8 @@ fn acknowledge_overwritten_append_only_after_its_retry() {
         create_streams(&processes[2], 0..20).await;
         let append_to_streams = async |process: &Process, data| {
             let router = process.wait_for_router().await;
-            let appends = (0..20).map(|index| router.write(build_name(index), failover::build_append(data)));
+            let appends =
+                (0..20).map(|index| router.submit_write(build_name(index), failover::build_append(data)));
             futures::future::join_all(appends).await
         };
         // Node 3 logs its appends in the groups that it leads. Their next leaders use the same indexes.
@@ -198,7 +199,7 @@ fn acknowledge_overwritten_append_only_after_its_retry() {
             let (expected_data, start) = (format!("{name}firstsecond"), ReadStart::Beginning);
             assert_eq!(acknowledgement.end.offset, expected_data.len() as u64);
             let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
-            assert_eq!(router.read(request).await.unwrap().unwrap().data, expected_data);
+            assert_eq!(router.submit_read(request).await.unwrap().unwrap().data, expected_data);
         }
     });
 }

@@ -29,8 +29,9 @@ fn replicate_reordered_appends_once() {
         create_streams(&processes[0], 0..1).await;
         let router = processes[0].wait_for_router().await;
         let initial_count = count_applied_entries(&processes[0]).await;
-        let writes =
-            (0..200).rev().map(|sequence| router.write(build_name(0), build_producer_append(sequence, 1)));
+        let writes = (0..200)
+            .rev()
+            .map(|sequence| router.submit_write(build_name(0), build_producer_append(sequence, 1)));
         let end_offset = build_name(0).as_str().len() as u64 + 200;
         for (index, result) in (0..).zip(join_all(writes).await) {
             assert!(
@@ -42,7 +43,7 @@ fn replicate_reordered_appends_once() {
         let entry_count = count_applied_entries(&processes[0]).await - initial_count;
         assert!((200..250).contains(&entry_count), "200 appends took {entry_count} log entries");
 
-        let result = router.write(build_name(0), build_producer_append(201, 1)).await;
+        let result = router.submit_write(build_name(0), build_producer_append(201, 1)).await;
         assert_eq!(result, Ok(Outcome::Rejected(Rejection::SequenceGap { expected_sequence: 200 })));
     });
 }
@@ -53,7 +54,8 @@ fn admit_predecessor_when_large_appends_fill_the_parking_budget() {
         let (_machines, processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..1).await;
         let router = processes[0].wait_for_router().await;
-        let start_write = |sequence| router.write(build_name(0), build_producer_append(sequence, 1 << 20));
+        let start_write =
+            |sequence| router.submit_write(build_name(0), build_producer_append(sequence, 1 << 20));
         let mut early_writes = Vec::new();
         for sequence in 1..=40 {
             early_writes.push(tokio::task::spawn_local(start_write(sequence)));

@@ -41,7 +41,7 @@ async fn copy_objects(launcher: &Launcher, epoch: u32) -> BTreeMap<Path, Bytes> 
 async fn erase_streams(launcher: &Launcher, process: &Process, count: usize, epoch: u32) {
     let router = process.wait_for_router().await;
     for name in (0..count).map(build_name) {
-        router.write(name, Operation::Delete).await.unwrap();
+        router.submit_write(name, Operation::Delete).await.unwrap();
     }
     sleep(UPLOAD_DELAY).await;
     wait_until(async || copy_objects(launcher, epoch).await.is_empty()).await;
@@ -50,13 +50,13 @@ async fn erase_streams(launcher: &Launcher, process: &Process, count: usize, epo
 async fn check_streams_absent(process: &Process, count: usize) {
     let router = process.wait_for_router().await;
     for name in (0..count).map(build_name) {
-        let result = router.write(name.clone(), Operation::Delete).await;
+        let result = router.submit_write(name.clone(), Operation::Delete).await;
         assert_eq!(result, Ok(Outcome::Rejected(Rejection::NotFound)), "{name} exists");
     }
 }
 
 #[test]
-fn ignore_put_that_lands_after_its_streams_are_erased() {
+fn ignore_put_that_completes_after_its_streams_are_erased() {
     run_test(async |mut launcher| {
         enable_frequent_erasure(&mut launcher);
         let (_machines, processes) = launcher.create_cluster().await;
@@ -136,7 +136,10 @@ async fn upload_three_objects(launcher: &mut Launcher) -> Vec<Path> {
         sleep(UPLOAD_DELAY).await;
         listings.push(copy_objects(launcher, 0).await);
         for name in (0..STREAM_COUNT).map(build_name) {
-            assert!(matches!(router.write(name, build_append("more")).await, Ok(Outcome::Appended(_))));
+            assert!(matches!(
+                router.submit_write(name, build_append("more")).await,
+                Ok(Outcome::Appended(_))
+            ));
         }
     }
     sleep(UPLOAD_DELAY).await;

@@ -28,11 +28,11 @@ fn require_majority_for_election() {
 #[test]
 fn refuse_pre_vote_while_leader_is_alive() {
     let mut cluster = create_cluster(3, 3);
-    cluster.campaign(C);
+    cluster.start_campaign(C);
     for envelope in std::mem::take(&mut cluster.network) {
         cluster.call_replica(envelope.destination, |replica, environment| {
             environment.is_leader_alive = true;
-            replica.receive(envelope.source, envelope.message, environment);
+            replica.receive_message(envelope.source, envelope.message, environment);
         });
     }
     cluster.deliver_all();
@@ -52,8 +52,8 @@ fn refuse_candidate_with_older_log() {
 #[test]
 fn grant_one_vote_per_term_across_crash() {
     let mut cluster = Cluster::create(3, 3);
-    cluster.campaign(A);
-    cluster.campaign(C);
+    cluster.start_campaign(A);
+    cluster.start_campaign(C);
     let requests = deliver_and_delay(&mut cluster, is_vote_request);
     for request in requests.into_iter().filter(|request| request.destination == B) {
         cluster.deliver_message(request);

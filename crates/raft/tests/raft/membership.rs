@@ -144,7 +144,7 @@ fn recover_from_power_loss_with_outdated_tombstone() {
 fn elect_learner_with_longest_log() {
     let mut cluster = begin_joint_consensus(&[B, C, D]);
     cluster.network.clear();
-    cluster.campaign(C);
+    cluster.start_campaign(C);
     let votes =
         deliver_and_delay(&mut cluster, |envelope| envelope.destination == A || is_vote_request(envelope));
     votes.into_iter().filter(|vote| vote.destination == B).for_each(|vote| cluster.deliver_message(vote));

@@ -125,7 +125,7 @@ impl Simulation {
             Step::ReleaseDelayed => {}
             Step::Partition => self.partition = if random.random() { random.random() } else { 0 },
             Step::Sync => drop(cluster.sync_write(id)),
-            Step::Campaign => cluster.campaign(id),
+            Step::Campaign => cluster.start_campaign(id),
             Step::Heartbeat => cluster.send_heartbeat(id),
             Step::CheckQuorum => {
                 cluster.call_replica(id, |replica, environment| replica.check_quorum(environment));

@@ -44,7 +44,7 @@ fn commit_earlier_term_only_through_current_term() {
     cluster.propose_command(A, vec![b'x'; 256 << 10]);
     cluster.network.clear();
     cluster.restart_node(A, Fault::Crash);
-    cluster.campaign(A);
+    cluster.start_campaign(A);
     let mut first_destinations = std::collections::BTreeSet::new();
     cluster.deliver_matching(|envelope| match &envelope.message.body {
         RaftBody::Append { entries, .. } if entries.iter().any(|entry| entry.term > 2) => {
@@ -100,7 +100,7 @@ fn delay_read_until_first_commit_of_term() {
     let mut cluster = create_cluster(3, 3);
     let index = cluster.propose_command(A, "x").unwrap();
     cluster.deliver_all();
-    cluster.campaign(B);
+    cluster.start_campaign(B);
     cluster.deliver_matching(|envelope| !is_append(envelope));
     assert!(cluster.get_replica(B).get_commit_index() < index);
     let read = cluster.call_replica(B, |replica, _| replica.request_read()).flatten();
@@ -125,7 +125,7 @@ fn keep_matching_suffix_after_snapshot() {
     cluster.propose_command(A, "after snapshot");
     cluster.deliver_all();
     let mut replica = cluster.get_replica(B).clone();
-    let snapshot = cluster.get_replica(A).save(3);
+    let snapshot = cluster.get_replica(A).build_saved_state(3);
     assert!(replica.restore_snapshot(snapshot.clone()));
     assert_eq!((replica.get_log().get_base().index, replica.get_log().get_last().index), (3, 4));
     assert!(!replica.restore_snapshot(snapshot), "a snapshot must advance the commit index");
@@ -137,11 +137,11 @@ fn reject_deposed_leader_after_snapshot() {
     let mut cluster = Cluster::create(5, 5);
     assert!(run_election(&mut cluster, A, &[A, B, C, D, E]));
     assert!(!commit_command(&mut cluster, A, "x", &[A]));
-    cluster.campaign(B);
+    cluster.start_campaign(B);
     cluster.deliver_matching(|envelope| envelope.destination != A && !is_append(envelope));
     exchange_heartbeat(&mut cluster, A, &[A, C]);
     assert!(run_election(&mut cluster, A, &[A, C, D]));
-    let snapshot = cluster.get_replica(A).save(3);
+    let snapshot = cluster.get_replica(A).build_saved_state(3);
     let mut replica = cluster.get_replica(E).clone();
     assert!(replica.restore_snapshot(snapshot));
     assert!(replica.get_term() > cluster.get_replica(B).get_term(), "B could extend a prefix that it lacks");

@@ -89,7 +89,7 @@ fn require_all_voters_after_power_loss() {
 fn recover_from_power_loss_before_wiped_voter_catches_up() {
     let mut cluster = restart_second_holder(Fault::Wipe);
     lose_power(&mut cluster);
-    cluster.campaign(A);
+    cluster.start_campaign(A);
     cluster.deliver_matching(|envelope| {
         !matches!(&envelope.message.body, RaftBody::Append { previous, .. } if previous.index == 0)
     });
@@ -117,7 +117,7 @@ fn recover_when_leader_is_only_verified_voter() {
 #[test]
 fn ignore_unanimous_election_with_outdated_vote() {
     let mut cluster = Cluster::create(3, 3);
-    cluster.campaign(C);
+    cluster.start_campaign(C);
     let delayed_messages = deliver_and_delay(&mut cluster, |envelope| {
         let is_vote = matches!(envelope.message.body, RaftBody::VoteResponse { phase: VotePhase::Vote, .. });
         is_vote || (is_vote_request(envelope) && envelope.destination == B)

@@ -14,7 +14,7 @@ pub const SILENT_ROLLBACK: Fault = Fault::Rollback { is_detected: false };
 /// Returns a cluster whose voters follow A.
 pub fn create_cluster(voter_count: u32, node_count: u32) -> Cluster {
     let mut cluster = Cluster::create(voter_count, node_count);
-    cluster.campaign(A);
+    cluster.start_campaign(A);
     cluster.deliver_all();
     assert!(cluster.get_replica(A).is_established_leader());
     cluster
@@ -22,7 +22,7 @@ pub fn create_cluster(voter_count: u32, node_count: u32) -> Cluster {
 
 /// Lets `candidate` campaign among `nodes`, and returns whether it leads.
 pub fn run_election(cluster: &mut Cluster, candidate: NodeId, nodes: &[NodeId]) -> bool {
-    cluster.campaign(candidate);
+    cluster.start_campaign(candidate);
     cluster.deliver_within(nodes);
     cluster.get_replica(candidate).is_leader()
 }

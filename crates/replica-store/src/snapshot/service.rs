@@ -122,7 +122,7 @@ impl SnapshotService {
     }
 
     /// Handles the payload of a snapshot message. Does not block.
-    pub fn receive(&self, from: NodeId, payload: Bytes) {
+    pub fn receive_message(&self, from: NodeId, payload: Bytes) {
         match SnapshotMessage::decode(&payload) {
             Ok(SnapshotMessage::Request { transfer_id, page_index, request }) => {
                 let request = IncomingRequest { key: (from, transfer_id), page_index, request };
@@ -164,11 +164,11 @@ impl SnapshotService {
     /// Copies the checkpoint of `group` that is the last one on `source` when the transfer starts.
     ///
     /// Dropping the future cancels the transfer and discards what it staged.
-    pub async fn fetch(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
+    pub async fn fetch_snapshot(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
         self.retry_transfer(source, group, false).await
     }
 
-    /// Like [`Self::fetch`], but omits the rows that the local checkpoint has, if the source can.
+    /// Like [`Self::fetch_snapshot`], but omits the rows that the local checkpoint has, if the source can.
     ///
     /// The local checkpoint must be of the same log as the source's, and its rows must be intact.
     pub async fn fetch_changes(&self, source: NodeId, group: GroupId) -> Result<StagedSnapshot, FetchError> {
@@ -229,7 +229,7 @@ impl<'a> Transfer<'a> {
         let max_record_bytes = self.context.config.delta_budget_bytes;
         let base =
             delta.as_ref().map(|delta| DeltaBase { applied_index: delta.base_index, max_record_bytes });
-        let (mut snapshot, mut page) = match self.request(Request::Open { group, base }).await? {
+        let (mut snapshot, mut page) = match self.fetch_response(Request::Open { group, base }).await? {
             Response::Opened { is_delta: true, header, .. } if delta.is_none() || header.is_none() => {
                 return Err(FetchError::InvalidPage("a delta has no base or no header"));
             }
@@ -264,7 +264,7 @@ impl<'a> Transfer<'a> {
     async fn request_next_page(&mut self, cursor: Cursor) -> Result<Page, FetchError> {
         self.page_index += 1;
         for _ in 0..PAGE_ATTEMPT_COUNT {
-            match self.request(Request::Continue { cursor: cursor.clone() }).await {
+            match self.fetch_response(Request::Continue { cursor: cursor.clone() }).await {
                 Ok(Response::Continued { page }) => return Ok(page),
                 Ok(response) => return Err(convert_refusal(response)),
                 Err(_) => {}
@@ -273,7 +273,7 @@ impl<'a> Transfer<'a> {
         Err(FetchError::Unreachable)
     }
 
-    async fn request(&self, request: Request) -> Result<Response, FetchError> {
+    async fn fetch_response(&self, request: Request) -> Result<Response, FetchError> {
         if self.context.get_cancellation_count(self.source) != self.cancellation_count {
             return Err(FetchError::Unreachable);
         }

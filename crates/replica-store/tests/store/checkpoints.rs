@@ -1,3 +1,5 @@
+//! What a checkpoint saves, and how it is read back.
+
 use std::sync::Arc;
 
 use rand::SeedableRng;

@@ -1,3 +1,5 @@
+//! Snapshots that carry only the changed rows.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -153,7 +155,7 @@ async fn refuse_a_delta_whose_base_was_replaced() {
     replicas.save_on_source(0);
     let network = replicas.connect(build_snapshot_config());
     let delta = network.receiver.fetch_changes(SOURCE, GROUP).await.unwrap();
-    assert!(!replicas.install_snapshot(network.receiver.fetch(SOURCE, GROUP).await.unwrap()));
+    assert!(!replicas.install_snapshot(network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap()));
     assert!(!replicas.receiver.can_install(&delta));
     write_groups(&replicas.receiver, vec![build_removal(GROUP)], 0);
     assert!(!replicas.receiver.can_install(&delta));

@@ -22,7 +22,7 @@ pub fn build_config() -> StoreConfig {
         hot_retention: Duration::ZERO,
         min_available_bytes: 0,
         hot_file_bytes: 16 << 10,
-        straggler_delay: Duration::from_secs(2),
+        sparse_file_delay: Duration::from_secs(2),
         max_trimmed_age: Duration::from_secs(5),
         staging_buffer_bytes: 512,
         maintenance_row_count: 8,
@@ -138,7 +138,7 @@ impl Network {
         tasks.spawn(async move {
             while let Some((destination, payload)) = messages.recv().await {
                 let from = if destination == SOURCE { RECEIVER } else { SOURCE };
-                services[destination.0 as usize].receive(from, payload);
+                services[destination.0 as usize].receive_message(from, payload);
             }
         });
         Self { receiver, _tasks: tasks }

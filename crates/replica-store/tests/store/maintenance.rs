@@ -1,3 +1,5 @@
+//! Trimming and rewriting of hot files.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,14 +78,18 @@ fn keep_files_until_their_views_are_dropped() {
 }
 
 #[test]
-fn copy_stragglers_after_the_delay() {
+fn copy_remaining_fragments_after_the_delay() {
     let storage = Storage::default();
     let store = storage.open(build_config());
-    let (mut uploaded, mut straggler) = (GroupModel::default(), GroupModel::default());
+    let (mut uploaded, mut unuploaded) = (GroupModel::default(), GroupModel::default());
     for _ in 0..20 {
-        straggler.append(1, 20);
+        unuploaded.append(1, 20);
         uploaded.append(1, 16_500);
-        write_groups(&store, vec![straggler.take_checkpoint(GroupId(1)), uploaded.take_checkpoint(GROUP)], 0);
+        write_groups(
+            &store,
+            vec![unuploaded.take_checkpoint(GroupId(1)), uploaded.take_checkpoint(GROUP)],
+            0,
+        );
     }
     uploaded.seal_segment();
     uploaded.commit_sealed_segments();
@@ -97,7 +103,7 @@ fn copy_stragglers_after_the_delay() {
         (store.get_stats().untiered_bytes, store.get_stats().live_bytes),
         (untiered_bytes, untiered_bytes)
     );
-    straggler.assert_matches(&store.open_view(GroupId(1)));
+    unuploaded.assert_matches(&store.open_view(GroupId(1)));
 }
 
 #[test]

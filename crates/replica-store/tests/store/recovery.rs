@@ -1,3 +1,5 @@
+//! Startup after power loss and after damage.
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,8 +37,10 @@ async fn run_workload(store: &Arc<ReplicaStore>, seed: u64, history: &mut Histor
                     models.remove(&group);
                     groups.push(build_removal(group));
                 }
-                (1..3, true) => groups.push(build_install(network.receiver.fetch(SOURCE, group).await.ok()?)),
-                (3, true) => drop(network.receiver.fetch(SOURCE, group).await.ok()?),
+                (1..3, true) => {
+                    groups.push(build_install(network.receiver.fetch_snapshot(SOURCE, group).await.ok()?))
+                }
+                (3, true) => drop(network.receiver.fetch_snapshot(SOURCE, group).await.ok()?),
                 _ => {
                     let model = models.entry(group).or_default();
                     model.change_randomly(&mut random);

@@ -1,3 +1,5 @@
+//! Full snapshot transfers between two stores.
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,7 +49,7 @@ impl Scenario {
     }
 
     async fn assert_transfer_succeeds(&self, network: &Network) {
-        let snapshot = network.receiver.fetch(SOURCE, GROUP).await.unwrap();
+        let snapshot = network.receiver.fetch_snapshot(SOURCE, GROUP).await.unwrap();
         assert_eq!(snapshot.raft_state, self.model.get_raft_state());
         write_groups(&self.receiver, vec![build_install(snapshot)], 0);
         self.model.assert_matches(&self.receiver.open_view(GROUP));
@@ -117,7 +119,7 @@ async fn release_both_sides_after_a_partition() {
         message_count += 1;
         (message_count < 30).then_some(payload)
     });
-    assert!(matches!(network.receiver.fetch(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
+    assert!(matches!(network.receiver.fetch_snapshot(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
     assert!(!scenario.receiver_storage.list_hot_files().is_empty());
     scenario.assert_receiver_is_empty();
     tokio::time::sleep(build_snapshot_config().session_timeout).await;
@@ -130,10 +132,13 @@ async fn release_both_sides_after_a_partition() {
 async fn report_unusable_sources() {
     let scenario = Scenario::new();
     let network = scenario.connect(|_, payload| Some(payload));
-    assert!(matches!(network.receiver.fetch(SOURCE, GroupId(9)).await, Err(FetchError::NoCheckpoint)));
+    assert!(matches!(
+        network.receiver.fetch_snapshot(SOURCE, GroupId(9)).await,
+        Err(FetchError::NoCheckpoint)
+    ));
     let path = scenario.source_storage.list_hot_files().remove(3);
     scenario.source_storage.disk.flip_bit(&path, 80).unwrap();
-    assert!(matches!(network.receiver.fetch(SOURCE, GROUP).await, Err(FetchError::Source(_))));
+    assert!(matches!(network.receiver.fetch_snapshot(SOURCE, GROUP).await, Err(FetchError::Source(_))));
     scenario.assert_receiver_is_empty();
 }
 
@@ -143,7 +148,7 @@ async fn refuse_snapshot_on_a_nearly_full_disk() {
     scenario.receiver =
         scenario.receiver_storage.open(StoreConfig { min_available_bytes: 50_000, ..build_config() });
     scenario.receiver_storage.disk.set_capacity(60_000);
-    let result = scenario.connect(|_, payload| Some(payload)).receiver.fetch(SOURCE, GROUP).await;
+    let result = scenario.connect(|_, payload| Some(payload)).receiver.fetch_snapshot(SOURCE, GROUP).await;
     assert!(matches!(result, Err(FetchError::Store(StoreError::DiskFull { .. }))));
     scenario.assert_receiver_is_empty();
 }
@@ -163,7 +168,8 @@ async fn transfer_many_groups_from_a_busy_source_with_one_commit() {
     let snapshot_config =
         SnapshotConfig { max_session_count: 4, page_bytes: 64, ..SnapshotConfig::default() };
     let network = Network::connect([&source, &receiver], snapshot_config, |_, payload| Some(payload));
-    let snapshots = try_join_all(groups().map(|group| network.receiver.fetch(SOURCE, group))).await.unwrap();
+    let snapshots =
+        try_join_all(groups().map(|group| network.receiver.fetch_snapshot(SOURCE, group))).await.unwrap();
     write_groups(&receiver, snapshots.into_iter().map(build_install).collect(), 0);
     groups().for_each(|group| model.assert_matches(&receiver.open_view(group)));
 }
@@ -178,6 +184,6 @@ async fn replace_abandoned_transfer_on_a_busy_source() {
         message_count += 1;
         (!(2..=3).contains(&message_count)).then_some(payload)
     });
-    assert!(matches!(network.receiver.fetch(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
+    assert!(matches!(network.receiver.fetch_snapshot(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
     scenario.assert_transfer_succeeds(&network).await;
 }

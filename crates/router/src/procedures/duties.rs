@@ -46,7 +46,12 @@ pub struct DutyRunner {
 
 impl DutyRunner {
     /// Advances all passes. Call it every tick. `list_groups` returns the led groups that have duties.
-    pub fn tick(&mut self, now: Duration, router: &RouterHandle, list_groups: impl FnOnce() -> Vec<GroupId>) {
+    pub fn handle_tick(
+        &mut self,
+        now: Duration,
+        router: &RouterHandle,
+        list_groups: impl FnOnce() -> Vec<GroupId>,
+    ) {
         if now >= self.next_round_time {
             self.next_round_time = now + ROUND_INTERVAL;
             let mut idle_groups = std::mem::take(&mut self.idle_groups);
@@ -71,7 +76,8 @@ impl DutyRunner {
 async fn run_pass(router: &RouterHandle, group: GroupId, progress: GroupProgress) -> GroupProgress {
     let lookback_ms =
         if progress.pass_count.is_multiple_of(PASSES_PER_FULL_PASS) { u64::MAX } else { LOOKBACK_MS };
-    let Ok(Answer::Duties(duties)) = router.query(group, Query::ListDuties { lookback_ms }).await else {
+    let Ok(Answer::Duties(duties)) = router.submit_query(group, Query::ListDuties { lookback_ms }).await
+    else {
         return progress;
     };
     // After a long outage, full passes continue until the backlog is gone.

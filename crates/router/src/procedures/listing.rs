@@ -80,7 +80,9 @@ impl RouterHandle {
                 && let Some(group) = waiting_groups.pop()
             {
                 let is_alone = max_query_count == 1;
-                queries.push(self.query(group, query.clone()).map(move |answer| (group, is_alone, answer)));
+                queries.push(
+                    self.submit_query(group, query.clone()).map(move |answer| (group, is_alone, answer)),
+                );
             }
             let Some((group, is_alone, answer)) = queries.next().await else { break };
             match answer {

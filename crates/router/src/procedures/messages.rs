@@ -88,9 +88,9 @@ impl RouterHandle {
             renews_ttl: is_copying,
             subscribes: false,
         };
-        let (router, mut first_reply) = (self.clone(), Some(self.read(request.clone())));
+        let (router, mut first_reply) = (self.clone(), Some(self.submit_read(request.clone())));
         async move {
-            let submit = || first_reply.take().unwrap_or_else(|| router.read(request.clone()));
+            let submit = || first_reply.take().unwrap_or_else(|| router.submit_read(request.clone()));
             let page = router.retry_while_overloaded(submit).await??;
             if page.data.is_empty() {
                 return Err(Rejection::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into());

@@ -53,14 +53,14 @@ impl RouterHandle {
 
     async fn query_stream(&self, name: &StreamName, query: Query) -> Result<Answer> {
         let group = self.inspect_router(|router| router.tails.requests.get_group(name))?;
-        Ok(self.query(group, query).await?)
+        Ok(self.submit_query(group, query).await?)
     }
 
-    /// Like [`Self::write`], but a rejection is an error, and overload delays the operation.
+    /// Like [`Self::submit_write`], but a rejection is an error, and overload delays the operation.
     async fn execute_operation(&self, name: &StreamName, operation: Operation) -> Result<Outcome> {
         // Only the start of a fork is new load. Any other step continues work that was admitted.
         let is_new_load = matches!(&operation, Operation::Fork(step) if matches!(**step, ForkStep::Begin(_)));
-        let submit = || self.write(name.clone(), operation.clone());
+        let submit = || self.submit_write(name.clone(), operation.clone());
         match if is_new_load { submit().await } else { self.retry_while_overloaded(submit).await }? {
             Outcome::Rejected(rejection) => Err(rejection.into()),
             outcome => Ok(outcome),

@@ -139,7 +139,7 @@ impl Requests {
         let Some(attempt) = self.abandon_attempt(slot) else { return };
         let entry = &self.entries[slot];
         if !matches!(entry.owner, Owner::Probe(_)) {
-            self.routes[entry.group.0 as usize].forget_leader(attempt.node);
+            self.routes[entry.group.0 as usize].clear_leader(attempt.node);
         }
         self.retry_request(slot);
     }
@@ -155,7 +155,7 @@ impl Requests {
     pub fn handle_node_failure(&mut self, node: NodeId) {
         self.peers.record_failure(node, self.now);
         for route in &mut self.routes {
-            route.forget_leader(node);
+            route.clear_leader(node);
         }
         if !self.peers.has_attempts(node) {
             return;

@@ -51,7 +51,7 @@ impl Route {
     }
 
     /// Forgets the leader if it is `node`.
-    pub fn forget_leader(&mut self, node: NodeId) {
+    pub fn clear_leader(&mut self, node: NodeId) {
         self.leader.take_if(|leader| *leader == node);
     }
 
@@ -60,7 +60,7 @@ impl Route {
     /// Only a hint with a higher term than all earlier ones becomes the leader without a probe, so
     /// outdated hints cannot make requests circulate.
     pub fn apply_hint(&mut self, sender: NodeId, leader: Option<NodeId>, term: Term, voters: NodeList) {
-        self.forget_leader(sender);
+        self.clear_leader(sender);
         if term >= self.term && !voters.is_empty() {
             self.voters = voters;
         }

@@ -114,7 +114,7 @@ impl Harness {
 
     pub fn flush_router(&mut self) {
         let mut outbox = Vec::new();
-        self.router.flush(&mut outbox);
+        self.router.flush_output(&mut outbox);
         for (node, message) in outbox {
             if let Message::Ping { worker } = message {
                 self.ping_counts[node.0 as usize] += 1;
@@ -131,7 +131,7 @@ impl Harness {
         let end_time = self.now + Duration::from_millis(milliseconds);
         while self.now < end_time {
             self.now += TICK_INTERVAL;
-            self.router.tick(self.now);
+            self.router.handle_tick(self.now);
             self.flush_router();
         }
     }
@@ -160,7 +160,7 @@ impl Harness {
     }
 
     pub fn deliver_message(&self, from: NodeId, message: Message) {
-        self.router.receive(from, message, self.now);
+        self.router.receive_message(from, message, self.now);
     }
 
     pub fn send_reply(&self, request: &SentRequest, reply: Reply) {

@@ -14,7 +14,7 @@ const WINDOW_SIZE: usize = 512;
 type Write = Pin<Box<dyn Future<Output = Result<Outcome, RouteError>>>>;
 
 fn start_write(harness: &Harness, name: &str, byte_count: usize) -> Write {
-    Box::pin(harness.router.write(build_name(name), build_append(vec![0; byte_count], Some(1))))
+    Box::pin(harness.router.submit_write(build_name(name), build_append(vec![0; byte_count], Some(1))))
 }
 
 fn start_writes(harness: &Harness, count: usize) -> Vec<Write> {
@@ -171,7 +171,8 @@ fn neither_shed_nor_delay_quiet_client() {
     assert!(overload.run_tick(list_names(200)).contains(&false));
     let harness = &mut overload.harness;
     assert!(list_names(200).all(|name| !harness.router.sheds_write(&build_name(&name), ClientClass::Quiet)));
-    let _write = harness.router.write_for_client(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
+    let _write =
+        harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
     let is_quiet_write = |sent: &SentRequest| matches!(&sent.request, Request::Write(command) if command.name.as_str() == "quiet");
     assert!(harness.take_requests()[..2].iter().any(is_quiet_write));
 }

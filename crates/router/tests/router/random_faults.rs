@@ -64,7 +64,7 @@ impl Simulation {
                 let id = self.writes.len() as u64;
                 let data = Bytes::from(format!("<{id}>"));
                 let append = build_append(data.clone(), random.random_bool(0.5).then_some(id));
-                let task: BoxedTask<_> = Task::new(Box::new(self.router.write(name, append)));
+                let task: BoxedTask<_> = Task::new(Box::new(self.router.submit_write(name, append)));
                 self.writes.push(Write { stream_index, data, task: Some(task), result: None });
             }
             50..90 => {
@@ -98,9 +98,9 @@ impl Simulation {
 
     fn run_tick(&mut self) {
         self.now += TICK_INTERVAL;
-        self.router.tick(self.now);
+        self.router.handle_tick(self.now);
         let mut outbox = Vec::new();
-        self.router.flush(&mut outbox);
+        self.router.flush_output(&mut outbox);
         for (node, message) in outbox {
             self.cluster.inbound[node.0 as usize - 1].push_back(message);
         }
@@ -110,7 +110,7 @@ impl Simulation {
                 && self.random.random_bool(0.95)
                 && let Some(message) = self.cluster.outbound[index].pop_front()
             {
-                self.router.receive(node, message, self.now);
+                self.router.receive_message(node, message, self.now);
             }
         }
         self.poll_requests();

@@ -14,7 +14,8 @@ fn start_write(
     harness: &Harness,
     producer_sequence: Option<u64>,
 ) -> Task<impl Future<Output = WriteResult> + Unpin + use<>> {
-    let mut task = Task::new(harness.router.write(build_name("s"), build_append("abc", producer_sequence)));
+    let mut task =
+        Task::new(harness.router.submit_write(build_name("s"), build_append("abc", producer_sequence)));
     assert_eq!(task.poll_output(), None);
     task
 }
@@ -194,7 +195,7 @@ fn ignore_pause_of_own_process() {
 fn refuse_over_budget_and_release_on_drop() {
     let harness = Harness::with_config(1, 1 << 20, 1);
     let start_large_write =
-        || Task::new(harness.router.write(build_name("s"), build_append(vec![0; 500_000], None)));
+        || Task::new(harness.router.submit_write(build_name("s"), build_append(vec![0; 500_000], None)));
     let (mut first, mut second) = (start_large_write(), start_large_write());
     assert_eq!(first.poll_output(), None);
     assert_eq!(second.poll_output(), Some(Err(RouteError::Unavailable(UnavailableCause::Overloaded))));
@@ -206,7 +207,7 @@ fn refuse_over_budget_and_release_on_drop() {
 fn refuse_before_initialization() {
     let harness = Harness::with_config(0, 1 << 20, 1);
     let error = RouteError::Unavailable(UnavailableCause::NotInitialized);
-    let mut write = Task::new(harness.router.write(build_name("s"), Operation::Delete));
+    let mut write = Task::new(harness.router.submit_write(build_name("s"), Operation::Delete));
     assert_eq!(write.poll_output(), Some(Err(error)));
     let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Tail));
     assert_eq!(join.poll_output().unwrap().unwrap_err(), error);
@@ -247,7 +248,7 @@ fn repeat_procedure_step_while_leader_is_overloaded() {
 #[test]
 fn report_unknown_when_retry_of_producer_meets_closed_stream() {
     let mut harness = Harness::new();
-    let mut write = Task::new(harness.router.write(build_name("s"), build_append("x", Some(0))));
+    let mut write = Task::new(harness.router.submit_write(build_name("s"), build_append("x", Some(0))));
     let first_attempt = harness.take_request();
     harness.send_reply(&first_attempt, Reply::Unknown);
     harness.answer_probes(NODES[1]);

@@ -24,7 +24,7 @@ struct RawValue {
 pub(super) struct RawValues(BTreeMap<String, RawValue>);
 
 impl RawValues {
-    pub(super) fn add(&mut self, key: &str, text: String, origin: &str) {
+    pub(super) fn add_value(&mut self, key: &str, text: String, origin: &str) {
         self.0.insert(key.replace('.', "_"), RawValue { name: key.into(), text, origin: origin.into() });
     }
 
@@ -35,9 +35,9 @@ impl RawValues {
             match value {
                 toml::Value::Table(table) => self.add_table(&format!("{key}."), table, origin),
                 toml::Value::Array(items) => {
-                    self.add(&key, items.iter().map(to_text).collect::<Vec<_>>().join(","), origin);
+                    self.add_value(&key, items.iter().map(to_text).collect::<Vec<_>>().join(","), origin);
                 }
-                value => self.add(&key, to_text(&value), origin),
+                value => self.add_value(&key, to_text(&value), origin),
             }
         }
     }
@@ -55,7 +55,7 @@ impl RawValues {
         }
     }
 
-    pub(super) fn take<T: FromStr<Err: Display>>(
+    pub(super) fn take_value<T: FromStr<Err: Display>>(
         &mut self,
         key: &'static str,
     ) -> Result<Option<T>, SettingsError> {
@@ -72,7 +72,9 @@ impl RawValues {
         key: &'static str,
         default_seconds: u64,
     ) -> Result<Duration, SettingsError> {
-        Ok(self.take::<humantime::Duration>(key)?.map_or(Duration::from_secs(default_seconds), Into::into))
+        Ok(self
+            .take_value::<humantime::Duration>(key)?
+            .map_or(Duration::from_secs(default_seconds), Into::into))
     }
 
     pub(super) fn reject_remaining_keys(self) -> Result<(), SettingsError> {

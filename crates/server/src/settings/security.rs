@@ -22,13 +22,13 @@ pub(crate) struct SecuritySettings {
 impl SecuritySettings {
     pub(super) fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
         Ok(Self {
-            token_keys_file: values.take("auth.keys_file")?,
+            token_keys_file: values.take_value("auth.keys_file")?,
             http_tls_files: take_all_or_none(values, ["http.tls_certificate", "http.tls_key"])?,
             peer_tls_files: take_all_or_none(
                 values,
                 ["peer.tls_certificate", "peer.tls_key", "peer.tls_ca"],
             )?,
-            allowed_origins: values.take("http.cors_origins")?.unwrap_or_default(),
+            allowed_origins: values.take_value("http.cors_origins")?.unwrap_or_default(),
             is_insecure: false,
         })
     }
@@ -38,7 +38,7 @@ fn take_all_or_none<const N: usize>(
     values: &mut RawValues,
     keys: [&'static str; N],
 ) -> Result<Option<[PathBuf; N]>, SettingsError> {
-    let paths = keys.iter().map(|key| values.take(key)).collect::<Result<Vec<Option<PathBuf>>, _>>()?;
+    let paths = keys.iter().map(|key| values.take_value(key)).collect::<Result<Vec<Option<PathBuf>>, _>>()?;
     match (paths.iter().position(Option::is_none), paths.iter().position(Option::is_some)) {
         (Some(missing_index), Some(given_index)) => Err(SettingsError::Value {
             key: keys[missing_index],

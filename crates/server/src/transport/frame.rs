@@ -38,7 +38,7 @@ pub(super) struct FrameWriter {
 
 impl FrameWriter {
     /// Appends `value` to the open frame.
-    pub fn push(&mut self, value: &impl Serialize) {
+    pub fn push_value(&mut self, value: &impl Serialize) {
         if self.buffer.len() == self.complete_offset {
             self.buffer.extend_from_slice(&[0; HEADER_BYTES]);
         }
@@ -74,7 +74,7 @@ impl FrameWriter {
         } else {
             self.buffer.extend_from_slice(source.get_unsent_bytes());
             self.complete_offset = self.buffer.len();
-            source.advance(source.buffer.len());
+            source.consume_bytes(source.buffer.len());
         }
         source.buffer.shrink_to(MAX_SOURCE_BUFFER_BYTES);
     }
@@ -90,7 +90,7 @@ impl FrameWriter {
     }
 
     /// Records that the first `byte_count` unsent bytes were sent.
-    pub fn advance(&mut self, byte_count: usize) {
+    pub fn consume_bytes(&mut self, byte_count: usize) {
         self.sent_offset += byte_count;
         // Moving only when at least half is sent keeps the copying linear in the bytes sent.
         if self.sent_offset >= self.get_queued_byte_count() {
@@ -176,14 +176,14 @@ mod tests {
             if expected_values.len() < 500 {
                 let repeat_count = random.random_range(0..1 << (expected_values.len() % 19));
                 expected_values.push(expected_values.len().to_string().repeat(repeat_count));
-                writer.push(expected_values.last().unwrap());
+                writer.push_value(expected_values.last().unwrap());
             }
             if random.random_bool(0.3) {
                 writer.finish_frame();
             }
             let byte_count = random.random_range(0..=writer.get_unsent_bytes().len());
             reader.buffer.extend_from_slice(&writer.get_unsent_bytes()[..byte_count]);
-            writer.advance(byte_count);
+            writer.consume_bytes(byte_count);
             while let Some(payload) = reader.take_frame().unwrap() {
                 let mut input = &payload[..];
                 while !input.is_empty() {
@@ -197,7 +197,7 @@ mod tests {
     #[test]
     fn never_return_frame_with_flipped_bit() {
         let mut writer = FrameWriter::default();
-        writer.push(&"payload");
+        writer.push_value(&"payload");
         writer.finish_frame();
         for bit_index in 0..8 * writer.get_queued_byte_count() {
             let mut reader = FrameReader::new(MAX_FRAME_BYTES);

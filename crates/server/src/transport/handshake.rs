@@ -44,7 +44,7 @@ pub(super) type HelloResponse = Result<Bytes, String>;
 
 pub(super) async fn write_handshake(stream: &mut PeerStream, value: &impl Serialize) -> io::Result<()> {
     let mut writer = FrameWriter::default();
-    writer.push(value);
+    writer.push_value(value);
     writer.finish_frame();
     stream.write_all(&[&MAGIC, &WIRE_VERSION.to_le_bytes(), writer.get_unsent_bytes()].concat()).await?;
     stream.flush().await

@@ -71,14 +71,14 @@ async fn read_messages(
         }
         while let Some(payload) = reader.take_frame()? {
             if payload.is_empty() {
-                dispatcher.flush();
+                dispatcher.flush_batches();
                 return Ok(());
             }
             let mut input = &payload[..];
             while !input.is_empty() {
                 let previous_length = input.len();
                 let message = codec::decode_next(&mut input).map_err(build_protocol_error)?;
-                dispatcher.dispatch(source, message, previous_length - input.len());
+                dispatcher.dispatch_message(source, message, previous_length - input.len());
             }
         }
         dispatcher.flush_and_wait_for_capacity().await;

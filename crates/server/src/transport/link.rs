@@ -146,7 +146,7 @@ impl Link {
         while !self.writer.get_unsent_bytes().is_empty() {
             let byte_count =
                 ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
-            self.writer.advance(byte_count);
+            self.writer.consume_bytes(byte_count);
             metrics.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
             metrics.write_count.fetch_add(1, Ordering::Relaxed);
         }
@@ -272,7 +272,7 @@ mod tests {
         poll_fn(|context| link.poll_failure(context, &metrics)).await;
 
         let mut frames = FrameWriter::default();
-        frames.push(&"message");
+        frames.push_value(&"message");
         link.add_frames(&mut frames, usize::MAX);
         link.start_write(Instant::now(), &metrics);
         assert_eq!(metrics.sent_bytes.load(Ordering::Relaxed), 0);

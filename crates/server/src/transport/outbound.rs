@@ -51,7 +51,7 @@ impl Outbox for TcpPeerSender {
             frames: FrameWriter::default(),
             is_pending: false,
         });
-        destination.frames.push(&message);
+        destination.frames.push_value(&message);
         if !destination.frames.get_unsent_bytes().is_empty() {
             destination.link.lock().add_frames(&mut destination.frames, self.table.config.max_queued_bytes);
         }

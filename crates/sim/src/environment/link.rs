@@ -205,9 +205,9 @@ impl Link {
             while !input.is_empty() {
                 let previous_length = input.len();
                 let message = codec::decode_next(&mut input).expect("an encoded message decodes");
-                dispatcher.dispatch(self.path.0, message, previous_length - input.len());
+                dispatcher.dispatch_message(self.path.0, message, previous_length - input.len());
             }
         }
-        dispatcher.flush();
+        dispatcher.flush_batches();
     }
 }

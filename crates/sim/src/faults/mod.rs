@@ -58,7 +58,7 @@ const FAULTS: &[Fault] = list_faults![
     network::isolate_one_node,
     network::reset_connections,
     network::split_cluster,
-    object_store::disturb_store,
+    object_store::inject_store_fault,
     object_store::stall_store,
     process::crash_all_nodes,
     process::crash_node,

@@ -16,7 +16,7 @@ pub(crate) fn set_store_faults(cluster: &Cluster, faults: StoreFaults) -> FaultG
     FaultGuard::new(move || bucket.lock_state().faults = StoreFaults::default())
 }
 
-pub(super) async fn disturb_store(cluster: Rc<Cluster>) {
+pub(super) async fn inject_store_fault(cluster: Rc<Cluster>) {
     let draw_probability = || draw_option(&[0.0, 0.0, 0.2, 0.8]);
     let faults = StoreFaults {
         extra_delay: draw_duration(200, 15_000),

@@ -56,7 +56,7 @@ impl StreamModel {
                     self.name
                 );
                 self.observe_info(invocation, info);
-                self.place_record(
+                self.set_record_end(
                     record,
                     OffsetToken { stream_id: info.stream_id, offset: info.tail_offset },
                 );
@@ -67,14 +67,14 @@ impl StreamModel {
             }
             (Operation::Append(append), Outcome::Appended(acknowledgement)) => {
                 self.observe_append(invocation, append, acknowledgement.end);
-                self.place_record(record, acknowledgement.end);
+                self.set_record_end(record, acknowledgement.end);
             }
             (Operation::Append(Append { producer: Some(_), .. }), Outcome::Duplicate(acknowledgement)) => {
                 count_path("duplicate append");
                 let OffsetToken { stream_id, offset } = acknowledgement.end;
                 self.check_version(invocation, Version::create_live(stream_id, u64::MAX, true), FRESHNESS);
                 self.raise_floor(invocation, Version::create_live(stream_id, offset, false));
-                self.place_record(record, acknowledgement.end);
+                self.set_record_end(record, acknowledgement.end);
             }
             (Operation::Delete, Outcome::Deleted) => {
                 count_path("stream deleted");
@@ -108,7 +108,7 @@ impl StreamModel {
     }
 
     /// Records that the record with index `record` ends at `end`.
-    fn place_record(&mut self, record: Option<usize>, end: OffsetToken) {
+    fn set_record_end(&mut self, record: Option<usize>, end: OffsetToken) {
         let Some(index) = record else { return };
         let (name, data) = (&self.name, &self.records[index].data);
         let Some(offset) = end.offset.checked_sub(data.len() as u64) else {

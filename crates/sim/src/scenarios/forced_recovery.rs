@@ -69,7 +69,8 @@ impl History {
             let max_bytes = MAX_READ_PAGE_BYTES as u32;
             let request =
                 ReadRequest { name: name.clone(), start, max_bytes, renews_ttl: false, subscribes: false };
-            let result = client.send_request(&process, async move { router.read(request).await }).await;
+            let result =
+                client.send_request(&process, async move { router.submit_read(request).await }).await;
             let Ok(page) = result.ok_or(RouteError::Unknown)?? else { return Ok(None) };
             self.observe_bytes(name, page.info.build_token(page.offset), &page.data);
             let offset = page.offset + page.data.len() as u64;
@@ -97,7 +98,7 @@ async fn run_client(client: Client, history: Rc<History>) {
             };
             let sent_name = name.clone();
             let end = match client
-                .send_request(&process, async move { router.write(sent_name, operation).await })
+                .send_request(&process, async move { router.submit_write(sent_name, operation).await })
                 .await
             {
                 Some(Ok(Outcome::Created(info))) => info.build_token(info.tail_offset),

@@ -171,8 +171,9 @@ impl ForkClient {
         entry.is_deletion_requested.set(true);
         let (name, is_final) = (entry.name.clone(), entry.open_creation_count.get() == 0);
         // The pin is left to the release queue.
-        let result =
-            self.send_request(async move |router| Ok(router.write(name, Operation::Delete).await?)).await;
+        let result = self
+            .send_request(async move |router| Ok(router.submit_write(name, Operation::Delete).await?))
+            .await;
         if is_final && matches!(result, Ok(Outcome::Deleted | Outcome::Fork(_))) {
             entry.is_deleted.set(true);
         }
@@ -194,7 +195,8 @@ impl ForkClient {
             renews_ttl: false,
             subscribes: false,
         };
-        let page = match self.send_request(async move |router| Ok(router.read(request).await?)).await? {
+        let page = match self.send_request(async move |router| Ok(router.submit_read(request).await?)).await?
+        {
             Ok(page) => page,
             Err(rejection) => {
                 let may_be_expired = entry.first_request_time.elapsed()
@@ -283,7 +285,7 @@ async fn send_creation(router: &RouterHandle, entry: &Entry) -> Result<Outcome> 
     let Some(source) = &entry.source else {
         let (content_type, expiry) = ("text/plain".into(), Expiry::Retention);
         let create = Create { content_type, expiry, data, close: None, writer_timeout_seconds };
-        return Ok(router.write(entry.name.clone(), Operation::Create(create)).await?);
+        return Ok(router.submit_write(entry.name.clone(), Operation::Create(create)).await?);
     };
     let request = ForkRequest {
         offset: Some(OffsetToken { stream_id: StreamId(0), offset: entry.fork_offset as u64 }),

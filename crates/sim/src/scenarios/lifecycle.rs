@@ -37,7 +37,7 @@ pub(super) async fn run_retention() {
     if get_path_count("fault: shift_clock") > 0 {
         let (client, streams) = (Client::new(&cluster).remove_timeout(), cluster.streams.borrow().clone());
         for stream in &streams {
-            let delete_stream = async || client.write(stream, Operation::Delete).await;
+            let delete_stream = async || client.submit_write(stream, Operation::Delete).await;
             retry_until_answered("recovery", stream, RECOVERY_TIMEOUT, delete_stream).await;
         }
     }
@@ -88,7 +88,7 @@ async fn read_content(cluster: &Rc<Cluster>, stream: &Stream) -> Option<(StreamI
         let (name, max_bytes) = (stream.name.clone(), MAX_READ_PAGE_BYTES as u32);
         let request = ReadRequest { name, start, max_bytes, renews_ttl: false, subscribes: false };
         let (_, router) = Client::new(cluster).draw_router().expect("the cluster has recovered");
-        let read_page = async || router.read(request.clone()).await;
+        let read_page = async || router.submit_read(request.clone()).await;
         let page = retry_until_answered("read-back", stream, RECOVERY_TIMEOUT, read_page).await.ok()?;
         data.extend_from_slice(&page.data);
         let offset = page.offset + page.data.len() as u64;

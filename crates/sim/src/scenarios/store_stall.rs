@@ -86,7 +86,7 @@ async fn probe_hot_path(client: Client, stream: Rc<Stream>, end_time: Instant) {
             is_expected,
             "append gave {result:?} at {untiered_bytes} of {budget_bytes} untiered bytes"
         );
-        let read_error = client.read(&stream, hot_start, 4096).await.err();
+        let read_error = client.submit_read(&stream, hot_start, 4096).await.err();
         verify!("availability", read_error.is_none(), "hot read gave {read_error:?}");
         verify!("availability", tail.catch_up().await, "the tail ended during the stall");
     }

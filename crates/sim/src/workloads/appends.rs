@@ -14,9 +14,9 @@ pub(crate) async fn run_appender(client: Client) {
 
 /// Appends a new record, or creates the stream with one.
 pub(crate) async fn append_record(client: &Client, stream: &Stream) -> Result<Outcome, RouteError> {
-    match client.write(stream, build_append(client.create_record(stream, None), None, None)).await? {
+    match client.submit_write(stream, build_append(client.create_record(stream, None), None, None)).await? {
         Outcome::Rejected(Rejection::NotFound) => {
-            client.write(stream, build_create(stream.expiry, client.create_record(stream, None))).await
+            client.submit_write(stream, build_create(stream.expiry, client.create_record(stream, None))).await
         }
         outcome => Ok(outcome),
     }

@@ -82,7 +82,7 @@ impl Tree {
     async fn write_stream(&self, name: &StreamName, operation: Operation) -> Outcome {
         self.retry_request(|router| {
             let (name, operation) = (name.clone(), operation.clone());
-            async move { router.write(name, operation).await.ok() }
+            async move { router.submit_write(name, operation).await.ok() }
         })
         .await
     }
@@ -176,7 +176,7 @@ impl Tree {
             };
             let read_page = |router: RouterHandle| {
                 let request = request.clone();
-                async move { router.read(request).await.ok() }
+                async move { router.submit_read(request).await.ok() }
             };
             let page = match self.retry_request(read_page).await {
                 Ok(page) => page,

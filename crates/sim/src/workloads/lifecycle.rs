@@ -19,6 +19,6 @@ pub(super) async fn run_lifecycle(client: Client) {
             (3 | 4, Some(token)) => Operation::Trim(token),
             _ => build_create(stream.expiry, draw_data()),
         };
-        client.write(&stream, operation).await.ok();
+        client.submit_write(&stream, operation).await.ok();
     }
 }

@@ -68,7 +68,8 @@ impl Producer {
         }
         let appends = std::mem::take(&mut self.pending_appends);
         let results =
-            join_all(appends.iter().map(|append| self.client.write(&self.stream, append.clone()))).await;
+            join_all(appends.iter().map(|append| self.client.submit_write(&self.stream, append.clone())))
+                .await;
         for (index, (append, result)) in appends.into_iter().zip(results).enumerate() {
             match result {
                 Ok(Outcome::Appended(_) | Outcome::Duplicate(_)) => {
@@ -78,7 +79,7 @@ impl Producer {
                 }
                 Ok(Outcome::Rejected(Rejection::NotFound)) => {
                     self.client
-                        .write(&self.stream, build_create(self.stream.expiry, Bytes::new()))
+                        .submit_write(&self.stream, build_create(self.stream.expiry, Bytes::new()))
                         .await
                         .ok();
                 }
@@ -103,7 +104,7 @@ impl Producer {
     async fn retry_old_append(&self) {
         let append = draw_option(&self.acknowledged_appends);
         let tuple = append.get_producer().expect("producers send tuples").clone();
-        let Ok(outcome) = self.client.write(&self.stream, append).await else { return };
+        let Ok(outcome) = self.client.submit_write(&self.stream, append).await else { return };
         let is_expected = match outcome {
             Outcome::Duplicate(_) => {
                 count_path("old sequence number retried");

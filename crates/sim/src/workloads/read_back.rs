@@ -61,7 +61,7 @@ pub(crate) async fn read_back_every_stream(cluster: &Rc<Cluster>) {
     visit_streams(cluster, async |client, stream| {
         let mut start = ReadStart::Beginning;
         loop {
-            let read_page = async || client.read(stream, start, MAX_READ_PAGE_BYTES as u32).await;
+            let read_page = async || client.submit_read(stream, start, MAX_READ_PAGE_BYTES as u32).await;
             let Ok(page) = retry_until_answered("read-back", stream, RECOVERY_TIMEOUT, read_page).await
             else {
                 return;

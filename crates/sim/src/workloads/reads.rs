@@ -10,7 +10,7 @@ pub(crate) async fn run_reader(client: Client) {
     while client.wait_for_turn().await {
         let stream = client.cluster.draw_stream();
         let max_bytes = draw_magnitude(0, 64 * client.cluster.settings.max_record_bytes as u64);
-        client.read(&stream, draw_start(&stream), max_bytes as u32).await.ok();
+        client.submit_read(&stream, draw_start(&stream), max_bytes as u32).await.ok();
     }
 }
 

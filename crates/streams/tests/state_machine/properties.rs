@@ -140,7 +140,7 @@ fn apply_log(replica: &mut Replica, log: &[LogRecord], checkpoint_rate: f64, ran
             replica.advance_checkpoint();
         }
         if random.random_bool(0.3) {
-            replica.machines.prefetch(GROUP, &log.choose(random).unwrap().command);
+            replica.machines.prefetch_rows(GROUP, &log.choose(random).unwrap().command);
             replica.start_loads();
         }
         let applied = replica.apply_record(&log[replica.applied_index as usize]);

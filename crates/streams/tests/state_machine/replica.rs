@@ -161,7 +161,7 @@ impl Replica {
     pub fn apply_record(&mut self, record: &LogRecord) -> Applied {
         self.applied_index += 1;
         let position = LogPosition { term: TERM, index: self.applied_index };
-        let mut applied = self.retry_until_loaded(|machines| machines.apply(GROUP, position, record));
+        let mut applied = self.retry_until_loaded(|machines| machines.apply_record(GROUP, position, record));
         if let ApplyResult::NeedsReceipt(query) = &applied.result {
             self.stored_receipt_count += 1;
             let segment_id = locate_receipt(&self.saved.rows, query).unwrap().unwrap();

@@ -60,7 +60,11 @@ impl StoredReader {
     /// Returns the bytes of `read.range` followed by `read.suffix`.
     ///
     /// If the range spans more objects than one page may fetch, returns a non-empty prefix of it.
-    pub async fn read(&self, group: GroupId, read: StoredRead) -> Result<ReadPage, StoredReadError> {
+    pub async fn read_stored_bytes(
+        &self,
+        group: GroupId,
+        read: StoredRead,
+    ) -> Result<ReadPage, StoredReadError> {
         let data = self.read_data(group, &read).await.inspect_err(|&error| self.count_failure(error))?;
         Ok(ReadPage { info: read.info, offset: read.range.start, data })
     }

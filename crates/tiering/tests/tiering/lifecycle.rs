@@ -96,7 +96,7 @@ async fn collect_late_upload_of_deposed_leader_and_reject_its_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn spare_uploads_that_await_their_commit_while_the_sweep_runs() {
+async fn keep_uploads_that_await_their_commit_while_the_sweep_runs() {
     let mut node = start_with_object().await;
     node.shard.commit_delay.set(9 * SECOND);
     for _ in 0..30 {
@@ -146,7 +146,7 @@ async fn plan_again_when_the_object_is_deleted_during_a_read() {
     let mut node = start_with_object().await;
     let (reader, read) = (node.reader.clone(), node.plan_stored_read(GROUP, 0, 100));
     node.store.state.lock().latency = Duration::from_secs(2);
-    let mut page = Box::pin(reader.read(GROUP, read));
+    let mut page = Box::pin(reader.read_stored_bytes(GROUP, read));
     assert!(futures::poll!(&mut page).is_pending());
     node.store.state.lock().latency = Duration::ZERO;
     node.append_bytes(100);
@@ -306,8 +306,10 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
         let object_count = node.shard.open_view().get_header().unwrap().object_count;
         assert!(object_count <= 3, "{object_count} objects remain");
         for sequence in start_sequence..APPEND_COUNT {
-            let page =
-                node.reader.read(GROUP, node.plan_stored_read(GROUP, sequence * APPEND_BYTES, 8)).await;
+            let page = node
+                .reader
+                .read_stored_bytes(GROUP, node.plan_stored_read(GROUP, sequence * APPEND_BYTES, 8))
+                .await;
             assert_eq!(page.unwrap().data, sequence.to_le_bytes()[..]);
         }
     }

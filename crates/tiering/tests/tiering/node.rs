@@ -66,7 +66,7 @@ impl Shard {
         self.last_index.set(self.last_index.get() + 1);
         let position = LogPosition { term: self.term.get(), index: self.last_index.get() };
         let record = LogRecord { time: self.get_time(), command };
-        self.run_with_rows(|machines| machines.apply(group, position, &record)).result
+        self.run_with_rows(|machines| machines.apply_record(group, position, &record)).result
     }
 
     pub fn apply_operation(&self, group: GroupId, operation: Operation) -> ApplyResult {
@@ -313,7 +313,10 @@ impl TestNode {
         offset: usize,
         max_bytes: u32,
     ) -> Result<usize, StoredReadError> {
-        let page = self.reader.read(group, self.plan_stored_read(group, offset as u64, max_bytes)).await?;
+        let page = self
+            .reader
+            .read_stored_bytes(group, self.plan_stored_read(group, offset as u64, max_bytes))
+            .await?;
         assert!(page.offset == offset as u64 && !page.data.is_empty());
         assert!(
             self.contents[group.0 as usize][offset..].starts_with(&page.data),

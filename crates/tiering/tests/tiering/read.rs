@@ -71,10 +71,10 @@ async fn follow_range_that_moves_after_planning() {
     node.shard.write_checkpoint();
     let read = node.plan_stored_read(GROUP, 0, 1000);
     node.drain_to_store().await;
-    assert_eq!(node.reader.read(GROUP, read.clone()).await.unwrap().data, node.contents[0]);
+    assert_eq!(node.reader.read_stored_bytes(GROUP, read.clone()).await.unwrap().data, node.contents[0]);
     node.shard.apply_operation(GROUP, Operation::Delete);
     node.drain_to_store().await;
-    assert_eq!(node.reader.read(GROUP, read).await, Err(StoredReadError::Replan));
+    assert_eq!(node.reader.read_stored_bytes(GROUP, read).await, Err(StoredReadError::Replan));
 }
 
 #[tokio::test(start_paused = true)]

@@ -79,7 +79,7 @@ impl Drop for Processes {
 }
 
 /// Starts the cluster, and stops it on SIGINT or SIGTERM.
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run_local_cluster(args: Args) -> anyhow::Result<()> {
     let is_stopping = Arc::new(AtomicBool::new(false));
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, is_stopping.clone())?;

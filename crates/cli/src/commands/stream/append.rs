@@ -36,7 +36,7 @@ pub struct Args {
 /// Input bytes or one JSON message, with its share of [`QUEUE_BYTES`].
 type Chunk = (Vec<u8>, OwnedSemaphorePermit);
 
-pub fn run(args: &Args) -> anyhow::Result<()> {
+pub fn append_input(args: &Args) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
         let mut producer = stream.open_producer().await?;
         let is_json = MediaType::parse(producer.get_content_type()) == MediaType::Json;

@@ -194,7 +194,7 @@ fn print_offset(offset: OffsetToken) -> anyhow::Result<()> {
 }
 
 /// Runs the subcommand.
-pub fn run(command: Command) -> anyhow::Result<()> {
+pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Create(CreateArgs { stream, content_type, lifetime }) => {
             let options = CreateOptions {
@@ -204,9 +204,9 @@ pub fn run(command: Command) -> anyhow::Result<()> {
             };
             stream.run_operation(async |stream| print_offset(stream.create(&options).await?))
         }
-        Command::Append(args) => append::run(&args),
-        Command::Read(args) => read::run(&args, Stream::open_reader),
-        Command::Tail(args) => read::run(&args, Stream::open_tail),
+        Command::Append(args) => append::append_input(&args),
+        Command::Read(args) => read::print_stream(&args, Stream::open_reader),
+        Command::Tail(args) => read::print_stream(&args, Stream::open_tail),
         Command::Close(CloseArgs { stream, reason }) => {
             stream.run_operation(async |stream| print_offset(stream.close(reason).await?))
         }

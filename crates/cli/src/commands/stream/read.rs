@@ -28,7 +28,7 @@ fn parse_offset(text: &str) -> anyhow::Result<ReadStart> {
     }
 }
 
-pub fn run(args: &Args, open_reader: fn(&Stream, ReadStart) -> Reader) -> anyhow::Result<()> {
+pub fn print_stream(args: &Args, open_reader: fn(&Stream, ReadStart) -> Reader) -> anyhow::Result<()> {
     args.stream.run_operation(async |stream| {
         let mut reader = open_reader(&stream, args.offset);
         let mut output = BufWriter::new(io::stdout().lock());

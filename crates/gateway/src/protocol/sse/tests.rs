@@ -1,3 +1,5 @@
+//! SSE framing of text, JSON and binary streams.
+
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
