@@ -12,7 +12,7 @@ import socket
 import subprocess
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -21,6 +21,7 @@ WAIT_TIMEOUT_SECONDS = 120
 SETTINGS = [
     "node.threads=2",
     "node.memory_budget=512MiB",
+    "storage.hot_budget=32MiB",
     "http.long_poll_timeout=2s",
     "tiering.flush_interval=1s",
     "tiering.hot_retention=0s",
@@ -176,12 +177,12 @@ class Cluster:
             self.start_node(node)
 
     @contextlib.contextmanager
-    def pause_nodes(self, nodes: list[int]) -> Iterator[None]:
-        for node in nodes:
-            self.processes[node].send_signal(signal.SIGSTOP)
+    def pause_processes(self, names: Sequence[int | str]) -> Iterator[None]:
+        for name in names:
+            self.processes[name].send_signal(signal.SIGSTOP)
         yield
-        for node in nodes:
-            self.processes[node].send_signal(signal.SIGCONT)
+        for name in names:
+            self.processes[name].send_signal(signal.SIGCONT)
 
     def pin_nodes(self, cpus: set[int]) -> None:
         for node in self.addresses:
@@ -194,7 +195,7 @@ class Cluster:
             time.sleep(self.random.uniform(0, 3))
 
     def inject_pause(self) -> None:
-        with self.pause_nodes(self.choose_nodes(self.random.choice([1, 2]))):
+        with self.pause_processes(self.choose_nodes(self.random.choice([1, 2]))):
             time.sleep(self.random.uniform(1, 5))
 
     def inject_reboot_of_all(self) -> None:
@@ -248,13 +249,27 @@ class Cluster:
         del self.addresses[node]
         shutil.rmtree(self.get_data_directory(node))
 
+    def start_load(self, options: str) -> None:
+        common_options = "--workload=zipf --streams=500 --duration=30s --readers=none --threads=2"
+        endpoint_option = f"--endpoint={','.join(self.endpoints)}"
+        self.start_process("bench", "bench", endpoint_option, *common_options.split(), *options.split())
+
+    def inject_quorum_loss(self) -> None:
+        """Outlasts the 20 s for which a node retries a request."""
+        with self.stop_nodes(self.choose_nodes(2)):
+            time.sleep(22)
+
+    def inject_full_hot_budget(self) -> None:
+        self.set_store_faults({"stall": True})
+        self.start_load("--rate=2000 --append-bytes=30000")
+        time.sleep(8)
+        self.kill_process("bench")
+
     def inject_overload(self) -> None:
         """Gives all nodes one CPU together, so that the offered load exceeds any machine's capacity."""
         cpus = os.sched_getaffinity(0)
-        workload = self.random.choice(["--workload=zipf", "--workload=zipf --batch-interval=5ms"])
-        options = f"{workload} --streams=500 --rate=100000 --duration=30s --readers=none --threads=2"
-        options += f" --retry-policy=immediate --endpoint={','.join(self.endpoints)}"
-        self.start_process("bench", "bench", *options.split())
+        batch_option = self.random.choice(["", "--batch-interval=5ms"])
+        self.start_load(f"--rate=100000 --retry-policy=immediate {batch_option}")
         time.sleep(1)
         self.pin_nodes({self.random.choice(sorted(cpus))})
         time.sleep(7)

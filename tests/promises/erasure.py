@@ -18,24 +18,27 @@ def create_canary(cluster: Cluster, name: str) -> bytes:
     return data[CANARY_BYTES // 2 :][:24]
 
 
-def find_files(directory: Path, sample: bytes) -> list[Path]:
+def find_files(cluster: Cluster, samples: list[bytes], subdirectory: str = "") -> list[Path]:
+    """Pauses all processes, because bytes that move between two files could escape the search."""
     paths = []
-    for parent, _, names in os.walk(directory):
-        for path in (Path(parent, name) for name in names if "quarantine" not in parent):
-            with contextlib.suppress(FileNotFoundError):
-                paths += [path] * (sample in path.read_bytes())
+    with cluster.pause_processes(list(cluster.processes)):
+        for parent, _, names in os.walk(cluster.directory / subdirectory):
+            for path in (Path(parent, name) for name in names if "quarantine" not in parent):
+                with contextlib.suppress(FileNotFoundError):
+                    content = path.read_bytes()
+                    paths += [path for sample in samples if sample in content]
     return paths
 
 
 def check_erasure(cluster: Cluster, old_sample: bytes, live_sample: bytes) -> Iterator[tuple[bool, object]]:
     """Deletes `old-canary`, which has been through the faults, and `new-canary`, which is still hot."""
     new_sample = create_canary(cluster, "new-canary")
-    yield bool(find_files(cluster.directory, new_sample)), "the search misses a hot stream"
+    yield bool(find_files(cluster, [new_sample])), "the search misses a hot stream"
+    cluster.wait_until_replicated()
     for name in ["old-canary", "new-canary"]:
         url = f"{cluster.endpoints[0]}/v1/stream/{name}"
         yield fetch_body(url, "DELETE") is not None, f"DELETE of {name} failed"
     time.sleep(ERASURE_DEADLINE_SECONDS)
-    for sample in [new_sample, old_sample]:
-        paths = find_files(cluster.directory, sample)
-        yield not paths, f"deleted bytes remain in {paths}"
-    yield bool(find_files(cluster.directory / "objects", live_sample)), "the search misses a cold stream"
+    paths = find_files(cluster, [old_sample, new_sample])
+    yield not paths, f"deleted bytes remain in {paths}"
+    yield bool(find_files(cluster, [live_sample], "objects")), "the search misses a cold stream"

@@ -26,6 +26,8 @@ from workload import Workload
 LOCAL_TIMEOUT_SECONDS = 40
 """The promised 30 s, plus a long-poll's wait and the longest pause of a node."""
 REMOTE_TIMEOUT_SECONDS = 25
+EXPECTED_CODES = ["overloaded", "hot_budget_exhausted", "no_leader", "outcome_unknown"]
+"""A local run without one of these has not exercised the corresponding promise."""
 
 
 async def record_history(
@@ -60,7 +62,9 @@ def record_local_history(arguments: argparse.Namespace, directory: Path, report:
     finally:
         cluster.stop_cluster()
     codes = {operation.code for stream in workload.streams for operation in stream.operations}
-    report.add_results("overload_reached", "no request got", [("overloaded" in codes, "503 overloaded")])
+    report.add_results(
+        "refusals_provoked", "no request got", ((code in codes, code) for code in EXPECTED_CODES)
+    )
     return workload.streams
 
 
