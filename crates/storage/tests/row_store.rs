@@ -249,6 +249,36 @@ fn damage_content(mut content: Vec<u8>, seed: u64) -> Option<Vec<u8>> {
 }
 
 #[test]
+fn keep_rows_or_report_corruption_when_pending_merge_is_damaged() {
+    let model = MemoryRowStore::new();
+    (0..3).for_each(|commit_index| model.commit(build_changes(commit_index)).unwrap());
+    let mut error_count = 0;
+    for seed in 0..60 {
+        let directory = tempfile::tempdir().unwrap();
+        let store = open_store_with_small_tables(directory.path());
+        (0..3).for_each(|commit_index| store.commit(build_changes(commit_index)).unwrap());
+        store.request_erasure().unwrap();
+        assert!(store.compact().unwrap() && store.get_lookup_depth() > 1, "no merge is pending");
+        let paths = list_files(directory.path());
+        // The first file is the manifest, which is not read again.
+        let path = &paths[1 + seed as usize % (paths.len() - 1)];
+        match damage_content(fs::read(path).unwrap(), seed) {
+            Some(content) => fs::write(path, content).unwrap(),
+            None => fs::remove_file(path).unwrap(),
+        }
+        let finish_merge = || {
+            while store.compact()? {}
+            compare_snapshots(&*store.snapshot(), &*model.snapshot(), seed)
+        };
+        if let Err(error) = finish_merge() {
+            assert!(is_corruption(&error), "{}, seed {seed}: {error}", path.display());
+            error_count += 1;
+        }
+    }
+    assert!(error_count > 20, "only {error_count} faults were detected");
+}
+
+#[test]
 fn report_damage_as_corruption() {
     let directory = tempfile::tempdir().unwrap();
     let model = MemoryRowStore::new();

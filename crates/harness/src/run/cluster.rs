@@ -329,6 +329,12 @@ impl Cluster {
         serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats?exclude=/references/")?).ok()
     }
 
+    /// Includes the reference lists.
+    pub fn count_all_objects(&self) -> Option<u64> {
+        let stats: Value = serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats")?).ok()?;
+        stats["object_count"].as_u64()
+    }
+
     pub fn set_store_faults(&self, faults: &Value) -> anyhow::Result<()> {
         let url = format!("{}/_faults", self.get_store_url());
         let response = send_request("PUT", &url, &[], faults.to_string().as_bytes())?;

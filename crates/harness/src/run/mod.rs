@@ -118,18 +118,17 @@ fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
     (0..cluster.nodes.len()).for_each(|node| cluster.kill_node(node));
     cluster.heal_faults()?;
     let start_time = Instant::now();
-    // The timeout applies to each new minimum, so it detects a leak but not a slow machine.
-    let mut least_count = u64::MAX;
-    while least_count > METADATA_OBJECT_COUNT {
-        let has_shrunk = |cluster: &Cluster| {
-            let count = cluster.get_store_stats().and_then(|stats| stats["object_count"].as_u64());
-            count.filter(|&count| count < least_count).map(|count| least_count = count).is_some()
-        };
-        cluster.wait_until("the bucket shrinks", has_shrunk).with_context(|| {
-            format!("the object store reports {}", cluster.get_store_stats().unwrap_or_default())
-        })?;
-        std::thread::sleep(Duration::from_millis(500));
-    }
+    // A group keeps only its last reference list.
+    let max_total_count = METADATA_OBJECT_COUNT + u64::from(cluster.config.group_count);
+    let is_empty = |cluster: &Cluster| {
+        cluster.get_store_stats().is_some_and(|stats| stats["object_count"] == METADATA_OBJECT_COUNT)
+            && cluster.count_all_objects().is_some_and(|count| count <= max_total_count)
+    };
+    cluster.wait_until("the bucket is empty", is_empty).with_context(|| {
+        let (stats, total_count) =
+            (cluster.get_store_stats().unwrap_or_default(), cluster.count_all_objects());
+        format!("the object store reports {stats}, and {total_count:?} objects with the reference lists")
+    })?;
     println!("The bucket was empty {:.1?} after streams.retention became 1s", start_time.elapsed());
     Ok(())
 }

@@ -21,8 +21,6 @@ use crate::record::Recorder;
 const SETUP_SECONDS: u64 = 10;
 const MIB: u64 = 1 << 20;
 const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-/// A worker that waits this long for a CPU within one sample can miss its peers' 700 ms timeout, like a paused one.
-const MAX_CPU_WAIT: Duration = Duration::from_millis(300);
 const HOT_BYTES: &[u8] = b"written during the stall";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -231,12 +229,13 @@ impl ScenarioRun<'_> {
         let longest_wait = longest_wait.max(self.measure_cpu_wait());
         let summary =
             format!("{campaign_count} campaigns; a worker waited up to {longest_wait:.0?} for a CPU");
-        ensure!(campaign_count == 0 || longest_wait >= MAX_CPU_WAIT, "the fan-out triggered {summary}");
+        ensure!(campaign_count == 0, "the fan-out triggered {summary}");
         self.recorder.history.write_note(summary);
         Ok(())
     }
 
     /// Sleeps for one sample. Returns the longest time for which a worker, or this thread, was kept from running.
+    /// It only helps to diagnose a failure: a worker without a CPU misses its peers' timeout like a paused one.
     fn measure_cpu_wait(&self) -> Duration {
         let list_wait_times = || -> Vec<_> {
             self.injector.cluster.nodes.iter().flatten().flat_map(Process::list_worker_wait_times).collect()

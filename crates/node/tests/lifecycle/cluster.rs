@@ -146,6 +146,8 @@ pub struct Launcher {
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
     pub lifecycle: LifecycleConfig,
+    /// Whether the test forces a recovery with `--keep-uncommitted`.
+    pub keeps_uncommitted: bool,
     network: Network,
     pub object_store: Arc<InMemory>,
     start_time: Instant,
@@ -272,6 +274,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),
             lifecycle: LifecycleConfig::default(),
+            keeps_uncommitted: false,
             network: Network::default(),
             object_store: Arc::default(),
             start_time: Instant::now(),

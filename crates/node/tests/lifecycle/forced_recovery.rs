@@ -15,6 +15,16 @@ use crate::{build_name, check_streams, create_streams};
 const GROUP_COUNT: usize = 9;
 pub const STREAM_COUNT: usize = 24;
 
+/// Runs `test` without and with `--keep-uncommitted`.
+fn run_in_both_modes(test: impl AsyncFn(Launcher)) {
+    for keeps_uncommitted in [false, true] {
+        run_test(async |mut launcher| {
+            launcher.keeps_uncommitted = keeps_uncommitted;
+            test(launcher).await;
+        });
+    }
+}
+
 /// Only the nodes 1 and 2 hold an append to each stream, and as many more streams. Only node 3 runs.
 pub async fn lose_majority(launcher: &mut Launcher) -> ([Machine; 3], Process) {
     lose_majority_after_uploads(launcher, 0).await
@@ -28,7 +38,7 @@ async fn lose_majority_after_uploads(
     let (machines, mut processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
     // Only a checkpoint tells a restarted node which of its entries are committed.
-    sleep(Duration::from_secs(6)).await;
+    sleep(Duration::from_secs(if launcher.keeps_uncommitted { 1 } else { 6 })).await;
     processes.pop();
     let router = processes[0].wait_for_router().await;
     for index in 0..=upload_count {
@@ -50,10 +60,10 @@ async fn lose_majority_after_uploads(
     (machines, survivor)
 }
 
-pub async fn recover_groups(process: &Process) -> u32 {
+pub async fn recover_groups(launcher: &Launcher, process: &Process) -> u32 {
     let plan = process.node.plan_recovery().await.unwrap();
     assert_eq!(plan.groups.len(), GROUP_COUNT);
-    process.node.force_recovery(&plan.plan_id, false).await.unwrap()
+    process.node.force_recovery(&plan.plan_id, launcher.keeps_uncommitted).await.unwrap()
 }
 
 /// Checks that the streams at `indexes` hold only their names, and take no more bytes.
@@ -90,7 +100,7 @@ async fn wait_until_replicated(processes: &[&Process]) {
 
 #[test]
 fn recover_from_dead_majority_and_erase_returning_voters() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         let plan = survivor.node.plan_recovery().await.unwrap();
         assert_eq!(plan.unreachable_nodes, [NodeId(1), NodeId(2)]);
@@ -99,14 +109,17 @@ fn recover_from_dead_majority_and_erase_returning_voters() {
         );
         assert!(matches!(survivor.node.force_recovery("0", false).await, Err(RecoveryError::PlanChanged(_))));
 
-        assert_eq!(recover_groups(&survivor).await, 1);
+        assert_eq!(recover_groups(&launcher, &survivor).await, 1);
         assert_eq!(get_stream_info(&survivor, 0).await.close_reason, Some(CloseReason::Failed));
         check_streams_closed(&survivor, 0..STREAM_COUNT).await;
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
         assert!(get_stream_info(&survivor, STREAM_COUNT).await.stream_id.0 > 10_000_000_000_000);
         let empty_plan = survivor.node.plan_recovery().await.unwrap();
         assert!(empty_plan.groups.is_empty());
-        assert_eq!(survivor.node.force_recovery(&empty_plan.plan_id, false).await.unwrap(), 1);
+        assert_eq!(
+            survivor.node.force_recovery(&empty_plan.plan_id, launcher.keeps_uncommitted).await.unwrap(),
+            1
+        );
 
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         wait_until_replicated(&[&returned[0], &returned[1], &survivor]).await;
@@ -118,9 +131,9 @@ fn recover_from_dead_majority_and_erase_returning_voters() {
 
 #[test]
 fn fence_old_majority_that_cannot_reach_survivor() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         drop(survivor);
         let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         sleep(Duration::from_secs(10)).await;
@@ -137,13 +150,13 @@ fn fence_old_majority_that_cannot_reach_survivor() {
 
 #[test]
 fn keep_most_complete_log_when_majority_of_disks_is_lost() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         let processes = launcher.start_nodes(&[Machine::default(), machines[1].clone(), Machine::default()]);
         sleep(Duration::from_secs(10)).await;
         assert_eq!(processes[0].node.get_cluster_status().await.groups_available, 0);
-        recover_groups(&processes[0]).await;
+        recover_groups(&launcher, &processes[0]).await;
         wait_until_replicated(&processes.iter().collect::<Vec<_>>()).await;
         let expected_length = build_name(0).as_str().len() + "lost".len();
         assert_eq!(get_stream_info(&processes[2], 0).await.tail_offset, expected_length as u64);
@@ -153,14 +166,14 @@ fn keep_most_complete_log_when_majority_of_disks_is_lost() {
 
 #[test]
 fn use_new_epoch_after_each_rollback_of_survivor() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         let mut stream_ids = Vec::new();
         for epoch in 1..=2 {
             let survivor = launcher.start_node(3, &machines[2].copy_disk()).unwrap();
             survivor.wait_for_router().await;
-            assert_eq!(recover_groups(&survivor).await, epoch);
+            assert_eq!(recover_groups(&launcher, &survivor).await, epoch);
             create_streams(&survivor, STREAM_COUNT..STREAM_COUNT + 1).await;
             stream_ids.push(get_stream_info(&survivor, STREAM_COUNT).await.stream_id);
         }
@@ -171,10 +184,10 @@ fn use_new_epoch_after_each_rollback_of_survivor() {
 #[test]
 fn finish_recovery_after_power_loss_at_any_step() {
     for delay_ms in [0, 1, 2, 3, 5, 100, 260, 280, 300, 400] {
-        run_test(async |mut launcher| {
+        run_in_both_modes(async |mut launcher| {
             let (machines, survivor) = lose_majority(&mut launcher).await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-            let recovery = survivor.node.force_recovery(&plan_id, false);
+            let recovery = survivor.node.force_recovery(&plan_id, launcher.keeps_uncommitted);
             tokio::time::timeout(Duration::from_millis(delay_ms), recovery).await.ok();
             drop(survivor);
             machines[2].disk.lose_power(delay_ms);
@@ -183,7 +196,7 @@ fn finish_recovery_after_power_loss_at_any_step() {
             let survivor = launcher.start_node(3, &machines[2]).unwrap();
             survivor.wait_for_router().await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
-            survivor.node.force_recovery(&plan_id, false).await.unwrap();
+            survivor.node.force_recovery(&plan_id, launcher.keeps_uncommitted).await.unwrap();
             check_streams(&survivor, STREAM_COUNT).await;
             check_streams_closed(&survivor, 0..STREAM_COUNT).await;
         });
@@ -227,7 +240,7 @@ fn lose_nothing_while_majority_of_disks_is_intact() {
         machines.iter().for_each(|machine| machine.marker.clear_position());
         let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         sleep(Duration::from_secs(2)).await;
-        recover_groups(&processes[0]).await;
+        recover_groups(&launcher, &processes[0]).await;
         check_streams(&processes[0], STREAM_COUNT).await;
     });
 }
@@ -252,9 +265,9 @@ pub async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
 
 #[test]
 fn restore_without_objects_of_discarded_history() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (_machines, survivor) = lose_majority_after_uploads(&mut launcher, 5).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
         sleep(Duration::from_secs(6)).await;
         drop(survivor);
@@ -265,13 +278,13 @@ fn restore_without_objects_of_discarded_history() {
 
 #[test]
 fn restore_above_recovered_epoch_without_objects() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         launcher.flush_interval = Duration::from_secs(1_000_000);
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         survivor.wait_for_router().await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         let index = 2 * STREAM_COUNT;
         create_streams(&survivor, index..index + 1).await;
         let lost_stream_id = get_stream_info(&survivor, index).await.stream_id;

@@ -95,7 +95,7 @@ fn ignore_orphans_from_before_a_forced_recovery() {
         enable_frequent_erasure(&mut launcher);
         let survivor = launcher.start_node(3, &machines[2]).unwrap();
         survivor.wait_for_router().await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         erase_streams(&launcher, &survivor, STREAM_COUNT, 1).await;
         drop(survivor);
         assert!(!copy_objects(&launcher, 0).await.is_empty());
@@ -108,7 +108,7 @@ fn ignore_orphans_from_before_a_forced_recovery() {
 fn sweep_earlier_epoch_only_once_the_recovery_is_accepted() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
-        recover_groups(&survivor).await;
+        recover_groups(&launcher, &survivor).await;
         drop(survivor);
         enable_frequent_erasure(&mut launcher);
         let mut object_counts = Vec::new();

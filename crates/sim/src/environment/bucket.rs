@@ -166,10 +166,12 @@ impl ObjectStore for BucketClient {
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
         // Every node writes the catalog object, with the same content.
         let is_catalog = path.filename() == Some("cluster.json");
-        let is_conditional = options.mode == object_store::PutMode::Create;
+        // Concurrent recoveries compete for the next version of their record.
+        let is_conditional_record = options.mode == object_store::PutMode::Create
+            && path.parts().nth(1).is_some_and(|part| part.as_ref() == "recoveries");
         verify!(
             "object key reuse",
-            is_new || is_catalog || is_conditional,
+            is_new || is_catalog || is_conditional_record,
             "node {} sent a second PUT for {path}",
             self.node
         );

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use object_store::path::Path;
 use tailwater_replica_store::GroupView;
 use tailwater_streams::find_object;
-use tailwater_tiering::{format_object_path, parse_object_path};
+use tailwater_tiering::format_object_path;
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, SegmentId};
 
 use super::{ClusterState, Invariant, require};
@@ -23,6 +23,13 @@ fn list_manifest(cluster_id: ClusterId, group: GroupId, view: &GroupView) -> Vec
         .collect();
     objects.dedup();
     objects.into_iter().map(|object| (format_object_path(cluster_id, group, object.key), object)).collect()
+}
+
+/// Returns whether `path`, which is under a cluster's ID, is one of the records that no manifest refers to.
+fn is_metadata_path(path: &Path) -> bool {
+    path.parts()
+        .nth(1)
+        .is_some_and(|part| ["cluster.json", "recoveries", "references"].contains(&part.as_ref()))
 }
 
 impl Invariant for Objects {
@@ -52,10 +59,8 @@ impl Invariant for Objects {
         if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
             require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
             let prefix = Path::from(cluster_id.to_string());
-            let mut group_paths = bucket
-                .objects
-                .keys()
-                .filter(|path| path.prefix_matches(&prefix) && parse_object_path(path).is_some());
+            let mut group_paths =
+                bucket.objects.keys().filter(|path| path.prefix_matches(&prefix) && !is_metadata_path(path));
             let orphan = group_paths.find(|path| !referenced_paths.contains(*path));
             require!(orphan.is_none(), "{orphan:?} is an orphan");
         }
