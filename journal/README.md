@@ -66,4 +66,5 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Simulator](simulator.md) | Its design, and which check catches which planted bug |
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
+| [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |

@@ -43,7 +43,7 @@ now weighs nothing, and a load below the idle cost counts as idle. A planner tes
 showed workers that were runnable for 770 to 850 ms of a second and ran for 40 to 60 ms. No worker ran for more than 130 ms in
 any second, so the fan-out did not keep them from sending heartbeats. Peers cannot tell such a node from a paused one. On the
 same cores at normal priority there was no campaign. `upload-failover` at `nice 5` on two such cores emptied the
-bucket in 118 s, so the failure was not reproduced. Its timeout now applies to progress: see [test changes](test-changes.md).
+bucket in 118 s, so the failure was not reproduced. Both checks were relaxed for a while, and are strict again: see [test changes](test-changes.md).
 
 ## In the harness
 

@@ -39,51 +39,35 @@ closed stream, so the check was wrong. It now accepts that answer only after a c
 reviewed the change and asked for that last condition. A close with an unknown outcome no longer excuses the 409 if a later
 request finds the fork open.
 
-## Stricter simulator checks
+## Changes from `8b46a47` to `f2d223f`
 
-These changes only add checks or settings. No second model has compared them yet.
+A model that wrote none of them read the difference of every test, the harness and the simulator.
 
-| Change | Before |
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `fan-out` accepted campaigns if a worker, or the harness, waited 300 ms for a CPU in a sample of 500 ms | One such sample at any time excused any number of campaigns, also if the server's own threads caused the wait | No campaign is accepted, and the wait is only printed. Two runs at a load average above 50 on 32 cores had none; in one, a wait of 371 ms would have turned the check off. The test needs CPUs that nothing else saturates |
+| The harness's 3 minutes for an empty bucket started again at each new minimum of the object count | One deletion in 3 minutes passed, and so did a bucket without `cluster.json` | The original check. On that busy machine, `upload-failover` took 31 and 79 s |
+| Counts of objects omit the [reference lists](restore.md) | The lists must stay, but nothing bounded them under faults | The harness allows as many lists as groups. A tiering test requires exactly one for its group |
+| The simulator's orphan check skipped every path that is not an object key | An object with a malformed key could stay | It skips only `cluster.json`, `recoveries/` and `references/` |
+| The simulator allowed any repeated conditional PUT | If uploads became conditional, key reuse would go unnoticed | Only under `recoveries/` |
+| The survivor in the tests of `cluster recover` stopped 6 s after its last entries, not 1 s | The default now [keeps only known commits](forced-recovery.md), but the recovery of entries after the last checkpoint was hardly tested | The original tests run twice: with 6 s, and with 1 s and `--keep-uncommitted` |
+
+### As strict, or stricter
+
+| Change | Why |
 |---|---|
-| The swarm keeps its clients running while nodes rejoin | It paused them if the log budget was below 8 MiB, to avoid the livelock in [catch-up.md](catch-up.md) |
-| `catch-up` requires 5 s without a snapshot, under load. `hot-group-catch-up` is new | Only verification was required, which a follower can reach while it is still overtaken |
-| Half of the swarm's seeds limit Raft appends to between one entry and about four records | The limit was always 256 KiB. The new draw changes every seed's run |
-
-## Move timeouts and unknown groups
-
-Not yet checked by a second model.
-
-- The `membership` scenario draws `move_timeout` from 2, 5 and 300 s, so that moves are cancelled at any step. The extra
-  draw changes what each seed does.
-- `cluster status` now splits groups without a leader's report into unavailable and unknown. The elasticity test requires
-  that both are zero, which equals its old condition.
-- The large-cluster scenarios also check that one coordinator succeeds the lost one, and that status calls no more groups
-  unavailable than had a replica on a lost node.
-
-## Changes for uncompressed fragments
-
-Both only add cases. The replica store's power-loss test has two more seeds, which write uncompressed fragments with direct I/O.
-The swarm lowers the rate for that mode to 1,000 B/s in the seeds whose `hot_file_bytes` is odd.
-
-## Changes for restore, forced recovery and slow machines
-
-No second model has compared these yet.
-
-| Change | Effect |
-|---|---|
-| The harness's workload has JSON streams, trims, `Stream-Seq` and writer timeouts | Stricter. A third of the logs are JSON. Two of the three plain logs in each eight streams also have a trimmer or sequenced writers. The timeout's check allows 0.5 s of clock skew |
-| `fan-out` accepts campaigns if a worker, or the harness, waited 300 ms for a CPU in a sample of 500 ms | **Weaker on a starved machine**, where it failed without a fault of the server. Elsewhere it is unchanged, and so is the simulated `fan-out` |
-| The harness's 3 minutes for an empty bucket start again at each new minimum of the object count | It fails on every leak as before, but no longer bounds the total time |
-| Counts of objects omit the [reference lists](restore.md) | They are metadata that stays. A tiering test requires that a group keeps exactly one |
-| The simulator compares committed entries and replica states within an epoch, and exempts refusals of votes and appends after a forced recovery from the rejoin invariant | No change in epoch 0. The survivor is a sole voter, which rejoins without a message |
-| The simulator allows a repeated conditional PUT | It cannot replace an object |
-| The survivor in the tests of `cluster recover` stops 6 s after its last entries, not 1 s | The product changed: it [keeps only known commits](forced-recovery.md). New tests cover the uncommitted entries in both modes |
-| The process test of a dead majority passes `--keep-uncommitted` | The same product change. Its assertions are unchanged |
-
-## Overload
-
-Not yet checked by a second model.
-
-- The router's test of the fixed limits of 2,048 to 5,120 writes went with those limits. `tests/router/overload.rs` replaces it,
-  and checks the same properties: no shedding in a pause or burst, busy groups and clients first, and an end to shedding.
-- The harness passes `--retry-policy backoff`, which keeps its generator's retries as they were.
+| The process test of a dead majority passes `--keep-uncommitted` | That is the old behavior, and the assertions are unchanged. The default promises less on purpose, and other tests cover it |
+| The simulator and the model check compare committed entries and states within an epoch. Refusals after a forced recovery are exempt from the rejoin invariant | Only a forced recovery raises a term's epoch, and no earlier scenario has one. Across epochs, the model check has two new properties, and the `forced-recovery` scenario compares the bytes that clients saw |
+| The row store's kill test uses tables of 24 KiB | Stricter: kills now also fall between the steps of a merge |
+| The row store's damage test no longer opens the store once more first | That step removed superseded manifests, which no longer exist. Damage to every file must still be detected. A new test damages a pending merge |
+| The router's test of the fixed limits of 2,048 to 5,120 writes went with those limits | `tests/router/overload.rs` checks the same properties: no shedding in a pause or burst, busy groups and clients first, and an end to shedding |
+| The harness passes `--retry-policy backoff` | Its generator retries as before |
+| The harness's workload has JSON streams, trims, `Stream-Seq` and writer timeouts | The new exceptions apply only to the new requests. Every earlier kind of stream remains, and closures must now have the right reason |
+| The swarm keeps its clients running while nodes rejoin, and half of its seeds shrink Raft appends | Stricter. It used to pause them to avoid the livelock in [catch-up.md](catch-up.md) |
+| `catch-up` requires 5 s without a snapshot, and `hot-group-catch-up` is new | Stricter. A follower can be verified while it is still overtaken |
+| `membership` draws `move_timeout`, and the large clusters check their coordinator and status | Only additions. A new draw changes what each seed does |
+| The elasticity test requires that no group is unavailable or unknown | Together they are the old count of unavailable groups |
+| The replica store's power-loss test and the swarm also write uncompressed fragments | Only additions |
+| The Python client's test of `Retry-After` has a case for `overloaded` | The old assertion remains for `shutting_down` |

@@ -1,0 +1,71 @@
+# A second check of the promises
+
+## Problem
+
+The fault harness was extended by the models that changed the server, and its workload has no overload, pipelining,
+purge or listing. A model that wrote neither listed the promises of the design and the manual, and wrote `tests/promises`.
+
+Every attempt to append sends other bytes, also for the same producer tuple. A stored payload thus names the one request
+that stored it, and "this 503 stored nothing" needs no search. For overload, all four nodes share one CPU while the
+load generator offers 100,000 appends/s and retries at once.
+
+## Promises and results
+
+Four runs on commit `f2d223f` had 757,695 operations and no violation. They ran at the same time on a shared 32-core machine:
+
+| Seed | Options |
+|---|---|
+| 1 | None. Each start of a node draws `peer.share_connections` |
+| 7 | `--set peer.share_connections=true` |
+| 8 | `--groups 1 --set node.threads=1 --set node.memory_budget=64MiB` |
+| 9 | `--groups 96 --set cluster.repair_timeout=3s --set cluster.move_timeout=2s` |
+
+| Promise | Check | Comparisons |
+|---|---|---|
+| An acknowledged append reads back at its offset, hot or cold, also after a wiped or rolled-back disk | `durability` | 303,751 |
+| Reads, long-polls and SSE events return exactly the stream's bytes, and resume without gap or repeat | `exact_reads` | 231,258 |
+| A stream is whole appends, each after everything that was visible before it was sent | `dense_offsets` | 606,876 |
+| A producer tuple, or a request without one, is stored at most once | `exactly_once` | 303,438 |
+| Any earlier retry gets the original offset, also after a trim or closure | `original_offsets` | 285,607 |
+| Pipelined and batched appends keep their sequence, and a gap is reported only if there may be one | `producer_order` | 272,074 |
+| Exactly the fenced epochs get 403 | `fencing` | 7,141 |
+| 503 and 4xx store nothing: under overload, without a quorum, and at the hot budget | `refusals` | 56,872 |
+| A read, tail, `HEAD` or listing sees everything that was visible before it started | `read_after_acknowledgement` | 345,135 |
+| Only a request closes a stream, nothing follows, and later reads report it | `closure` | 170,165 |
+| A stream exists, and is listed, until its deletion or its ancestor's purge. Old tokens read no new incarnation | `lifetime` | 42,882 |
+| A TTL or writer timeout is never early | `deadlines` | 4,895 |
+| Exactly the reads before a trim get 410 | `trimming` | 39,084 |
+| A fork has its source's bytes, and outlives it | `forks` | 1,569 |
+| Error codes are documented, 503 has `Retry-After`, and a listing is ordered | `documented_responses` | 757,695 |
+| A running node answers in time. The check allows 40 s, for long-polls and pauses | `answer_time` | 757,695 |
+| Deleted bytes leave the bucket and the disks within `streams.erasure_deadline` | `erasure` | 8 streams |
+| No node crashes, and after the faults everything finishes without an operator | `recovery` | 4 runs |
+
+| Not checked here | Covered by |
+|---|---|
+| JSON messages, `Stream-Seq`, HTTP/2, partitions, hung and damaged disks, orphans, the memory budget | The fault harness |
+| Lost unsynced writes, clock jumps, retention, five replicas, zones, `cluster recover` and `restore` | The simulator and the cluster tests |
+| Tokens, TLS and input limits | The cluster tests |
+| Erasure of trimmed and expired bytes, and of names | The tests of `tiering` and `storage` |
+| Latency, throughput and the fairness of shedding | The benchmarks |
+
+## Can the checks fail?
+
+Each run falsifies one recorded operation for each of the 16 checks of the history, and fails unless the check notices.
+The search for erased bytes must find live ones. Five defects were also put into a scratch build, one for each run:
+
+| Defect | Checks that failed |
+|---|---|
+| The router forgets that an attempt was ambiguous | `refusals`, 27 times |
+| A parked append is also refused | `refusals`, 7,690 times |
+| Pages that are read ahead start one byte early | `exact_reads`, `forks` and four others |
+| Every merge of the row store drops tombstones | `recovery`, `lifetime`, `durability` and three others |
+| Every disk counts as verified | `durability`, `read_after_acknowledgement` and ten others |
+
+## Findings
+
+- A starting node answers 503 `not_ready`, which the HTTP API did not list. It does now.
+- Reading the changes to shedding, parking, read-ahead, catch-up reservations and row compaction found no defect.
+  No test damaged a table during a pending merge; one does now, and passes.
+- The first version never saw `no_leader` or `hot_budget_exhausted`, because its faults were too short. A run now fails without them.
+- The search for live bytes missed them in two runs, probably because they moved between files meanwhile. It now pauses the processes.
