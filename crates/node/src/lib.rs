@@ -3,7 +3,7 @@
 //! This crate starts no thread and opens no socket, so a simulator runs it unchanged. A host:
 //!
 //! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
-//! 2. awaits [`Node::wait_for_cluster`], then calls [`Node::recover`];
+//! 2. awaits [`Node::wait_for_cluster`] and [`Node::wait_for_cluster_store`], then calls [`Node::recover`];
 //! 3. runs each [`Worker`] and [`Service`], drives the [`WalCommitter`], and passes messages from
 //!    other nodes to a [`Dispatcher`];
 //! 4. stops all of them as soon as one returns an error.
@@ -30,6 +30,7 @@ mod repair;
 mod service;
 mod status;
 mod store_access;
+mod store_binding;
 mod tiering_host;
 mod wal;
 mod worker;

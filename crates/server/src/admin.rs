@@ -76,7 +76,7 @@ pub(crate) async fn handle_admin_request(
 /// Explains why a starting node does not serve streams.
 pub(crate) fn describe_startup(server: &Server) -> &'static str {
     match server.node.get_descriptor() {
-        Some(_) => "the node is recovering its data directory",
+        Some(_) => "the node is checking its object store, or recovering its data directory",
         None => "the node has no cluster; run `tailwater cluster init` or start its seeds",
     }
 }

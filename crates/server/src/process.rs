@@ -187,6 +187,8 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
         );
     }
     let cluster_id = node.wait_for_cluster().await?.cluster_id;
+    let store_settings = &server.settings.object_store;
+    node.wait_for_cluster_store(&store_settings.url, store_settings.endpoint.as_deref()).await?;
     let parts = tokio::task::spawn_blocking(move || node.recover()).await??;
     server.node.fence_outdated_replicas().await;
 

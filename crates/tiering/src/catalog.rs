@@ -59,28 +59,45 @@ fn build_catalog_path(cluster_id: ClusterId) -> Path {
 }
 
 impl TieringContext {
-    /// Writes the catalog object and reads it back. Returns whether both succeeded within `timeout`.
+    /// Calls [`write_catalog`] for this cluster.
     pub async fn write_catalog(&self, group_count: u32, timeout: Duration) -> bool {
-        let inherited_epoch_count = self.config.restore_source.map_or(0, |source| source.count_used_epochs());
-        let entry = CatalogEntry { version: FORMAT_VERSION, group_count, inherited_epoch_count };
-        let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has only numbers"));
-        let (store, path) = (&self.bucket.store, build_catalog_path(self.bucket.cluster_id));
-        let requests = async {
-            store.put(&path, bytes.into()).await?;
-            store.get(&path).await?.bytes().await
-        };
-        send_request(timeout, requests)
+        let bucket = &self.bucket;
+        write_catalog(&*bucket.store, bucket.cluster_id, group_count, self.config.restore_source, timeout)
             .await
-            .inspect_err(|error| tracing::debug!(%error, "probe failed"))
-            .is_ok()
+    }
+}
+
+/// Writes the catalog object and reads it back. Returns whether both succeeded within `timeout`.
+pub async fn write_catalog(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+    group_count: u32,
+    restore_source: Option<RestoreSource>,
+    timeout: Duration,
+) -> bool {
+    let inherited_epoch_count = restore_source.map_or(0, |source| source.count_used_epochs());
+    let entry = CatalogEntry { version: FORMAT_VERSION, group_count, inherited_epoch_count };
+    let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has only numbers"));
+    let path = build_catalog_path(cluster_id);
+    let requests = async {
+        store.put(&path, bytes.into()).await?;
+        store.get(&path).await?.bytes().await
+    };
+    send_request(timeout, requests).await.inspect_err(|error| tracing::debug!(%error, "probe failed")).is_ok()
+}
+
+/// Returns whether `store` has the catalog object of `cluster_id`, or `None` if the request fails.
+pub async fn find_catalog(store: &dyn ObjectStore, cluster_id: ClusterId, timeout: Duration) -> Option<bool> {
+    let path = build_catalog_path(cluster_id);
+    match send_request(timeout, async { store.get(&path).await?.bytes().await }).await {
+        Ok(_) => Some(true),
+        Err(error) => error.is_not_found().then_some(false),
     }
 }
 
 /// Returns whether `store` answers that it has no catalog object of `cluster_id`.
 pub async fn is_catalog_missing(store: &dyn ObjectStore, cluster_id: ClusterId) -> bool {
-    let path = build_catalog_path(cluster_id);
-    let result = send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await;
-    result.is_err_and(|error| error.is_not_found())
+    find_catalog(store, cluster_id, REQUEST_TIMEOUT).await == Some(false)
 }
 
 /// Returns `cluster_id`, or else the bucket's only cluster, and its group count.

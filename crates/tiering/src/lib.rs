@@ -25,7 +25,7 @@ mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
 pub use bucket::{format_object_path, parse_object_path};
-pub use catalog::{CatalogError, find_restore_source, is_catalog_missing};
+pub use catalog::{CatalogError, find_catalog, find_restore_source, is_catalog_missing, write_catalog};
 pub use context::{TieringConfig, TieringContext};
 pub use host::{LedGroup, ProposalResult, TieringHost};
 pub use maintenance::LifecycleConfig;

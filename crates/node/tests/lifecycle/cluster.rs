@@ -150,6 +150,7 @@ pub struct Launcher {
     pub keeps_uncommitted: bool,
     network: Network,
     pub object_store: Arc<InMemory>,
+    pub store_url: &'static str,
     start_time: Instant,
     run_count: u64,
 }
@@ -191,7 +192,7 @@ impl Launcher {
         let node = Node::open(config, environment)?;
         self.network.0.lock().insert(address.into(), node.clone());
         let (router_sender, router) = oneshot::channel();
-        let task = spawn_local(run_node(node.clone(), self.network.clone(), router_sender));
+        let task = spawn_local(run_node(node.clone(), self.network.clone(), self.store_url, router_sender));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
     }
 
@@ -221,9 +222,11 @@ impl Launcher {
 async fn run_node(
     node: Arc<Node>,
     network: Network,
+    store_url: &str,
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     node.wait_for_cluster().await?;
+    node.wait_for_cluster_store(store_url, None).await?;
     let NodeParts { workers, services, mut wal_committer, .. } = node.recover()?;
     node.fence_outdated_replicas().await;
     let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
@@ -277,6 +280,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             keeps_uncommitted: false,
             network: Network::default(),
             object_store: Arc::default(),
+            store_url: "s3://bucket",
             start_time: Instant::now(),
             run_count: 0,
         };

@@ -8,6 +8,7 @@ mod format_versions;
 mod membership;
 mod pipelining;
 mod restore;
+mod store_binding;
 
 use std::time::Duration;
 
