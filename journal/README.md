@@ -68,3 +68,4 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
 | [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
+| [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |
