@@ -142,7 +142,7 @@ impl RestartModel {
         self
     }
 
-    /// Like [`Self::with_leader`], but node 0 then appends an entry that reaches nobody, and crashes.
+    /// Like [`Self::with_leader`], but node 0 then appends an entry that reaches no follower, and crashes.
     pub fn with_deposed_leader(self) -> Self {
         let mut model = self.with_leader();
         model.cluster.propose_command(NodeId(0), "uncommitted");

@@ -1,4 +1,4 @@
-//! Gives up leadership while this node alone cannot reach the object store.
+//! Transfers leadership while this node alone cannot reach the object store.
 //!
 //! During an outage of the store itself no peer can reach it either, and leaders stay where they are.
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::future::poll_fn;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
-use tailwater_router::{DutyRunner, RouterConfig, RouterHandle};
+use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
@@ -90,7 +90,7 @@ pub struct Worker {
     index: WorkerIndex,
     context: ShardContext,
     wal: WorkerWal,
-    duties: DutyRunner,
+    pending_tasks: PendingTaskRunner,
     start_time: Instant,
 }
 
@@ -135,7 +135,15 @@ impl Worker {
             context.set_placement(group, placement, group.get_worker(worker_count) == index);
         }
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
-        Self { node, shared, index, context, wal, duties: DutyRunner::default(), start_time: Instant::now() }
+        Self {
+            node,
+            shared,
+            index,
+            context,
+            wal,
+            pending_tasks: PendingTaskRunner::default(),
+            start_time: Instant::now(),
+        }
     }
 
     /// Returns the router, through which this thread's clients reach all streams.
@@ -164,7 +172,7 @@ impl Worker {
                 self.handle_tick(now);
                 outbox.remote.handle_tick(now);
             }
-            self.flush(now, &mut events, &mut outbox);
+            self.flush_output(now, &mut events, &mut outbox);
             if self.context.shard.has_pending_work() {
                 task.waker().wake_by_ref();
             }
@@ -189,10 +197,16 @@ impl Worker {
         self.context.shard.handle_tick(now, self.node.get_wall_time());
         self.context.router.set_wall_time(self.node.get_wall_time());
         self.context.router.handle_tick(now);
-        self.duties.handle_tick(now, &self.context.router, || self.context.shard.list_groups_with_duties());
+        self.pending_tasks
+            .handle_tick(now, &self.context.router, || self.context.shard.list_groups_with_pending_tasks());
     }
 
-    fn flush(&mut self, now: Duration, events: &mut Vec<Event>, outbox: &mut WorkerOutbox<impl PeerSender>) {
+    fn flush_output(
+        &mut self,
+        now: Duration,
+        events: &mut Vec<Event>,
+        outbox: &mut WorkerOutbox<impl PeerSender>,
+    ) {
         // The router goes first, so that its requests to this shard join this turn's WAL batch.
         self.context.router.flush_output(outbox);
         self.handle_own_events(now, events, outbox);

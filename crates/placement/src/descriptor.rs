@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, NodeId, RestoreSource, RunId};
 
 /// Most groups in one cluster.
-pub const MAX_GROUP_COUNT: u32 = 65_536;
+const MAX_GROUP_COUNT: u32 = 65_536;
 
 /// One node, as it was when it joined the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

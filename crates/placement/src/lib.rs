@@ -16,7 +16,7 @@ mod planner;
 mod report;
 
 pub use assignment::Placement;
-pub use descriptor::{ClusterDescriptor, DescriptorError, MAX_GROUP_COUNT, NodeDescriptor};
+pub use descriptor::{ClusterDescriptor, DescriptorError, NodeDescriptor};
 pub use goal::compute_goal;
 pub use map::{ClusterMap, GroupPlacement, MapChanges, MapVersion, Member, MemberState};
 pub use membership::{MemberChange, MemberChangeError};

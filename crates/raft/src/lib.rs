@@ -14,7 +14,7 @@
 //!   lacks that entry, so it can no longer win. The replica is verified once it holds the entry.
 //! - **Unanimous election.** If too few verified voters remain, a candidate needs the vote of every
 //!   voter, and every quorum must contain a voter that is not [`Trust::Lost`]. Its log then has all
-//!   committed entries. Nobody is verified, not even the leader, until every voter has answered an
+//!   committed entries. No replica is verified, not even the leader, until every voter has answered an
 //!   append of the new term: the votes alone may be older than a later election. Each voter is then
 //!   verified once it holds the leader's log.
 //!

@@ -15,7 +15,7 @@ const MAX_PREFETCH_LOAD_COUNT: usize = 2048;
 const MAX_PREFETCH_ENTRY_BYTES: usize = 64 << 10;
 
 impl Group {
-    /// Nobody waits for a follower's state, so it applies in batches, at the latest on the leader's
+    /// No request waits for a follower's state, so it applies in batches, at the latest on the leader's
     /// next heartbeat. A batch takes each stream's CPU cache misses once instead of for every append.
     pub(crate) fn can_defer_apply(&self) -> bool {
         self.is_receiving_entries

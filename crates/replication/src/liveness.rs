@@ -121,7 +121,7 @@ impl Shard {
             != declines_leadership
         {
             self.liveness.next_heartbeat_at = now;
-            self.expedite_leader_duties();
+            self.schedule_leader_tasks_now();
         }
         self.check_reservation();
         if now >= self.liveness.next_heartbeat_at {
@@ -183,7 +183,7 @@ impl Shard {
         }
     }
 
-    fn expedite_leader_duties(&mut self) {
+    fn schedule_leader_tasks_now(&mut self) {
         self.groups.visit_all(|group| {
             group.schedule_leader_tasks_now(self.context.now);
             group.replica.is_leader()

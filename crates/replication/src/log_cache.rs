@@ -89,7 +89,7 @@ impl Shard {
                 self.context.request_checkpoint();
             }
             // A follower catches up only if the log survives its whole snapshot transfer. Groups
-            // therefore give up their logs in a fixed order, and only as many as necessary.
+            // therefore drop their logs in a fixed order, and only as many as necessary.
             self.groups.visit_all(|group| {
                 if pressure < LogPressure::Exhausted
                     || LogPressure::measure(self.log_bytes, budget_bytes) >= LogPressure::High

@@ -95,8 +95,8 @@ impl Shard {
     }
 
     /// Returns the led groups that have timers or queued pin releases.
-    pub fn list_groups_with_duties(&self) -> Vec<GroupId> {
+    pub fn list_groups_with_pending_tasks(&self) -> Vec<GroupId> {
         let led_groups = self.groups.iter().filter(|group| group.led_term.is_some()).map(|group| group.id);
-        led_groups.filter(|&group| self.context.machines.get_header(group).has_duties()).collect()
+        led_groups.filter(|&group| self.context.machines.get_header(group).has_pending_tasks()).collect()
     }
 }

@@ -101,7 +101,7 @@ impl RouterHandle {
     }
 
     /// Is ready after a flush that has left its time slice to the caller, who must then call
-    /// [`Self::wake_readers`]. While nobody waits here, flushes wake slices of a fixed size.
+    /// [`Self::wake_readers`]. While no task waits here, flushes wake slices of a fixed size.
     pub fn poll_fan_out(&self, context: &Context<'_>) -> Poll<()> {
         self.update_router(|router| router.tails.poll_fan_out(context))
     }

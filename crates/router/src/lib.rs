@@ -25,7 +25,7 @@ pub use config::{RouterConfig, TICK_INTERVAL};
 pub use error::{RouteError, UnavailableCause};
 pub use handle::RouterHandle;
 pub use page_queue::PageQueue;
-pub use procedures::{DutyRunner, ForkRequest, Listing, MAX_LISTING_COUNT, ProcedureError};
+pub use procedures::{ForkRequest, Listing, MAX_LISTING_COUNT, PendingTaskRunner, ProcedureError};
 pub use requests::ClientClass;
 pub use router::RouterStats;
 pub use tail::Tail;

@@ -18,7 +18,7 @@ use crate::process::Process;
 use crate::random::{draw_element, draw_magnitude, draw_option, draw_range};
 use crate::run_state::{count_path, extend_trace, get_path_count, verify};
 
-/// Routers give up after 20 s on their own clock, which stands still while their process does not run.
+/// Requests time out after 20 s on their router's clock, which stops while its process does not run.
 const MAX_RESPONSE_TIME: Duration = Duration::from_secs(30);
 pub(crate) const HOT_BUDGET_PATH: &str = "refused: hot budget exhausted";
 const UNREACHABLE: RouteError = RouteError::Unavailable(UnavailableCause::NoLeader);

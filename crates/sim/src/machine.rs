@@ -38,7 +38,7 @@ pub(crate) struct Machine {
     pub has_recovered: Cell<bool>,
     /// Whether a fault may make the node stop with an error.
     pub may_fail: Cell<bool>,
-    /// Whether the node was removed from the cluster for good.
+    /// Whether the node was removed from the cluster permanently.
     pub is_retired: Cell<bool>,
     /// When the WAL was last synced, by any process.
     pub last_sync_time: Cell<Instant>,

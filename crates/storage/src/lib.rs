@@ -15,5 +15,5 @@ pub use disk::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile, DiskOperation
 pub use error::{CorruptionError, is_corruption};
 pub use file_format::FileFormat;
 pub use marker::{FreshnessMarker, MappedMarker, MemoryMarker, WalPosition};
-pub use rows::{LsmConfig, LsmRowStore, MAX_ROW_KEY_BYTES, MemoryRowStore, RowChange, RowSnapshot, RowStore};
+pub use rows::{LsmConfig, LsmRowStore, MemoryRowStore, RowChange, RowSnapshot, RowStore};
 pub use wal::{MAX_WAL_BATCH_BYTES, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};

@@ -65,7 +65,7 @@ impl GroupHeader {
     }
 
     /// Returns whether the group has timers or queued pin releases.
-    pub fn has_duties(&self) -> bool {
+    pub fn has_pending_tasks(&self) -> bool {
         self.timer_count > 0 || !self.release_queue.is_empty()
     }
 

@@ -7,9 +7,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailwater_types::{
-    Answer, Duties, GroupId, Incarnation, MAX_DUTY_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
-    ProducerTuple, Query, QuorumTime, SegmentId, SourceState, StreamName, StreamOffset, StreamReport,
-    Visibility,
+    Answer, GroupId, Incarnation, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
+    PendingTasks, ProducerTuple, Query, QuorumTime, SegmentId, SourceState, StreamName, StreamOffset,
+    StreamReport, Visibility,
 };
 
 use crate::changes::RowWrites;
@@ -73,7 +73,7 @@ pub(crate) fn plan_query(
             successor.filter(|key| key[..] > range.start[..]).unwrap_or(range.start)..range.end
         }
         (Query::ListPins { source_id, .. }, _) => build_prefix_range(keys::build_pin_prefix(*source_id)),
-        (Query::ListDuties { lookback_ms }, _) => {
+        (Query::ListPendingTasks { lookback_ms }, _) => {
             let build_bound = |time| RowKey::new(keys::TIMER_TAG).add_number(time);
             build_bound(time.earliest.saturating_sub(*lookback_ms))..build_bound(time.earliest + 1)
         }
@@ -147,13 +147,13 @@ impl StoredQuery {
             Query::ListPins { limit, .. } => {
                 decode_values::<Incarnation>(&self.scan_rows(rows, limit.into())?).map(Answer::Pins)
             }
-            Query::ListDuties { .. } => {
+            Query::ListPendingTasks { .. } => {
                 let [start, end] =
                     [self.release_queue.start, self.release_queue.end].map(keys::build_release_key);
                 let releases =
-                    if start == end { Vec::new() } else { rows.scan(&start..&end, MAX_DUTY_COUNT)? };
-                let timers = decode_values(&self.scan_rows(rows, MAX_DUTY_COUNT)?)?;
-                Ok(Answer::Duties(Duties { releases: decode_values(&releases)?, timers }))
+                    if start == end { Vec::new() } else { rows.scan(&start..&end, MAX_PENDING_TASK_COUNT)? };
+                let timers = decode_values(&self.scan_rows(rows, MAX_PENDING_TASK_COUNT)?)?;
+                Ok(Answer::PendingTasks(PendingTasks { releases: decode_values(&releases)?, timers }))
             }
         }
     }

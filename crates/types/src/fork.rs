@@ -127,7 +127,7 @@ pub enum ForkStep {
     CompleteReleases(u64),
 }
 
-/// The duty to unpin a source, which the removal of a fork creates.
+/// The pending task to unpin a source, which the removal of a fork creates.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinRelease {
     /// The pinned stream.

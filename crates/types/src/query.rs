@@ -13,8 +13,8 @@ use crate::{
 
 /// Most entries in the answer to a [`Query`].
 pub const MAX_QUERY_ENTRY_COUNT: usize = 1024;
-/// Most releases, and most timers, in one [`Duties`].
-pub const MAX_DUTY_COUNT: usize = 256;
+/// Most releases, and most timers, in one [`PendingTasks`].
+pub const MAX_PENDING_TASK_COUNT: usize = 256;
 
 /// A question to a group's leader.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,8 +39,8 @@ pub enum Query {
         /// Most rows to visit.
         limit: u16,
     },
-    /// Answered by [`Answer::Duties`], from the last checkpoint.
-    ListDuties {
+    /// Answered by [`Answer::PendingTasks`], from the last checkpoint.
+    ListPendingTasks {
         /// Skips the timers that have been due for longer, and the row store's records of their deletion.
         lookback_ms: u64,
     },
@@ -51,7 +51,7 @@ impl Query {
     pub fn estimate_answer_bytes(&self) -> usize {
         match self {
             Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
-            Self::DescribeSource(_) | Self::Inspect(_) | Self::ListDuties { .. } => 4096,
+            Self::DescribeSource(_) | Self::Inspect(_) | Self::ListPendingTasks { .. } => 4096,
         }
     }
 }
@@ -72,8 +72,8 @@ pub enum Answer {
     },
     /// Some of the forks that pin a stream. Empty only if there is none.
     Pins(Vec<Incarnation>),
-    /// See [`Duties`].
-    Duties(Duties),
+    /// See [`PendingTasks`].
+    PendingTasks(PendingTasks),
 }
 
 /// Whether clients can access a stream.
@@ -101,7 +101,7 @@ pub struct SourceState {
 
 /// The work that a group's leader must do although no client asks for it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Duties {
+pub struct PendingTasks {
     /// The first entries of the release queue, with their indexes.
     pub releases: Vec<(u64, PinRelease)>,
     /// The timers that are due, with their indexed times.

@@ -76,7 +76,7 @@ enum Operation {
     },
     /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
     Remove(EvacuationArgs),
-    /// Force a new quorum on groups that have lost theirs for good. May lose acknowledged data
+    /// Force a new quorum on groups that have permanently lost theirs. May lose acknowledged data
     Recover(recover::RecoverArgs),
 }
 

@@ -6,7 +6,7 @@ use super::client::StreamClient;
 use super::readers::{draw_probe, read_back_stream};
 use crate::history::{Payload, ProducerTuple, Request, Response};
 
-/// Sends new bytes for `tuple` until they are stored or refused for good. After a 503 it sends other
+/// Sends new bytes for `tuple` until they are stored or refused permanently. After a 503 it sends other
 /// bytes, so that the checker can tell if a refused append was stored.
 async fn append_with_producer(client: &Arc<StreamClient>, tuple: ProducerTuple) -> (Request, Response) {
     let build_request =

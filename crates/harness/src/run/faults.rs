@@ -59,7 +59,7 @@ pub enum Fault {
     StoreKill,
     /// A spare node is drained, or the drained one is undrained. Later faults hit the moves
     Drain,
-    /// A node is lost for good and removed, and an empty node with a new ID joins
+    /// A node is lost permanently and removed, and an empty node with a new ID joins
     Replace,
 }
 
@@ -81,7 +81,7 @@ pub struct FaultInjector<'a> {
     pending_faults: Vec<Fault>,
     /// The node that lost data last.
     last_lost_node: Option<usize>,
-    /// A node was lost for good, and may still be a voter of some groups.
+    /// A node was lost permanently, and may still be a voter of some groups.
     has_removed_voter: bool,
 }
 

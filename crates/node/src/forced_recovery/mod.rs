@@ -1,4 +1,4 @@
-//! `cluster recover`: the explicit way out for groups that have lost their quorum for good.
+//! `cluster recover`: the explicit recovery of groups that have permanently lost their quorum.
 //!
 //! The steps are: reserve an epoch in the bucket, force one survivor for each group, wait for its
 //! leadership, and record the groups in the bucket. Each step is atomic, and another run plans from

@@ -1,19 +1,19 @@
 //! Operations that take several requests. Each may be dropped, or its node may crash, at any step.
 
-mod duties;
 mod fork;
 mod listing;
 mod messages;
 mod overload;
+mod pending_tasks;
 mod removal;
 
 use tailwater_types::{
     Answer, ForkStep, Operation, Outcome, Query, Rejection, SourceState, StreamName, StreamReport,
 };
 
-pub use self::duties::DutyRunner;
 pub use self::fork::ForkRequest;
 pub use self::listing::{Listing, MAX_LISTING_COUNT};
+pub use self::pending_tasks::PendingTaskRunner;
 use crate::{RouteError, RouterHandle};
 
 /// Why a procedure did not finish.

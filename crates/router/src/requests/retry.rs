@@ -121,7 +121,7 @@ impl Requests {
         }
     }
 
-    /// Gives up on the current attempt without knowing its effect.
+    /// Abandons the current attempt without knowing its effect.
     fn abandon_attempt(&mut self, slot: usize) -> Option<Attempt> {
         let attempt = self.end_attempt(slot)?;
         let entry = &mut self.entries[slot];

@@ -78,7 +78,7 @@ async fn drain_node(cluster: Rc<Cluster>) {
     }
 }
 
-/// The removed machine is switched off for good, or keeps running and must clean up.
+/// The removed machine is switched off permanently, or keeps running and must clean up.
 async fn remove_node(cluster: Rc<Cluster>) {
     let machine = draw_victim(&cluster);
     let _hold = draw_chance(0.5).then(|| {

@@ -1,4 +1,4 @@
-//! A large cluster under traffic grows, loses its coordinator and other nodes for good, and heals.
+//! A large cluster under traffic grows, loses its coordinator and other nodes permanently, and heals.
 
 use std::collections::BTreeSet;
 use std::rc::Rc;

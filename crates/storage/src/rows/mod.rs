@@ -13,7 +13,7 @@ pub use lsm::{LsmConfig, LsmRowStore};
 pub use memory::MemoryRowStore;
 
 /// The maximum length of a row key. Keys must not be empty.
-pub const MAX_ROW_KEY_BYTES: usize = u16::MAX as usize;
+const MAX_ROW_KEY_BYTES: usize = u16::MAX as usize;
 
 /// A key with its new value, or with `None` to delete the row.
 pub type RowChange = (Bytes, Option<Bytes>);

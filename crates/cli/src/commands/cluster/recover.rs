@@ -98,7 +98,7 @@ fn format_plan(plan: &RecoveryPlan) -> String {
         ]));
     }
     lines.push(
-        "\nAcknowledged appends, creations and deletions in these groups may be lost for good, and all of\n\
+        "\nAcknowledged appends, creations and deletions in these groups may be lost permanently, and all of\n\
          their open streams will be closed. Stop the unreachable nodes first. If they return, they erase\n\
          their replicas of these groups. If they can be started now, do that instead: it loses nothing.\n"
             .into(),

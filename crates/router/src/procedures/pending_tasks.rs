@@ -10,13 +10,13 @@ use futures::future::{LocalBoxFuture, join, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailwater_types::{
-    Answer, ForkStep, GroupId, MAX_DUTY_COUNT, Operation, PinRelease, Query, StreamName, UnixMillis,
+    Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PinRelease, Query, StreamName, UnixMillis,
 };
 
 use crate::RouterHandle;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// Most groups in progress. A group whose duties wait for an unavailable one holds a slot for 20 s.
+/// Most groups in progress. A group whose pending tasks wait for an unavailable one holds a slot for 20 s.
 const MAX_ACTIVE_GROUP_COUNT: usize = 128;
 /// A timer's row is visible within one checkpoint interval, which is far shorter than this.
 const LOOKBACK_MS: u64 = 60_000;
@@ -33,9 +33,9 @@ struct GroupProgress {
     checked_timers: BTreeSet<Timer>,
 }
 
-/// Performs the duties of the groups that one worker leads.
+/// Performs the pending tasks of the groups that one worker leads.
 #[derive(Default)]
-pub struct DutyRunner {
+pub struct PendingTaskRunner {
     next_round_time: Duration,
     idle_groups: BTreeMap<GroupId, GroupProgress>,
     waiting_groups: VecDeque<(GroupId, GroupProgress)>,
@@ -44,8 +44,8 @@ pub struct DutyRunner {
     passes: FuturesUnordered<LocalBoxFuture<'static, (GroupId, GroupProgress)>>,
 }
 
-impl DutyRunner {
-    /// Advances all passes. Call it every tick. `list_groups` returns the led groups that have duties.
+impl PendingTaskRunner {
+    /// Advances all passes. Call it every tick. `list_groups` returns the led groups that have pending tasks.
     pub fn handle_tick(
         &mut self,
         now: Duration,
@@ -76,18 +76,19 @@ impl DutyRunner {
 async fn run_pass(router: &RouterHandle, group: GroupId, progress: GroupProgress) -> GroupProgress {
     let lookback_ms =
         if progress.pass_count.is_multiple_of(PASSES_PER_FULL_PASS) { u64::MAX } else { LOOKBACK_MS };
-    let Ok(Answer::Duties(duties)) = router.submit_query(group, Query::ListDuties { lookback_ms }).await
+    let Ok(Answer::PendingTasks(pending_tasks)) =
+        router.submit_query(group, Query::ListPendingTasks { lookback_ms }).await
     else {
         return progress;
     };
     // After a long outage, full passes continue until the backlog is gone.
-    let is_backlogged = lookback_ms == u64::MAX && duties.timers.len() == MAX_DUTY_COUNT;
-    let checks = duties.timers.into_iter().map(async |timer| {
+    let is_backlogged = lookback_ms == u64::MAX && pending_tasks.timers.len() == MAX_PENDING_TASK_COUNT;
+    let checks = pending_tasks.timers.into_iter().map(async |timer| {
         let is_checked = progress.checked_timers.contains(&timer)
             || router.execute_operation(&timer.1, Operation::CheckTimer).await.is_ok();
         is_checked.then_some(timer)
     });
-    let (checked_timers, ()) = join(join_all(checks), release_pins(router, duties.releases)).await;
+    let (checked_timers, ()) = join(join_all(checks), release_pins(router, pending_tasks.releases)).await;
     // A new leader with an earlier clock may have left a checked timer in place; a full pass retries it.
     let pass_count = progress.pass_count + u64::from(!is_backlogged);
     let is_retrying = pass_count.is_multiple_of(PASSES_PER_FULL_PASS);
