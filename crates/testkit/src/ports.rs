@@ -1,6 +1,8 @@
 //! Reserves ranges of loopback ports across concurrent test processes.
 
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddrV4, TcpListener};
+
+use rustix::net::{self, AddressFamily, SocketFlags, SocketType};
 
 /// The ranges lie below the ephemeral ports, which outgoing connections can take at any time.
 const FIRST_PORT: u16 = 20_000;
@@ -21,14 +23,13 @@ impl PortRange {
 
     /// Reserves a range.
     pub fn reserve() -> Self {
-        let bind_port = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok();
         let start_index = (std::process::id() % u32::from(RANGE_COUNT)) as u16;
         (start_index..start_index + RANGE_COUNT)
             .find_map(|index| {
                 let first_port = FIRST_PORT + index % RANGE_COUNT * PORTS_PER_RANGE;
-                let lock = bind_port(first_port + Self::PORT_COUNT)?;
+                let lock = TcpListener::bind((Ipv4Addr::LOCALHOST, first_port + Self::PORT_COUNT)).ok()?;
                 let is_free =
-                    (first_port..first_port + Self::PORT_COUNT).all(|port| bind_port(port).is_some());
+                    (first_port..first_port + Self::PORT_COUNT).all(|port| probe_port(port).is_ok());
                 is_free.then_some(Self { first_port, _lock: lock })
             })
             .expect("no free range of loopback ports")
@@ -37,5 +38,24 @@ impl PortRange {
     /// Returns the first port.
     pub fn get_first_port(&self) -> u16 {
         self.first_port
+    }
+}
+
+/// Fails if `port` has a listener. The probe must not listen itself: a process that another thread is
+/// spawning holds a copy of the socket until its `exec`, and the port would be in use until then.
+fn probe_port(port: u16) -> rustix::io::Result<()> {
+    let socket = net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    net::bind(&socket, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, port))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn detect_port_with_listener() {
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        assert_eq!(probe_port(listener.local_addr().unwrap().port()), Err(rustix::io::Errno::ADDRINUSE));
     }
 }
