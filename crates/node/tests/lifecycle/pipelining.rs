@@ -1,5 +1,6 @@
 //! A producer's appends that arrive out of order. All durations are simulated.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -12,8 +13,12 @@ use crate::failover::build_append;
 use crate::{build_name, create_streams};
 
 fn build_producer_append(sequence: u64, byte_count: usize) -> Operation {
+    build_append_from("producer", sequence, byte_count)
+}
+
+fn build_append_from(producer_id: &str, sequence: u64, byte_count: usize) -> Operation {
     let Operation::Append(append) = build_append(vec![b'x'; byte_count]) else { unreachable!() };
-    let producer = Some(ProducerTuple { id: "producer".into(), epoch: 0, sequence });
+    let producer = Some(ProducerTuple { id: producer_id.into(), epoch: 0, sequence });
     Operation::Append(Append { producer, ..append })
 }
 
@@ -45,6 +50,31 @@ fn replicate_reordered_appends_once() {
 
         let result = router.submit_write(build_name(0), build_producer_append(201, 1)).await;
         assert_eq!(result, Ok(Outcome::Rejected(Rejection::SequenceGap { expected_sequence: 200 })));
+    });
+}
+
+#[test]
+fn park_thousands_of_appends_of_many_producers_on_one_stream() {
+    const PRODUCER_COUNT: u64 = 300;
+    const PIPELINE_LENGTH: u64 = 8;
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        // Every producer's first append arrives last, so 2,100 appends are parked at once.
+        let writes = (0..PIPELINE_LENGTH).rev().flat_map(|sequence| {
+            (0..PRODUCER_COUNT).map(move |producer| build_append_from(&format!("p{producer}"), sequence, 1))
+        });
+        let results = join_all(writes.map(|append| router.submit_write(build_name(0), append))).await;
+        let get_end_offset = |result| match result {
+            Ok(Outcome::Appended(acknowledgement)) => acknowledgement.end.offset,
+            other => panic!("expected an acknowledgement: {other:?}"),
+        };
+        let end_offsets: BTreeSet<_> = results.into_iter().map(get_end_offset).collect();
+        let start_offset = build_name(0).as_str().len() as u64;
+        assert!(
+            end_offsets.into_iter().eq(start_offset + 1..=start_offset + PRODUCER_COUNT * PIPELINE_LENGTH)
+        );
     });
 }
 
