@@ -193,6 +193,10 @@ impl Worker<'_> {
             (Purpose::CatchUp { .. }, _) => ("", ReceiveMode::Bulk),
             (Purpose::Blocked, _) => ("&live=sse", ReceiveMode::Blocked),
             (Purpose::Tail { .. }, ReaderKind::LongPoll) => ("&live=long-poll", ReceiveMode::Normal),
+            // A flow-control window of 64 KiB would limit the stream of many writers to about 20 MB/s.
+            (Purpose::Tail { .. }, _) if reader.cursor.key.kind == StreamKind::Shared => {
+                ("&live=sse", ReceiveMode::Bulk)
+            }
             (Purpose::Tail { .. }, _) => ("&live=sse", ReceiveMode::Normal),
         };
         write_query_value(path, "?offset=", &reader.cursor.offset);
