@@ -1,10 +1,11 @@
 //! The gateway's view of one reader.
 
 use std::fmt;
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 
-use tailwater_types::{Bytes, StreamInfo, StreamOffset};
+use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
 
 use crate::{Chunk, RouterHandle, TailItem};
 
@@ -27,6 +28,16 @@ impl Tail {
     /// Returns the position of the next byte.
     pub fn get_offset(&self) -> StreamOffset {
         self.handle.inspect_router(|router| router.tails.get_reader_offset(self.slot))
+    }
+
+    /// Returns the stream's name and the unread range, if the next byte must be read from the leader.
+    pub fn find_backlog(&self) -> Option<(StreamName, Range<StreamOffset>)> {
+        self.handle.inspect_router(|router| router.tails.find_reader_backlog(self.slot))
+    }
+
+    /// Returns the router that serves this tail.
+    pub fn get_router(&self) -> &RouterHandle {
+        &self.handle
     }
 
     /// Yields the next event. It is pending at the tail of an open stream, also on the first call.

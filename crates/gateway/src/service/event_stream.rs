@@ -10,8 +10,9 @@ use futures::stream::{LocalBoxStream, StreamExt};
 use tailwater_router::{Chunk, Tail, TailItem};
 use tokio::time::{Instant, Sleep};
 
-use crate::GatewayConfig;
-use crate::budget::Permit;
+use super::StreamService;
+use super::read_ahead::ReadAhead;
+use crate::budget::{Budget, Permit};
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::sse::{EventEncoder, HEARTBEAT};
 
@@ -35,6 +36,7 @@ pub struct EventStream {
     tail: Tail,
     /// The bytes from the position of `tail`, while they are read ahead.
     backlog: Option<LocalBoxStream<'static, Bytes>>,
+    response_budget: Budget,
     encoder: EventEncoder,
     cursors: CursorGenerator,
     /// Fires for heartbeats and for the end. Events never reset it.
@@ -47,7 +49,7 @@ pub struct EventStream {
 
 impl EventStream {
     pub(super) fn new(
-        config: &GatewayConfig,
+        StreamService { config, response_budget, .. }: &StreamService,
         tail: Tail,
         permit: Permit,
         encoder: EventEncoder,
@@ -61,8 +63,9 @@ impl EventStream {
         let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
         let mut stream = Self {
             phase: Phase::Starting(first_chunk),
+            backlog: ReadAhead::stream_backlog(&tail, response_budget),
             tail,
-            backlog: None,
+            response_budget: response_budget.clone(),
             encoder,
             cursors,
             timer: Box::pin(tokio::time::sleep_until(now)),
@@ -73,10 +76,6 @@ impl EventStream {
         };
         stream.schedule_timer(now);
         stream
-    }
-
-    pub(super) fn with_backlog(self, backlog: Option<LocalBoxStream<'static, Bytes>>) -> Self {
-        Self { backlog, ..self }
     }
 
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
@@ -110,7 +109,12 @@ impl EventStream {
                 None => self.backlog = None,
             }
         }
-        self.tail.poll_next(context)
+        let item = ready!(self.tail.poll_next(context));
+        // The tail reads one chunk in each round trip, which a busy stream outruns.
+        if matches!(&item, TailItem::Chunk(chunk) if !chunk.is_up_to_date) {
+            self.backlog = ReadAhead::stream_backlog(&self.tail, &self.response_budget);
+        }
+        Poll::Ready(item)
     }
 
     fn start_response(&mut self, first_chunk: Option<Rc<Chunk>>) -> Option<Bytes> {

@@ -11,7 +11,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::event_stream::EventStream;
 use super::page_stream::PART_BYTES;
-use super::read_ahead::{PageSource, ReadAhead};
 use super::{Response, ResponseBody, StreamService};
 use crate::budget::Permit;
 use crate::protocol::cursor::CursorGenerator;
@@ -103,12 +102,8 @@ impl StreamService {
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
         let encoder = EventEncoder::new(info.stream_id, framing).with_lineage(info.lineage.clone());
         let cursors = CursorGenerator::new(query.cursor);
-        let source =
-            PageSource { router: self.router.clone(), name: query.name.clone(), stream_id: info.stream_id };
-        let unread = tail.get_offset()..info.tail_offset.max(tail.get_offset());
         let events =
-            EventStream::new(&self.config, tail, permit, encoder, cursors, first_chunk, query.token_deadline)
-                .with_backlog(ReadAhead::stream_backlog(source, unread, &self.response_budget));
+            EventStream::new(self, tail, permit, encoder, cursors, first_chunk, query.token_deadline);
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("text/event-stream")),
             cache_policy: Some(CachePolicy::EventStream),

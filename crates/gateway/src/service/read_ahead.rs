@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, LocalBoxStream, StreamExt};
-use tailwater_router::{PageQueue, RouterHandle};
+use tailwater_router::{PageQueue, RouterHandle, Tail};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{OffsetToken, ReadRequest, ReadStart, StreamId, StreamName, StreamOffset};
 use tokio::time::timeout;
@@ -86,17 +86,16 @@ impl ReadAhead {
         Some(read_ahead)
     }
 
-    /// Reads the backlog `range` of an event stream in parts, which end early after a failure. Returns `None`
-    /// if the backlog is short or `budget` is needed elsewhere; the tail then reads it one chunk at a time.
-    pub fn stream_backlog(
-        source: PageSource,
-        range: Range<StreamOffset>,
-        budget: &Budget,
-    ) -> Option<LocalBoxStream<'static, Bytes>> {
+    /// Reads the backlog of `tail` in parts, which end early after a failure. Returns `None` if the backlog
+    /// is short or `budget` is needed elsewhere; the tail then reads it one chunk at a time.
+    pub fn stream_backlog(tail: &Tail, budget: &Budget) -> Option<LocalBoxStream<'static, Bytes>> {
+        let (name, range) = tail.find_backlog()?;
         let is_long = range.end - range.start > MAX_READ_PAGE_BYTES as u64;
         if !is_long || !budget.create_permit().try_grow(2 * MAX_READ_PAGE_BYTES, get_growth_limit(budget)) {
             return None;
         }
+        let source =
+            PageSource { router: tail.get_router().clone(), name, stream_id: tail.get_info().stream_id };
         let (end, read_ahead) = (range.end, Self::start(source, range, 0, budget)?);
         let parts =
             stream::unfold((read_ahead, Bytes::new()), move |(mut read_ahead, mut page)| async move {

@@ -1,9 +1,10 @@
 //! Readers: positions in a subscribed stream.
 
+use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
-use tailwater_types::{Bytes, StreamInfo, StreamOffset};
+use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
 
 use super::Tails;
 use super::window::{build_chunk, is_chunk_current};
@@ -71,6 +72,14 @@ impl Tails {
 
     pub fn get_reader_info(&self, slot: usize) -> &StreamInfo {
         &self.subscriptions[self.readers[slot].subscription_slot as usize].info
+    }
+
+    pub fn find_reader_backlog(&self, slot: usize) -> Option<(StreamName, Range<StreamOffset>)> {
+        let Reader { subscription_slot, offset, .. } = self.readers[slot];
+        let subscription = &self.subscriptions[subscription_slot as usize];
+        let is_buffered = subscription.window.as_ref().is_some_and(|window| window.contains_offset(offset));
+        let backlog = offset..subscription.info.tail_offset;
+        (!is_buffered && !backlog.is_empty()).then(|| (subscription.name.clone(), backlog))
     }
 
     pub fn poll_reader(&mut self, slot: usize, context: &Context<'_>) -> Poll<TailItem> {

@@ -6,7 +6,7 @@ use tailwater_types::{
 };
 
 use super::attachment::Attachment;
-use super::window::Window;
+use super::window::{BASE_WINDOW_BYTES, MAX_WINDOW_BYTES, Window};
 use super::{StreamKey, Tails};
 use crate::config::Millis;
 
@@ -137,7 +137,8 @@ impl Tails {
             (Some(_), TailEvent::Appended { data, close_reason: None, .. }) if data.is_empty() => {}
             (Some(slot), TailEvent::Appended { offset, data, close_reason }) => {
                 let Some(end_offset) = offset.checked_add(data.len() as u64) else { return };
-                self.update_window(slot, |window| window.add_bytes(offset, data));
+                let max_bytes = self.get_window_limit(slot);
+                self.update_window(slot, |window| window.add_bytes(offset, data, max_bytes));
                 self.advance_tail(slot, end_offset, close_reason);
             }
             (Some(slot), TailEvent::Deleted) => self.mark_deleted(slot),
@@ -155,6 +156,13 @@ impl Tails {
         self.subscriptions[slot].is_deleted = true;
         self.detach_subscription(slot);
         self.wake_readers(slot);
+    }
+
+    /// Returns the size to which the window of the subscription in `slot` may grow.
+    fn get_window_limit(&self, slot: usize) -> usize {
+        let own_bytes = self.subscriptions[slot].window.as_ref().map_or(0, |window| window.get_byte_count());
+        let shared_bytes = self.requests.config.get_window_budget_bytes() / 2;
+        shared_bytes.saturating_sub(self.window_bytes - own_bytes).clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Changes the window of a subscription with readers, and empties it if the budget is exceeded.

@@ -12,7 +12,10 @@ use crate::Chunk;
 /// The most bytes in a chunk.
 pub(super) const MAX_CHUNK_BYTES: usize = 256 << 10;
 /// Older appends are evicted above this size. The newest is kept whatever its size.
-const MAX_WINDOW_BYTES: usize = 256 << 10;
+pub(super) const BASE_WINDOW_BYTES: usize = 256 << 10;
+/// The same while less than half of the budget for windows is in use. It covers the appends that a saturated
+/// stream commits between two turns of its readers. See `journal/routing-and-tails.md`.
+pub(super) const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// Charged for each append and cached chunk in addition to its bytes.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// Enough for the distinct positions of readers that are woken in different time slices.
@@ -70,8 +73,13 @@ impl Window {
         self.append_bytes + self.cached_bytes
     }
 
-    /// Adds the new part of `data`. After a gap, the window restarts at `offset`.
-    pub fn add_bytes(&mut self, offset: StreamOffset, mut data: Bytes) {
+    pub fn contains_offset(&self, offset: StreamOffset) -> bool {
+        self.appends.front().is_some_and(|(start, _)| (*start..self.end_offset).contains(&offset))
+    }
+
+    /// Adds the new part of `data`, and evicts older appends above `max_bytes`. After a gap, the window restarts
+    /// at `offset`.
+    pub fn add_bytes(&mut self, offset: StreamOffset, mut data: Bytes, max_bytes: usize) {
         let end_offset = offset + data.len() as u64;
         if data.is_empty() || end_offset <= self.end_offset {
             return;
@@ -82,7 +90,7 @@ impl Window {
             data = data.slice((self.end_offset - offset) as usize..);
         }
         let byte_count = ENTRY_OVERHEAD_BYTES + data.len();
-        while self.append_bytes + byte_count > MAX_WINDOW_BYTES && self.evict_oldest() {}
+        while self.append_bytes + byte_count > max_bytes && self.evict_oldest() {}
         self.append_bytes += byte_count;
         self.first_unread_append.get_or_insert_with(|| (end_offset - data.len() as u64, Instant::now()));
         self.appends.push_back((end_offset - data.len() as u64, data));

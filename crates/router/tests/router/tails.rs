@@ -94,6 +94,18 @@ fn share_chunks_and_coalesce_for_slow_reader() {
 }
 
 #[test]
+fn deliver_burst_from_window_only_if_budget_has_room() {
+    for (budget_bytes, expects_fetch) in [(64 << 20, false), (2 << 20, true)] {
+        let mut harness = Harness::with_config(1, budget_bytes, 1);
+        let mut tail = open_tail(&mut harness);
+        (0..10_000).for_each(|offset| push_bytes(&harness, offset, "x"));
+        assert_eq!(tail.poll_item().is_none(), expects_fetch, "budget_bytes is {budget_bytes}");
+        assert_eq!(harness.take_requests().len(), usize::from(expects_fetch));
+        assert!(harness.router.get_stats().window_bytes <= budget_bytes / 8);
+    }
+}
+
+#[test]
 fn fill_gap_with_one_shared_read() {
     let mut harness = Harness::new();
     let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 3);
