@@ -6,6 +6,7 @@ use std::sync::Arc;
 use lsm_tree::Slice;
 
 use super::manifest::Manifest;
+use super::resident_filter::TableOrigin;
 use super::run::{PendingMerge, Run};
 use super::table::{TableDirectory, get_row_bytes, merge_rows, skip_tables_before};
 
@@ -108,7 +109,8 @@ pub fn advance_merge(
         next_key.is_none()
     });
     let rows = rows.filter(|row| !(is_oldest && row.as_ref().is_ok_and(|row| row.is_tombstone())));
-    let table = directory.write_table(rows)?;
+    let origin = if is_oldest { TableOrigin::FullMerge } else { TableOrigin::PartialMerge };
+    let table = directory.write_table(rows, origin)?;
     let merge = next_key.map(|next_key| {
         let inputs = merge.inputs.iter().map(|tables| skip_tables_before(tables, &next_key).to_vec());
         PendingMerge { inputs: inputs.filter(|tables| !tables.is_empty()).collect(), next_key }

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod manifest;
+mod resident_filter;
 mod run;
 mod snapshot;
 mod table;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use self::manifest::{Manifest, TABLES_DIRECTORY, recover_manifest, write_manifest};
+use self::resident_filter::TableOrigin;
 use self::run::Run;
 use self::snapshot::LsmSnapshot;
 use self::table::{TableDirectory, TableFile, build_row, get_row_bytes};
@@ -30,7 +32,7 @@ const MERGED_BYTES_PER_COMMITTED_BYTE: u64 = 8;
 /// Settings of an [`LsmRowStore`].
 #[derive(Debug, Clone, Copy)]
 pub struct LsmConfig {
-    /// The budget for data, index and filter blocks. Filters take 1.5 bytes per row.
+    /// The budget for data, index and filter blocks, and for resident filters. Filters take 1.5 bytes per row.
     pub cache_bytes: u64,
     /// The uncompressed size of a table, and so of a compaction step. Must not be zero.
     pub table_bytes: u64,
@@ -99,7 +101,7 @@ impl LsmRowStore {
                 byte_count += get_row_bytes(&row);
                 Some(Ok(row))
             });
-            tables.extend(self.tables.write_table(table_rows)?);
+            tables.extend(self.tables.write_table(table_rows, TableOrigin::Commit)?);
         }
         Ok((tables, byte_count))
     }

@@ -36,7 +36,7 @@ impl RowSnapshot for LsmSnapshot {
         let files = sources
             .filter(|(_, start_key)| *start_key <= key)
             .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
-        for file in files.filter(|file| file.get_first_key() <= key) {
+        for file in files.filter(|file| !file.excludes_hash(key_hash) && file.get_first_key() <= key) {
             let result = file.table.get(key, SeqNo::MAX, key_hash);
             if let Some(row) = result.map_err(|error| self.record_error(convert_error(error)))? {
                 // Copying prevents a cached row from retaining its whole block.

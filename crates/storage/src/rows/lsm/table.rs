@@ -8,13 +8,17 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use lsm_tree::config::BloomConstructionPolicy;
 use lsm_tree::table::Writer;
+use lsm_tree::table::filter::standard_bloom::Builder as BloomBuilder;
 use lsm_tree::{
     Cache, Checksum, CompressionType, DescriptorTable, GlobalTableId, InternalValue, Slice, Table, TableId,
 };
 
+use super::resident_filter::{FilterBudget, ResidentFilter, TableOrigin};
 use crate::CorruptionError;
 
 const BLOOM_BITS_PER_KEY: f32 = 12.0;
+/// Resident filters get the cache budget divided by this.
+const RESIDENT_FILTER_DIVISOR: u64 = 8;
 const MAX_OPEN_TABLE_FILES: usize = 256;
 /// Each store has its own caches, so all can use the same ID.
 const TREE_ID: u64 = 0;
@@ -22,6 +26,7 @@ const TREE_ID: u64 = 0;
 /// An open table. Once it is obsolete, its last reference removes the file.
 pub struct TableFile {
     pub table: Table,
+    resident_filter: Option<ResidentFilter>,
     path: PathBuf,
     descriptors: Arc<DescriptorTable>,
     is_obsolete: AtomicBool,
@@ -34,6 +39,11 @@ impl TableFile {
 
     pub fn get_last_key(&self) -> &[u8] {
         self.table.metadata.key_range.max()
+    }
+
+    /// Returns true only if the table has no row or tombstone with `key_hash`. Does not block.
+    pub fn excludes_hash(&self, key_hash: u64) -> bool {
+        self.resident_filter.as_ref().is_some_and(|filter| filter.excludes_hash(key_hash))
     }
 
     /// Call only after a manifest without this table is durable.
@@ -61,21 +71,32 @@ impl Drop for TableFile {
 pub struct TableDirectory {
     path: PathBuf,
     cache: Arc<Cache>,
+    filter_budget: Arc<FilterBudget>,
     descriptors: Arc<DescriptorTable>,
     next_id: AtomicU64,
 }
 
 impl TableDirectory {
     pub fn new(path: PathBuf, cache_bytes: u64, next_id: TableId) -> Self {
+        let filter_bytes = cache_bytes / RESIDENT_FILTER_DIVISOR;
         Self {
             path,
-            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes)),
+            cache: Arc::new(Cache::with_capacity_bytes(cache_bytes - filter_bytes)),
+            filter_budget: FilterBudget::new(filter_bytes as usize),
             descriptors: Arc::new(DescriptorTable::new(MAX_OPEN_TABLE_FILES)),
             next_id: next_id.into(),
         }
     }
 
     pub fn open_table(&self, id: TableId) -> io::Result<Arc<TableFile>> {
+        self.open_with_filter(id, None)
+    }
+
+    fn open_with_filter(
+        &self,
+        id: TableId,
+        resident_filter: Option<ResidentFilter>,
+    ) -> io::Result<Arc<TableFile>> {
         let path = self.path.join(id.to_string());
         let table =
             open_table(path.clone(), self.cache.clone(), self.descriptors.clone()).map_err(convert_error)?;
@@ -84,13 +105,14 @@ impl TableDirectory {
             return Err(CorruptionError::build_io_error(description));
         }
         let descriptors = self.descriptors.clone();
-        Ok(Arc::new(TableFile { table, path, descriptors, is_obsolete: false.into() }))
+        Ok(Arc::new(TableFile { table, resident_filter, path, descriptors, is_obsolete: false.into() }))
     }
 
     /// Writes and syncs a table of `rows`, which must be ascending. Returns `None` if there are none.
     pub fn write_table(
         &self,
         rows: impl Iterator<Item = io::Result<InternalValue>>,
+        origin: TableOrigin,
     ) -> io::Result<Option<Arc<TableFile>>> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let path = self.path.join(id.to_string());
@@ -102,13 +124,18 @@ impl TableDirectory {
                 .use_partitioned_filter()
                 .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(BLOOM_BITS_PER_KEY))
                 .use_data_block_compression(CompressionType::Lz4);
+            let mut key_hashes = Vec::new();
             for row in rows {
                 let mut row = row?;
                 // The order of the runs decides which version of a row is the latest.
                 row.key.seqno = 0;
+                if origin != TableOrigin::FullMerge {
+                    key_hashes.push(BloomBuilder::get_hash(&row.key.user_key));
+                }
                 writer.write(row).map_err(convert_error)?;
             }
-            writer.finish().map_err(convert_error)?.map(|_| self.open_table(id)).transpose()
+            let filter = self.filter_budget.build_filter(&key_hashes, origin);
+            writer.finish().map_err(convert_error)?.map(|_| self.open_with_filter(id, filter)).transpose()
         };
         write_rows().inspect_err(|_| drop(fs::remove_file(&path)))
     }
