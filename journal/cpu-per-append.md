@@ -75,8 +75,37 @@ of the gain. Fat LTO gains 4% and took 6 minutes to build, beside two other buil
 | `chat-100000`, p99 (ms) | 33, 52, 28 | 21, 22, 16 |
 
 **The target of 250,000/s at a p99 of 50 ms is still missed.** It was met once, at 47 ms, in a shorter run on a quiet host; the two
-runs of that series on a busy host reached 224,000/s and 231,000/s at 24 µs. A p99 ten times the median suggests that one worker
-saturates first, which was not examined. On the shared machine, one pair of runs of chat at 100,000/s went from 36.9 to 28.1 µs.
+runs of that series on a busy host reached 224,000/s and 231,000/s at 24 µs. The next section examines the misses.
+On the shared machine, one pair of runs of chat at 100,000/s went from 36.9 to 28.1 µs.
+
+## Why the target is missed
+
+The cores are saturated: in the runs that miss, 6-12% of their time is idle or waits for the disk. The workers of a node differ by
+up to 27% of a core, but the unpinned threads fill the difference, so no single worker is the limit. The high p99 comes from
+refusals. About 0.1% of the appends get 503, and each stops its producer for 1-1.5 s, which delays twenty more. A new process also
+spent 19% of its first two seconds on page faults, and with little spare capacity that backlog outlasts the warm-up.
+
+Four more changes were built with switches. **None gained anything, and none was kept.** Three clusters ran at once at 170,000/s,
+on rotating cores. A row is the mean of six runs, each compared with the build with all changes beside it.
+
+| Turned off | Change in CPU time |
+|---|---|
+| Prefetching unsaved entries before they are copied to the WAL | -0.1% |
+| 8,192 blocks in each class of the allocation cache, not 1,024 | -0.9% |
+| Peer buffers that keep their capacity between turns | -0.8% |
+| All, including the larger windows below | -1.8% |
+
+The fourth change was a router window of 2,048 writes that falls to 512 while shedding. `batches-250000` ran six times for each
+build, in rotating order, on a machine that ran nothing else:
+
+| Build | Appends/s | p99 (ms) |
+|---|---|---|
+| No change | 243,000-250,000 | 57, 88, 963, 1,729, 2,163, 2,408 |
+| The three changes above | 239,000-251,000 | 91, 877, 1,114, 1,491, 1,622, 2,785 |
+| Also the larger windows | 243,000-250,000 | 868, 1,163, 1,221, 1,319, 1,327, 1,819 |
+
+A discarded first run had 6,881 ms. An earlier series in fixed order gave the second build 33, 38 and 2,277 ms, which looked like a
+gain until the order was rotated.
 
 ## One hot stream
 
@@ -89,7 +118,7 @@ Lifting that limit with `--max-in-flight 8` found a real collapse, to 5,600/s wi
 overtake each other, and a group parked at most 256 of them in a list. Each append beyond that left a gap, and its successors
 filled the list for a second. Parked appends are now indexed by producer and sequence number, and the count limit is 16,384.
 The same load of 100,000/s reached 90,000/s without an error, in one run. The stream's reader then fell behind, to 24,000/s,
-until the load ended; the cause is not known. The search for a proposed predecessor is still linear.
+until the load ended, which is [now fixed](routing-and-tails.md#pushes-are-only-a-fast-path). The search for a proposed predecessor is still linear.
 
 ## Distance to the roofline
 

@@ -39,6 +39,23 @@ A reader is a position. It reads from its subscription's window if that has the 
 page read, shared by all readers at that position, otherwise. The subscription therefore only has to
 learn the tail offset: gaps, eviction, slow readers and resubscription all use one fallback.
 
+That fallback reads 256 KiB in each round trip, and a stream with 500 pipelining writers outran it. One turn's appends
+overflowed the window of 256 KiB, and the reader never returned to it. Two changes fix that: a window may grow to 4 MiB while
+half of the windows' budget is free, and an SSE reader that has left the window [reads ahead](large-reads.md) again. With
+`--workload shared --writers 500 --max-in-flight 8 --rate 170000` on three nodes of two cores, which store 100,000-150,000/s,
+in two runs each:
+
+| Build | Delivery p99 minus acknowledgement p99 |
+|---|---|
+| Neither change | 4.8 and 4.9 s, at mostly 25,000-37,000 deliveries/s |
+| Reading ahead alone | 49 and 49 ms |
+| The larger window alone | 0 and 0 ms |
+| Both | 0 and 0 ms |
+
+Reading ahead stays, for a reader that was stalled for longer than the window lasts; that case was not measured. At first neither
+change seemed to work, because the generator's HTTP/2 window of 64 KiB limited its reader to about 75,000 appends/s. It now
+uses 4 MiB for this stream, in all rows above. A client with a small window has the same limit.
+
 A cached chunk carries `is_up_to_date`. Reusing it after the tail has moved would tell a new long-poll
 that it is up to date before an acknowledged append, so a chunk is rebuilt when its flags are outdated.
 

@@ -81,8 +81,8 @@ in an input table.
 Three nodes of two cores on an otherwise idle machine; [Capacity planning](../docs/capacity.md#twenty-million-streams) has the
 commands and results. Creation of 20 million streams ran at 50,000/s at first and 37,000/s at the end, with saturated cores
 throughout, and the longest chat append meanwhile took 1.4 s. Spread appends then passed at 30,000/s without an error. A second run,
-on a build with other admission control and checkpoint timing, passed 20,000/s but was overloaded at 30,000/s. Whether the build or
-the machine made the difference was not determined. It still acknowledged 16,000-27,000/s, and 97% of its 503s
+on a build with other admission control and checkpoint timing, passed 20,000/s but was overloaded at 30,000/s. [Resident filters](#resident-filters)
+examines that. It still acknowledged 16,000-27,000/s, and 97% of its 503s
 came from shedding at the gateways.
 
 This is not a controlled comparison: the first design failed on a machine that other work had saturated, and it was not run
@@ -90,6 +90,28 @@ again on the idle one.
 
 Sequential names had made the rows look small, at 50 B for each stream. With random UUIDs they take 135 B, of which the
 change log is up to 27 B. A name is stored twice, in its row and in the expiry index, and LZ4 does not compress hexadecimal digits.
+
+### Resident filters
+
+The overload at 30,000/s recurs with 3 million streams and `node.memory_budget=512MiB`. The guess was that the router's windows
+were too small for appends that wait for rows. That was wrong: the cores were 95-98% busy, and at 36,000/s windows of four times
+the size overloaded too. An append costs 165-200 µs, of which row loads take 50, checkpoints 25 and compaction 25.
+Shedding then turns a small deficit into seconds of p99, because each refusal waits for `Retry-After`. The build from before
+shedding was not run again.
+
+Under saturation compaction gets little time, so lookups probably consult more tables, which costs still more time. Each table
+cost a search of its filter index and a cache lookup. Tables outside the oldest run now also get a Bloom filter of 8 bits per key
+in memory, from an eighth of the block cache's budget. It is not stored, so a table from before a restart has none.
+
+Alternating runs on a shared machine, with the filters first in each pair and a growing store:
+
+| Load | p99 with filters (s) | Without (s) | CPU with filters (µs) | Without (µs) |
+|---|---|---|---|---|
+| 33,000/s for 20 s | 1.4, 0.07 | 6.3, 3.7 | 167, 165 | 164, 176 |
+| 30,000/s for 50 s, beside builds and tests | 5.4, 10.7, 17.6 | 26.5, 21.1, 38.3 | 204, 196, 193 | 249, 231, 288 |
+
+The CPU time includes refusals, so it overstates the saving. The filters soften the overload, but 30,000/s is still at the limit of
+six cores. They were not measured with 20 million streams.
 
 ### What remains
 

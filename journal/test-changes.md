@@ -71,3 +71,10 @@ A model that wrote none of them read the difference of every test, the harness a
 | The elasticity test requires that no group is unavailable or unknown | Together they are the old count of unavailable groups |
 | The replica store's power-loss test and the swarm also write uncompressed fragments | Only additions |
 | The Python client's test of `Retry-After` has a case for `overloaded` | The old assertion remains for `shutting_down` |
+
+## The hot stream
+
+Not yet checked by a second model.
+
+- The generator's reader of `--workload shared` has an HTTP/2 window of 4 MiB, not 64 KiB, which
+  [limited its rate](routing-and-tails.md#pushes-are-only-a-fast-path). It verifies the same bytes.
