@@ -82,7 +82,7 @@ On the shared machine, one pair of runs of chat at 100,000/s went from 36.9 to 2
 
 The cores are saturated: in the runs that miss, 6-12% of their time is idle or waits for the disk. The workers of a node differ by
 up to 27% of a core, but the unpinned threads fill the difference, so no single worker is the limit. The high p99 comes from
-refusals. About 0.1% of the appends get 503, and each stops its producer for 1-1.5 s, which delays twenty more. A new process also
+refusals. Typically 0.1-0.3% of the appends get 503, and each stops its producer for 1-1.5 s, which delays twenty more. A new process also
 spent 19% of its first two seconds on page faults, and with little spare capacity that backlog outlasts the warm-up.
 
 Four more changes were built with switches. **None gained anything, and none was kept.** Three clusters ran at once at 170,000/s,
@@ -90,9 +90,9 @@ on rotating cores. A row is the mean of six runs, each compared with the build w
 
 | Turned off | Change in CPU time |
 |---|---|
-| Prefetching unsaved entries before they are copied to the WAL | -0.1% |
+| Prefetching unsaved entries before they are copied to the WAL | 0.0% |
 | 8,192 blocks in each class of the allocation cache, not 1,024 | -0.9% |
-| Peer buffers that keep their capacity between turns | -0.8% |
+| Peer buffers that keep their capacity between turns | -0.7% |
 | All, including the larger windows below | -1.8% |
 
 The fourth change was a router window of 2,048 writes that falls to 512 while shedding. `batches-250000` ran six times for each
@@ -106,6 +106,10 @@ build, in rotating order, on a machine that ran nothing else:
 
 A discarded first run had 6,881 ms. An earlier series in fixed order gave the second build 33, 38 and 2,277 ms, which looked like a
 gain until the order was rotated.
+
+The checkpoint thread needs 22% of a core, which is about all that niceness 5 gives it beside a busy worker. At niceness 0, leaders
+refused no write in three runs on a shared machine, against 1,003, 9,239 and 0. The gateways shed as much, and p99 was 2.2-4.6 s
+against 2.5-5.4 s, so it stays at 5. The effect on chat was not measured.
 
 ## One hot stream
 
