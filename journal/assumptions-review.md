@@ -37,8 +37,9 @@ have put a request to the store into each restart. Both were reasoned about, not
 
 - The check of the bucket is skipped if the store does not answer within 2 s, unless the URL has changed. It also passes for a
   stale copy of the bucket.
-- `streams.retention` is a setting of each node, and a group's leader applies its own. A node that lacks the setting removes
-  streams after 90 days, although the others would keep them longer. The value belongs in the cluster map.
+- `streams.retention` is a setting of each node. A leader applied its own, so one node without the setting removed streams after
+  90 days. Heartbeats now carry the value and the longest applies. That needs no stored state and no new command, unlike a
+  value in the cluster map, but it does not help if every reachable replica of a group has the wrong value.
 - The local backend omits a file whose `stat` fails from its listing, which a restore takes for a missing upload.
 - S3 directory buckets list in any order. Paging detects that only if the first 1,000 entries are unsorted.
 - A server that ignores `If-None-Match` does not keep two concurrent `cluster recover` commands apart.

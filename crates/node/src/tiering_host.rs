@@ -59,11 +59,18 @@ pub(crate) struct WorkerTieringHost<'a> {
     shared: &'a Shared,
     /// As of the last list of groups, and the local clock's time until a shard knows one.
     time: Cell<QuorumTime>,
+    /// As of the last list of groups.
+    peer_retention_ms: Cell<u64>,
 }
 
 impl<'a> WorkerTieringHost<'a> {
     pub fn new(node: &'a Node, shared: &'a Shared) -> Self {
-        Self { node, shared, time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }) }
+        Self {
+            node,
+            shared,
+            time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
+            peer_retention_ms: Cell::default(),
+        }
     }
 }
 
@@ -72,14 +79,17 @@ impl TieringHost for WorkerTieringHost<'_> {
         let reports = self.node.call_workers(|context| {
             let groups = context.shard.iter_led_groups();
             let groups = groups.map(|led| LedGroup { group: led.group, term: led.term, status: led.status });
-            (context.shard.get_time(), groups.collect::<Vec<_>>())
+            (context.shard.get_time(), context.shard.get_peer_retention_ms(), groups.collect::<Vec<_>>())
         });
         let reports = reports.await;
-        if let Some((time, _)) = reports.iter().find(|(time, groups)| time.earliest > 0 && !groups.is_empty())
+        self.peer_retention_ms
+            .set(reports.iter().map(|&(_, retention_ms, _)| retention_ms).fold(0, u64::max));
+        if let Some((time, ..)) =
+            reports.iter().find(|(time, _, groups)| time.earliest > 0 && !groups.is_empty())
         {
             self.time.set(*time);
         }
-        reports.into_iter().flat_map(|(_, groups)| groups).collect()
+        reports.into_iter().flat_map(|(.., groups)| groups).collect()
     }
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
@@ -88,6 +98,10 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     fn get_time(&self) -> QuorumTime {
         self.time.get()
+    }
+
+    fn get_peer_retention_ms(&self) -> u64 {
+        self.peer_retention_ms.get()
     }
 
     fn request_checkpoint(&self) {

@@ -188,6 +188,7 @@ impl Worker {
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
             is_disk_full,
+            retention_ms: self.node.config.lifecycle.get_retention_ms(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             declines_leadership: is_disk_full
                 || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)

@@ -65,6 +65,8 @@ pub struct NodeCondition {
     pub declines_leadership: bool,
     /// The process is close to its memory budget.
     pub is_memory_low: bool,
+    /// The node's `streams.retention`, which heartbeats report.
+    pub retention_ms: u64,
 }
 
 impl NodeCondition {

@@ -97,6 +97,7 @@ impl Context {
             declines_leadership: self.condition.declines_leadership,
             is_receiving: true,
             needs_clock: self.time.is_none(),
+            retention_ms: self.condition.retention_ms,
         }
     }
 }

@@ -112,6 +112,10 @@ impl PeerTable {
         is_fit_to_lead(heartbeat) && *up_since + duration <= now
     }
 
+    pub(crate) fn get_longest_retention_ms(&self) -> u64 {
+        self.peers.values().filter_map(|peer| Some(peer.heartbeat?.0.retention_ms)).max().unwrap_or_default()
+    }
+
     pub(crate) fn is_any_full(&self) -> bool {
         self.is_any_full
     }
@@ -187,6 +191,7 @@ mod tests {
                 declines_leadership: false,
                 is_receiving: true,
                 needs_clock: false,
+                retention_ms: 0,
             };
             table.note_contact(node, Duration::ZERO);
             table.note_heartbeat(node, heartbeat, Duration::ZERO);

@@ -142,4 +142,9 @@ impl Shard {
     pub fn get_time(&self) -> QuorumTime {
         self.context.get_time()
     }
+
+    /// Returns the longest `streams.retention` that a peer reports, or zero.
+    pub fn get_peer_retention_ms(&self) -> u64 {
+        self.context.peers.get_longest_retention_ms()
+    }
 }

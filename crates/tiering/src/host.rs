@@ -40,6 +40,9 @@ pub trait TieringHost {
     /// Returns the wall-clock time.
     fn get_time(&self) -> QuorumTime;
 
+    /// Returns the longest `streams.retention` of the nodes that share a group with this one, or zero.
+    fn get_peer_retention_ms(&self) -> u64;
+
     /// Asks for a checkpoint soon, because sealed segments are waiting for one.
     fn request_checkpoint(&self);
 

@@ -89,6 +89,8 @@ pub struct Heartbeat {
     pub is_receiving: bool,
     /// Whether the sender knows no other clock, so that a receiver that shares no group with it must reply.
     pub needs_clock: bool,
+    /// The sender's `streams.retention`.
+    pub retention_ms: u64,
 }
 
 // A message is moved about eight times on its way. A larger one is moved by calls of `memcpy`.

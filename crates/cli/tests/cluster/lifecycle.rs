@@ -8,7 +8,7 @@ use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 use crate::support::{
     BINARY_TYPE, RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
     create_stream_per_group, generate_bytes, get_next_offset, lose_and_restore_cluster, send_with_retries,
-    start_cluster, sum_metric, wait_until_tiered,
+    start_cluster, sum_metric, wait_until_leaders_balanced, wait_until_tiered,
 };
 
 const ALL_NODES: &[usize] = &[0, 1, 2];
@@ -75,6 +75,38 @@ fn erase_deleted_bytes_from_an_object_with_live_streams() {
     wait_until("no object has the bytes", || !contains_bytes(&store_directory, &secret[50_000..50_064]));
     wait_until("no file has the bytes", || !contains_bytes(cluster.get_directory(), &secret[50_000..50_064]));
     streams[0].assert_reads_back(1);
+}
+
+#[test]
+fn keep_streams_when_one_node_has_a_shorter_retention() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 3, ..build_lifecycle_options() });
+    let streams = create_stream_per_group(&cluster);
+    let shorten_retention = |cluster: &mut TestCluster, index| {
+        cluster.kill_node(index);
+        cluster.add_node_setting(index, "streams.retention", "1s");
+        cluster.restart_node(index);
+        cluster.wait_until_ready();
+    };
+    let count_expired_streams =
+        |cluster: &TestCluster, index| cluster.get_metric(index, "tailwater_tiering_expired_streams_total");
+    shorten_retention(&mut cluster, 0);
+    wait_until_leaders_balanced(&cluster);
+    // The pass that removes a stream with a `Stream-TTL` also checks the retention in the same group.
+    let mut probe_count = 0;
+    wait_until("node 0 has expired a stream with Stream-TTL", || {
+        probe_count += 1;
+        let url = cluster.get_stream_url(0, &format!("ttl/{probe_count}"));
+        assert!(send_with_retries("PUT", &url, &[BINARY_TYPE, ("stream-ttl", "2")], &[]).status < 300);
+        count_expired_streams(&cluster, 0) > 10.0
+    });
+    assert_streams_read_back(&streams, &[0]);
+
+    (1..3).for_each(|index| shorten_retention(&mut cluster, index));
+    for stream in &streams {
+        wait_until("the stream has expired", || {
+            send_with_retries("HEAD", stream.get_url(0), &[], &[]).status == 404
+        });
+    }
 }
 
 #[test]

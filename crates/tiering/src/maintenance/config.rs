@@ -44,6 +44,11 @@ impl Default for LifecycleConfig {
 }
 
 impl LifecycleConfig {
+    /// Returns [`Self::retention`] in milliseconds.
+    pub fn get_retention_ms(&self) -> u64 {
+        self.retention.as_millis().try_into().unwrap_or(u64::MAX)
+    }
+
     /// Shortens `wait`, which delays the erasure of bytes, so that it fits `erasure_deadline`.
     pub fn limit_wait(&self, wait: Duration) -> Duration {
         wait.min(self.erasure_deadline / DEADLINE_SHARES_PER_WAIT)

@@ -96,7 +96,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
     }
 
+    /// The longest setting applies, so that a node with a missing or mistyped one removes nothing early.
     fn get_retention_ms(&self) -> u64 {
-        self.get_config().retention.as_millis().try_into().unwrap_or(u64::MAX)
+        self.get_config().get_retention_ms().max(self.host.get_peer_retention_ms())
     }
 }

@@ -135,6 +135,10 @@ impl TieringHost for Host {
         self.0.get_time()
     }
 
+    fn get_peer_retention_ms(&self) -> u64 {
+        0
+    }
+
     fn request_checkpoint(&self) {
         if !self.0.ignores_checkpoint_requests.get() {
             self.0.write_checkpoint();
