@@ -45,6 +45,14 @@ any second, so the fan-out did not keep them from sending heartbeats. Peers cann
 same cores at normal priority there was no campaign. `upload-failover` at `nice 5` on two such cores emptied the
 bucket in 118 s, so the failure was not reproduced. Both checks were relaxed for a while, and are strict again: see [test changes](test-changes.md).
 
+## A write pause of one second after a kill
+
+`failover` measured 1,018 and 1,029 ms after `kill -9`, where it had been 70 ms. Leaders had begun to park an early append before
+replicating it. A new leader that had not yet applied the previous term took an append in order for an early one, and nothing
+released it before the 1 s timeout. It now parks only once it has applied an entry of its own term: 69-107 ms in four runs.
+Two versions of the regression test passed without the fix, because the routers found the new leader only after its first
+commit. The third delays that commit. The 30-minute run of the whole peak still had this bug.
+
 ## In the harness
 
 - **The first checker passed the `HEAD` bug.** It took any missing response for a fault's effect. The 25 missing responses of

@@ -146,7 +146,9 @@ impl Group {
             return false;
         };
         let is_predecessor = |proposed: &Command| matches!(proposed, Command::Stream(proposed) if has_sequence(proposed, sequence - 1, command));
+        // An unapplied entry of an earlier term may be the predecessor, and applying it releases nothing.
         sequence > 0
+            && self.get_applied_led_term().is_some()
             && context.machines.find_next_sequence(self.id, command).is_some_and(|next| next < sequence)
             && !self.proposals.iter().rev().any(|proposal| is_predecessor(&proposal.record.command))
     }

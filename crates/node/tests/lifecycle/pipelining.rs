@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_types::*;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Process, run_test};
 use crate::failover::build_append;
@@ -96,5 +96,42 @@ fn admit_predecessor_when_large_appends_fill_the_parking_budget() {
         let results = try_join_all(early_writes).await.unwrap();
         assert!(matches!(results[0], Ok(Outcome::Appended(_))));
         assert_eq!(results[39], Err(RouteError::Unavailable(UnavailableCause::Overloaded)));
+    });
+}
+
+async fn count_leaders(processes: &[Process]) -> usize {
+    let stats = join_all(processes.iter().map(|process| process.node.get_stats())).await;
+    stats.iter().flat_map(|stats| &stats.shards).map(|shard| shard.leader_count).sum()
+}
+
+#[test]
+fn accept_next_append_before_a_new_leader_has_applied_its_predecessor() {
+    const STREAM_COUNT: usize = 100;
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        let routers = join_all(processes[..2].iter().map(Process::wait_for_router)).await;
+        let append_to_streams = async |sequence| {
+            let writes = (0..STREAM_COUNT).map(|index| {
+                routers[index % 2].submit_write(build_name(index), build_producer_append(sequence, 1))
+            });
+            let outcomes = try_join_all(writes).await.unwrap();
+            assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Appended(_))), "{outcomes:?}");
+        };
+        append_to_streams(0).await;
+        drop(processes.pop());
+        // The first new leaders cannot commit for 100 ms, in which the routers find them.
+        let delay_first_commit = async {
+            let initial_count = count_leaders(&processes).await;
+            while count_leaders(&processes).await == initial_count {
+                sleep(Duration::from_millis(1)).await;
+            }
+            launcher.add_faults(|faults| faults.hung_wal_nodes.extend([1, 2]));
+            sleep(Duration::from_millis(100)).await;
+            launcher.clear_faults();
+            Instant::now()
+        };
+        let ((), commit_time) = futures::join!(append_to_streams(1), delay_first_commit);
+        assert!(commit_time.elapsed() < Duration::from_millis(500), "{:?}", commit_time.elapsed());
     });
 }
