@@ -74,7 +74,7 @@ A model that wrote none of them read the difference of every test, the harness a
 
 ## The hot stream
 
-Not yet checked by a second model.
+Checked by a second model: as strict, since the verification is unchanged.
 
 - The generator's reader of `--workload shared` has an HTTP/2 window of 4 MiB, not 64 KiB, which
   [limited its rate](routing-and-tails.md#pushes-are-only-a-fast-path). It verifies the same bytes.
