@@ -70,11 +70,13 @@ Found by later runs:
 
 Fixes 24 to 26 have direct tests. Fixes 27 and 28 were checked only by replaying their seeds.
 
+Seed 819070 on `04ff3ff` hit a remainder of bug 12 that had been predicted and left, after 100,800 other seeds had passed.
+Recovery did not scan spare files older than the checkpoint. A damaged one was recycled, the log ended directly before the damage
+at a power loss, and the node counted as lost while another was empty. Recovery now checks every file, with a direct test.
+
 ## What is not fixed
 
 - **Erasure rewrites one object of a group at a time,** so a slow store limits it to a few objects a second for each group.
-- **Bug 12 has a remainder,** by reasoning: recovery does not scan spare files that are older than the checkpoint. Damage in
-  one is noticed only if the log later ends directly before it, and the node then counts as lost.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does

@@ -35,32 +35,35 @@ pub fn read_file<'a>(
 pub struct Scan {
     /// Ordered by first sequence number. Includes stale frames of recycled files.
     pub frames: Vec<StoredFrame>,
-    /// Scanned files that are truncated or have a damaged sector.
+    /// Files that are truncated or have a damaged sector.
     pub damaged_files: Vec<FileName>,
 }
 
-/// Scans files from the newest to the one that holds `replay_from_sequence`.
+/// Collects frames from the newest file to the one that holds `replay_from_sequence`. Older files are
+/// only checked for damage, which would look like the loss of the log's next frame once they are recycled.
 pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64) -> io::Result<Scan> {
     let mut buffer = AlignedBuffer::default();
     let mut ordered_files = Vec::new();
     for &name in names {
         let header = frame::decode_header(read_file(disk, name, DIRECT_IO_ALIGNMENT, &mut buffer)?)?;
-        // A file without a readable first frame has an unknown age and is always scanned.
+        // A file without a readable first frame has an unknown age, so its frames are always collected.
         ordered_files.push((Reverse(header.map_or(u64::MAX, |header| header.id.first_sequence)), name));
     }
     ordered_files.sort_unstable();
     let mut scan = Scan::default();
+    let mut has_first_frame = false;
     for (_, name) in ordered_files {
         let content = read_file(disk, name, name.length, &mut buffer)?;
         let (frames, is_damaged) = scan_content(name, content)?;
         scan.damaged_files.extend(is_damaged.then_some(name));
+        if has_first_frame {
+            continue;
+        }
         scan.frames.extend(&frames);
         // Files are filled one at a time, so all remaining files precede this one's first frame.
-        if frames.first().is_some_and(|first| {
+        has_first_frame = frames.first().is_some_and(|first| {
             first.offset == 0 && first.is_complete && first.header.previous.sequence < replay_from_sequence
-        }) {
-            break;
-        }
+        });
     }
     scan.frames.sort_by_key(|frame| frame.header.id.first_sequence);
     Ok(scan)

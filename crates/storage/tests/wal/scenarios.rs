@@ -249,3 +249,21 @@ fn never_recycle_a_file_with_a_damaged_checkpointed_frame() {
     machine.lose_power(0);
     assert_eq!(machine.start_run().recovery.trust, Trust::Unverified);
 }
+
+#[test]
+fn remove_a_damaged_file_that_is_older_than_the_checkpoint() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.commit_batch(b"checkpointed");
+    let damaged_path = machine.list_paths().remove(0);
+    let mut run = machine.start_run();
+    let (sequence, _) = run.commit_batch(b"in the next file");
+    machine.write_checkpoint(&run, sequence);
+    // The second block follows the first frame that a later run would write to the recycled file.
+    machine.disk.flip_bit(&damaged_path, 8 * 4096 + 1000).unwrap();
+
+    let run = machine.start_run();
+    assert_eq!(run.recovery.trust, Trust::Verified);
+    run.queue.maintain_files().unwrap();
+    assert!(!machine.list_paths().contains(&damaged_path));
+}
