@@ -67,6 +67,7 @@ Found by later runs:
 | 26 | A fork never finished. | The page that it had read ahead held the router budget that the write of the previous page needed. | It drops the pages that are read ahead when its write does not fit. |
 | 27 | Erasure had not finished two minutes after the faults. | A round's memory limit counted its objects. When those alone filled it, each round took about two segments' tombstones and rewrote the same objects again. This was probably also the slow seed of the first run. | Only tombstones count. The seed then ended after 74 s instead of failing at 143 s. |
 | 28 | A follower held 14 times its unsaved budget. | A partition ended, and all the appends that it had held back arrived in one turn. Budgets were checked only after the turn. | A shard drops further entries once a turn's entries exceed its budgets. |
+| 29 | A node exited after the faults had ended, during the availability check. | An fsync error in a snapshot fetch disabled the replica store's writer, but was handled as a failed fetch. The node reported itself restored, and stopped only at its next checkpoint. The check's client is bound to one process, so it retried on the exited one for 15 s while the group accepted writes. | The disk check, every 100 ms, forces a checkpoint after a write error, which stops the node. The seed then stops the node before the faults end, and no longer draws the availability check. The check is unchanged, so an error in the last 100 ms of the faults can still fail it. |
 
 Fixes 24 to 26 have direct tests. Fixes 27 and 28 were checked only by replaying their seeds.
 

@@ -38,7 +38,7 @@ pub(crate) async fn run_maintenance(
     Ok(())
 }
 
-/// Prepares WAL files and watches the free space.
+/// Prepares WAL files, and watches the free space and the replica store's write errors.
 async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
     let max_wal_bytes = MAX_WAL_BYTES.min(node.config.memory_budget_bytes / 2);
     let reserved_bytes = node.config.get_budgets().reserved_disk_bytes;
@@ -62,6 +62,11 @@ async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
         }
         if shared.wal.queue.get_live_bytes() > max_wal_bytes {
             shared.checkpoints.request_now();
+        }
+        // A write error outside a checkpoint, as in a snapshot fetch, also requires a restart. The forced
+        // checkpoint returns that error and stops the node.
+        if shared.store.has_write_failed() {
+            shared.checkpoints.force_checkpoint();
         }
         sleep(DISK_CHECK_INTERVAL).await;
     }

@@ -131,6 +131,11 @@ impl ReplicaStore {
         self.committed.lock().stats
     }
 
+    /// Returns whether writes fail with [`StoreError::Failed`]. Does not wait for a running write.
+    pub fn has_write_failed(&self) -> bool {
+        self.writer.try_lock().is_some_and(|writer| writer.is_err())
+    }
+
     pub(crate) fn get_committed_state(&self) -> Arc<CommittedState> {
         self.committed.lock().clone()
     }

@@ -135,6 +135,7 @@ fn refuse_writes_after_a_failed_sync() {
     let checkpoint = Checkpoint { groups: vec![model.take_checkpoint(GROUP)], ..Checkpoint::default() };
     assert!(matches!(store.write_checkpoint(checkpoint, 0), Err(StoreError::Io(_))));
     storage.disk.clear_errors();
+    assert!(store.has_write_failed());
     assert!(matches!(store.write_checkpoint(Checkpoint::default(), 0), Err(StoreError::Failed(_))));
     saved_model.assert_matches(&store.open_view(GROUP));
 }
