@@ -75,8 +75,13 @@ Seed 819070 on `04ff3ff` hit a remainder of bug 12 that had been predicted and l
 Recovery did not scan spare files older than the checkpoint. A damaged one was recycled, the log ended directly before the damage
 at a power loss, and the node counted as lost while another was empty. Recovery now checks every file, with a direct test.
 
+Seed 926150 on `1e0156a`: a leader's disk hung while a follower had three snapshot fetches from it queued. New leaders caught those
+groups up by log, so nothing cancelled the fetches, and their three timeouts delayed a fourth group that needed the follower
+for its quorum. Any append from a new leader now cancels them. This was checked by replaying the seed, and has no direct test.
+
 ## What is not fixed
 
+- **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
 - **Erasure rewrites one object of a group at a time,** so a slow store limits it to a few objects a second for each group.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.

@@ -98,6 +98,7 @@ impl Group {
             RaftBody::Repaired => return self.handle_peer_repair(from),
             RaftBody::Damaged { index } => return self.handle_peer_damage(from, *index, context),
             RaftBody::Append { entries, commit_index, .. } if is_current => {
+                self.cancel_stalled_fetch(from, context);
                 if self.lacks_space_for_entries(context) {
                     entries.clear();
                     self.skip_ahead(from, *commit_index, context);

@@ -11,15 +11,21 @@ impl Group {
         if index <= self.replica.get_commit_index() || self.is_removed() {
             return;
         }
-        match self.snapshot_source {
-            Some(source) if source != leader && !context.peers.is_responsive(source) => {
-                context.jobs.push(Job::CancelSnapshotFetches { source });
-            }
-            Some(_) => {}
-            None => {
-                let source = self.choose_snapshot_source(leader, context);
-                self.start_snapshot_fetch(source, context);
-            }
+        self.cancel_stalled_fetch(leader, context);
+        if self.snapshot_source.is_none() {
+            let source = self.choose_snapshot_source(leader, context);
+            self.start_snapshot_fetch(source, context);
+        }
+    }
+
+    /// Cancels a fetch from an unresponsive node other than `leader`. Even if this replica now catches up
+    /// by log, the fetch would hold a transfer slot until its timeout.
+    pub(crate) fn cancel_stalled_fetch(&self, leader: NodeId, context: &mut Context) {
+        if let Some(source) = self.snapshot_source
+            && source != leader
+            && !context.peers.is_responsive(source)
+        {
+            context.jobs.push(Job::CancelSnapshotFetches { source });
         }
     }
 
