@@ -47,7 +47,7 @@ bucket in 118 s, so the failure was not reproduced. Both checks were relaxed for
 
 ## A write pause of one second after a kill
 
-`failover` measured 1,018 and 1,029 ms after `kill -9`, where it had been 70 ms. Leaders had begun to park an early append before
+`failover` measured 1,018 and 1,029 ms after `kill -9`, where it had been 70 ms, and so did eight of nine runs of `kill-30000`. Leaders had begun to park an early append before
 replicating it. A new leader that had not yet applied the previous term took an append in order for an early one, and nothing
 released it before the 1 s timeout. It now parks only once it has applied an entry of its own term: 69-107 ms in four runs.
 Two versions of the regression test passed without the fix, because the routers found the new leader only after its first
@@ -55,6 +55,10 @@ commit. The third delays that commit. The 30-minute run of the whole peak still 
 
 ## In the harness
 
+- **Runs on separate machines tiered nothing.** Their bucket was named `b`, which S3 rejects, so every upload failed and the
+  history still passed. The store's counters gave it away ten minutes into the hour, which was started again. An earlier hour, on
+  `f4f9497`, followed the same instructions and probably had the same flaw. It also failed on the `HEAD` bug. `record` sees only
+  clients' requests, so check `/_stats` beside it.
 - **The first checker passed the `HEAD` bug.** It took any missing response for a fault's effect. The 25 missing responses of
   a run without faults gave it away. A breach of HTTP is now a violation, and the report counts every outcome.
 - **The proxy overloaded the machine.** A node has one address for all its peers, so the proxy must find out who
