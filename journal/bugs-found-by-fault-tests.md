@@ -1,6 +1,6 @@
 # Bugs found by fault tests
 
-This entry covers the black-box harness in `crates/harness`. The model checks' findings are in
+This entry covers the black-box harness in `tools/harness`. The model checks' findings are in
 [restart-protocol.md](restart-protocol.md) and [tiering-model.md](tiering-model.md).
 
 All runs used a development build on 16 cores of a shared AMD EPYC virtual machine with a load average of 30 to 600.

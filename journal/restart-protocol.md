@@ -19,7 +19,7 @@ set. Reboots and crashes are unlimited. Two refinements came from the review:
 
 ## Checks
 
-All three drive the real `Replica` through one in-memory cluster (`crates/model-check/src/cluster`), which checks
+All three drive the real `Replica` through one in-memory cluster (`tools/model-check/src/cluster`), which checks
 after every call: one leader per term, leader completeness, identical commits, and no stale read. Recovery means that
 a fair schedule without faults reaches the target voters, verifies all of them and commits a new entry.
 

@@ -8,7 +8,7 @@ ambiguous commit at once, which tests rarely produce.
 
 ## The model
 
-`crates/model-check/src/tiering` is an abstract model for stateright. It shares no code with the `tiering`
+`tools/model-check/src/tiering` is an abstract model for stateright. It shares no code with the `tiering`
 crate, so it checks the rules, not their implementation.
 
 A model with a Raft log, message queues and per-leader tasks was considered and not built. Instead the model

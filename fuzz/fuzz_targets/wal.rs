@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use tailwater_fuzz::Input;
-use tailwater_replication::{Recovery, encode_founder_state};
+use tailwater_replication::{Recovery, encode_initial_voter_state};
 use tailwater_storage::*;
 use tailwater_types::{GroupId, NodeId, RunId, Trust};
 
@@ -72,7 +72,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     }
 
     let mut recovery = Recovery::default();
-    let mut raft_state = encode_founder_state(&[NodeId(1)]).to_vec();
+    let mut raft_state = encode_initial_voter_state(&[NodeId(1)]).to_vec();
     input.modify_bytes(&mut raft_state);
     let _ = recovery.add_group(GroupId(0), &raft_state, None);
     let _ = recovery.replay_batch(1, input.0);

@@ -53,12 +53,12 @@ impl Permit {
     /// Adds `amount`, unless the use of the whole budget would then exceed `limit`.
     pub fn try_grow(&mut self, amount: usize, limit: usize) -> bool {
         let gauge = self.budget.get_gauge();
-        let has_room = gauge.get_value() as usize + amount <= limit;
-        if has_room {
+        let has_capacity = gauge.get_value() as usize + amount <= limit;
+        if has_capacity {
             gauge.add(amount);
             self.amount += amount;
         }
-        has_room
+        has_capacity
     }
 
     pub fn get_metrics(&self) -> &GatewayMetrics {

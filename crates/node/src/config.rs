@@ -25,7 +25,7 @@ pub struct NodeConfig {
     pub zone: String,
     /// The address at which other nodes reach this one.
     pub address: String,
-    /// Addresses of members, or of the founding nodes. They may include this node's.
+    /// Addresses of members, or of the bootstrap nodes. They may include this node's.
     pub seeds: Vec<String>,
     /// 1 to [`tailwater_types::limits::MAX_WORKER_COUNT`].
     pub worker_count: usize,

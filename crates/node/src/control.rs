@@ -75,7 +75,7 @@ pub(crate) enum ControlRequest {
     Join {
         descriptor: ClusterDescriptor,
         /// Refuses the request unless the descriptor names the receiver's current run.
-        requires_founder: bool,
+        requires_initial_voter: bool,
     },
     /// Answered with a `StatusReport`.
     GetReport,
@@ -100,8 +100,8 @@ impl Node {
                 codec::encode(&self.build_introduction())
             }
             ControlRequest::GetDescriptor => codec::encode(&self.get_descriptor()),
-            ControlRequest::Join { descriptor, requires_founder } => {
-                if requires_founder && !self.is_founder_of(&descriptor) {
+            ControlRequest::Join { descriptor, requires_initial_voter } => {
+                if requires_initial_voter && !self.is_initial_voter_of(&descriptor) {
                     return Err(format!("node {} restarted during initialization", self.config.node_id));
                 }
                 codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)

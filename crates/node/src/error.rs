@@ -35,7 +35,7 @@ pub enum NodeError {
         /// The conflict.
         cause: MemberChangeError,
     },
-    /// The identity file is missing, damaged or of an unknown version.
+    /// The identity file is missing, corrupt or of an unknown version.
     #[error("cannot use the file `identity` in the data directory: {0}")]
     Identity(String),
     /// A received descriptor is invalid.
@@ -49,7 +49,7 @@ pub enum NodeError {
     Corrupt {
         /// What the node was doing.
         operation: &'static str,
-        /// The damage.
+        /// The corruption.
         cause: io::Error,
     },
     /// A disk operation failed. After a failed write or fsync the content of the disk is unknown.

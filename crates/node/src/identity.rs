@@ -1,6 +1,6 @@
 //! The file that binds a data directory to one node of one cluster.
 //!
-//! A second copy replaces the file if it is damaged or missing.
+//! A second copy replaces the file if it is corrupt or missing.
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterDescriptor;
@@ -14,14 +14,14 @@ const BACKUP_PATH: &str = "identity.backup";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TWID",
     version: 1,
-    damage_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
+    corruption_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
 };
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub node_id: NodeId,
     pub descriptor: ClusterDescriptor,
-    /// Set on a founder until its initial replicas are durable, which is before it sends any message.
+    /// Set on an initial voter until its initial replicas are durable, which is before it sends any message.
     pub needs_bootstrap: bool,
 }
 

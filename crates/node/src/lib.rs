@@ -8,6 +8,7 @@
 //!    other nodes to a [`Dispatcher`];
 //! 4. stops all of them as soon as one returns an error.
 
+mod bootstrap;
 mod checkpoint;
 mod cluster;
 mod config;
@@ -16,7 +17,6 @@ mod dispatch;
 mod erasure;
 mod error;
 mod forced_recovery;
-mod founding;
 mod handover;
 mod identity;
 mod inspection;
@@ -35,13 +35,13 @@ mod tiering_host;
 mod wal;
 mod worker;
 
+pub use bootstrap::InitError;
 pub use cluster::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::Dispatcher;
 pub use error::NodeError;
 pub use forced_recovery::{GroupRecovery, RecoveryError, RecoveryPlan};
-pub use founding::InitError;
 pub use identity::read_replica_count;
 pub use mailbox::{Event, Mailboxes};
 pub use node::Node;

@@ -92,7 +92,7 @@ impl Node {
 
     pub(crate) fn publish_identity(&self, identity: Identity, map: Option<CachedMap>) {
         self.install_map(
-            map.unwrap_or_else(|| CachedMap::new(ClusterMap::create_founding(&identity.descriptor))),
+            map.unwrap_or_else(|| CachedMap::new(ClusterMap::create_initial(&identity.descriptor))),
         );
         self.addresses.set_address(self.config.node_id, &self.config.address);
         assert!(self.identity.set(identity).is_ok(), "a node joins a cluster only once");

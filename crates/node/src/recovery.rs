@@ -7,7 +7,8 @@ use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SavedGroup, StoreConfig,
 };
 use tailwater_replication::{
-    FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_empty_batch, encode_founder_state,
+    FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_empty_batch,
+    encode_initial_voter_state,
 };
 use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
 use tailwater_types::Trust;
@@ -48,8 +49,8 @@ impl Node {
             ReplicaStore::open(self.environment.disk.clone(), self.environment.rows.clone(), store_config)
                 .map_err(NodeError::wrap_io_error("open the last checkpoint"))?;
         if identity.needs_bootstrap && checkpoint.groups.is_empty() {
-            let founding_map = ClusterMap::create_founding(&identity.descriptor);
-            checkpoint.groups = self.write_founder_checkpoint(&store, &founding_map)?;
+            let initial_map = ClusterMap::create_initial(&identity.descriptor);
+            checkpoint.groups = self.write_initial_voter_checkpoint(&store, &initial_map)?;
         }
         let (groups, queue, writer, trust) = self.replay_wal(identity, checkpoint)?;
         if identity.needs_bootstrap {
@@ -69,18 +70,18 @@ impl Node {
         Ok(NodeParts { workers, services, wal_committer, trust })
     }
 
-    fn write_founder_checkpoint(
+    fn write_initial_voter_checkpoint(
         &self,
         store: &ReplicaStore,
-        founding_map: &ClusterMap,
+        initial_map: &ClusterMap,
     ) -> Result<Vec<SavedGroup>, NodeError> {
-        let saved_groups: Vec<_> = founding_map
+        let saved_groups: Vec<_> = initial_map
             .iter_groups()
             .map(|(group, placement)| (group, &placement.voters))
             .filter(|(_, voters)| voters.contains(&self.config.node_id))
             .map(|(group, voters)| SavedGroup {
                 group,
-                raft_state: encode_founder_state(voters),
+                raft_state: encode_initial_voter_state(voters),
                 header: None,
             })
             .collect();
@@ -132,15 +133,15 @@ impl Node {
             replayed_batch_count = outcome.replayed_batch_count,
             "recovered the WAL"
         );
-        // Syncing this batch also updates the freshness marker, so a founder needs it too.
-        // It also moves the end of the log out of a damaged file, before the node counts as repaired.
-        if outcome.trust != Trust::Verified || queue.has_found_damage() {
+        // Syncing this batch also updates the freshness marker, so an initial voter needs it too.
+        // It also moves the end of the log out of a corrupt file, before the node counts as repaired.
+        if outcome.trust != Trust::Verified || queue.has_found_corruption() {
             let is_verified = outcome.trust == Trust::Verified;
             let batch = if is_verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
             recovery.replay_batch(queue.submit(&batch), &batch)?;
             writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
         }
-        if queue.has_found_damage() {
+        if queue.has_found_corruption() {
             queue.maintain_files().map_err(NodeError::wrap_io_error("remove damaged WAL files"))?;
         }
         let groups: Vec<_> = recovery.finish().collect();
@@ -155,10 +156,10 @@ impl Node {
     }
 
     fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery) -> Trust {
-        if self.is_founder_of(&identity.descriptor) {
+        if self.is_initial_voter_of(&identity.descriptor) {
             Trust::Verified
         } else if identity.needs_bootstrap && outcome.is_new {
-            // Either a founder crashed before its first batch, or its disk was rolled back to then.
+            // Either an initial voter crashed before its first batch, or its disk was rolled back to then.
             Trust::Unverified
         } else {
             outcome.trust

@@ -1,4 +1,4 @@
-//! Watches the disk: scrubs fragments, drives the repair of damaged replicas, and notices a stalled checkpoint.
+//! Watches the disk: scrubs fragments, drives the repair of corrupt replicas, and notices a stalled checkpoint.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -28,7 +28,7 @@ pub(crate) struct DiskHealth {
     /// Present while a checkpoint writes.
     pub checkpoint_start_time: Mutex<Option<Instant>>,
     pub is_checkpoint_stalled: AtomicBool,
-    pub damaged_replica_count: AtomicUsize,
+    pub corrupt_replica_count: AtomicUsize,
 }
 
 impl Node {
@@ -36,14 +36,15 @@ impl Node {
         self.get_descriptor().is_some_and(|descriptor| descriptor.replica_count > 1)
     }
 
-    /// Fails if a read has found damaged rows and peers can restore them. The only replica instead
+    /// Fails if a read has found corrupt rows and peers can restore them. The only replica instead
     /// keeps serving the intact rows.
     fn check_rows(&self) -> Result<(), NodeError> {
-        let result = if self.has_other_replicas() { self.environment.rows.check_damage() } else { Ok(()) };
+        let result =
+            if self.has_other_replicas() { self.environment.rows.check_corruption() } else { Ok(()) };
         result.map_err(NodeError::wrap_io_error("read rows"))
     }
 
-    /// Tells the shard about the damage that a failed read has found, before the read is answered.
+    /// Tells the shard about the corruption that a failed read has found, before the read is answered.
     pub(crate) fn report_read_failure(
         &self,
         group: GroupId,
@@ -53,7 +54,7 @@ impl Node {
             return Ok(());
         }
         let shared = self.shared.get().expect("reads start after recovery");
-        if shared.store.list_damaged_groups().contains(&group) {
+        if shared.store.list_corrupt_groups().contains(&group) {
             self.request_repair(group);
         }
         self.check_rows()
@@ -65,23 +66,23 @@ impl Node {
 }
 
 pub(crate) async fn watch_disk(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
-    futures::try_join!(report_damage(node, shared), scrub_fragments(node, shared)).map(drop)
+    futures::try_join!(report_corruption(node, shared), scrub_fragments(node, shared)).map(drop)
 }
 
-async fn report_damage(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+async fn report_corruption(node: &Node, shared: &Shared) -> Result<(), NodeError> {
     let health = &shared.disk_health;
     loop {
         node.check_rows()?;
-        let damaged_groups = shared.store.list_damaged_groups();
-        let damaged_count = damaged_groups.len();
-        if health.damaged_replica_count.swap(damaged_count, Ordering::Relaxed) < damaged_count {
+        let corrupt_groups = shared.store.list_corrupt_groups();
+        let corrupt_count = corrupt_groups.len();
+        if health.corrupt_replica_count.swap(corrupt_count, Ordering::Relaxed) < corrupt_count {
             tracing::warn!(
-                damaged_count,
+                corrupt_count,
                 has_other_replicas = node.has_other_replicas(),
                 "replicas have damaged hot files; each keeps its data until an intact peer replaces it"
             );
         }
-        damaged_groups.into_iter().for_each(|group| node.request_repair(group));
+        corrupt_groups.into_iter().for_each(|group| node.request_repair(group));
 
         let start_time = *health.checkpoint_start_time.lock();
         let is_stalled = start_time.is_some_and(|time| time.elapsed() >= CHECKPOINT_STALL_TIMEOUT);

@@ -33,8 +33,8 @@ pub struct NodeStats {
     pub checkpoint_count: u64,
     /// See [`Node::set_memory_low`].
     pub is_memory_low: bool,
-    /// Replicas with a damaged fragment that is in no object.
-    pub damaged_replica_count: usize,
+    /// Replicas with a corrupt fragment that is in no object.
+    pub corrupt_replica_count: usize,
 }
 
 /// How close a node is to refusing appends.
@@ -75,7 +75,7 @@ impl Node {
             store: shared.store.get_stats(),
             is_memory_low: self.is_memory_low.load(Ordering::Relaxed),
             snapshots: shared.snapshots.get_stats(),
-            damaged_replica_count: shared.disk_health.damaged_replica_count.load(Ordering::Relaxed),
+            corrupt_replica_count: shared.disk_health.corrupt_replica_count.load(Ordering::Relaxed),
             wal_bytes: shared.wal.queue.get_live_bytes(),
             wal_sync_count: shared.wal.sync_count.load(Ordering::Relaxed),
             checkpoint_count: shared.checkpoints.committed_count.load(Ordering::Relaxed),

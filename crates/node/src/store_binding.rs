@@ -1,7 +1,7 @@
 //! Keeps a node from using another object store than the rest of its cluster.
 //!
 //! Its uploads would be committed, every replica would drop its copy, and no other node could read them.
-//! So only the first founder creates the catalog object, and any other data directory must find it once.
+//! So only the first initial voter creates the catalog object, and any other data directory must find it once.
 
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tokio::time::sleep;
 use crate::{Node, NodeError};
 
 const PATH: &str = "object-store";
-const FORMAT: FileFormat = FileFormat { magic: *b"TWOS", version: 1, damage_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWOS", version: 1, corruption_message: "it is damaged" };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);

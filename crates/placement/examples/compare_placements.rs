@@ -12,7 +12,7 @@ const ZONE_COUNT: u32 = 3;
 /// Returns the placement for the nodes of `next`, given the `current` one.
 type Strategy = fn(current: &ClusterMap, next: ClusterMap) -> ClusterMap;
 
-fn found_ring(node_count: u32) -> ClusterMap {
+fn bootstrap_ring(node_count: u32) -> ClusterMap {
     let describe_node = |id| NodeDescriptor {
         id: NodeId(id),
         run_id: RunId(0),
@@ -20,7 +20,7 @@ fn found_ring(node_count: u32) -> ClusterMap {
         address: String::new(),
     };
     let nodes = (0..node_count).map(describe_node).collect();
-    ClusterMap::create_founding(&ClusterDescriptor {
+    ClusterMap::create_initial(&ClusterDescriptor {
         cluster_id: ClusterId(0),
         group_count: 3072,
         replica_count: 3,
@@ -74,11 +74,11 @@ fn count_moves(current: &ClusterMap, next: &ClusterMap) -> (usize, f64) {
 }
 
 fn print_row(name: &str, strategy: Strategy, node_counts: &[u32]) {
-    let founding_map = found_ring(node_counts[0]);
-    let mut map = strategy(&founding_map, founding_map.clone());
+    let initial_map = bootstrap_ring(node_counts[0]);
+    let mut map = strategy(&initial_map, initial_map.clone());
     let (mut moved_count, mut minimum_count, start_time) = (0, 0.0, Instant::now());
     for &node_count in &node_counts[1..] {
-        let next = strategy(&map, found_ring(node_count));
+        let next = strategy(&map, bootstrap_ring(node_count));
         let counts = count_moves(&map, &next);
         (moved_count, minimum_count, map) = (moved_count + counts.0, minimum_count + counts.1, next);
     }

@@ -1,4 +1,4 @@
-//! The founding placement: a pure function of the [`ClusterDescriptor`].
+//! The bootstrap placement: a pure function of the [`ClusterDescriptor`].
 //!
 //! The nodes form a ring in which zones alternate. A group's replicas are its preferred leader and
 //! the next nodes of the ring, so the number of a node's replication peers does not grow with the

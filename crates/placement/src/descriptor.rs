@@ -19,7 +19,7 @@ pub struct NodeDescriptor {
     pub address: String,
 }
 
-/// A cluster's identity, size and founding nodes.
+/// A cluster's identity, size and bootstrap nodes.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterDescriptor {
     /// The cluster.

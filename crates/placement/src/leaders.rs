@@ -124,8 +124,8 @@ impl LeaderBalancer {
         let mut transfer_count = 0;
         for group in groups {
             let placement = map.get_group(group);
-            let is_busy = placement.is_moving() || self.transfer_times.contains_key(&group);
-            let Some(observation) = observations.find_group(group).filter(|_| !is_busy) else { continue };
+            let is_changing = placement.is_moving() || self.transfer_times.contains_key(&group);
+            let Some(observation) = observations.find_group(group).filter(|_| !is_changing) else { continue };
             let can_lead = |node: &NodeId| {
                 map.get_member_state(*node) == MemberState::Active
                     && !observation.report.unhealthy_voters.contains(node)

@@ -13,7 +13,7 @@ use crate::{ClusterDescriptor, Placement};
 /// Removed nodes stay listed so that they can return and clean up. Beyond this many, the oldest are dropped.
 const MAX_REMOVED_MEMBER_COUNT: usize = 1024;
 
-/// Increases with each committed change of the map. The founding map has version 1.
+/// Increases with each committed change of the map. The bootstrap map has version 1.
 pub type MapVersion = u64;
 
 /// Whether a node should hold replicas.
@@ -125,7 +125,7 @@ impl MapChanges {
 
 impl ClusterMap {
     /// Returns version 1 of the map of a valid `descriptor`.
-    pub fn create_founding(descriptor: &ClusterDescriptor) -> Self {
+    pub fn create_initial(descriptor: &ClusterDescriptor) -> Self {
         let members = descriptor.nodes.iter().map(|node| {
             let (zone, address) = (node.zone.clone(), node.address.clone());
             (node.id, Member { zone, address, state: MemberState::Active, version: 1 })

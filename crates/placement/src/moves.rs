@@ -64,11 +64,11 @@ impl MoveCounts {
     /// Counts a move, unless one of its nodes is at `limit`. Returns whether it did.
     fn reserve_move(&mut self, leader: NodeId, added_nodes: &[NodeId], limit: usize) -> bool {
         let nodes = || added_nodes.iter().chain([&leader]);
-        let has_room = nodes().all(|node| self.0.get(node).is_none_or(|&count| count < limit));
-        if has_room {
+        let has_capacity = nodes().all(|node| self.0.get(node).is_none_or(|&count| count < limit));
+        if has_capacity {
             nodes().for_each(|&node| *self.0.entry(node).or_default() += 1);
         }
-        has_room
+        has_capacity
     }
 }
 
@@ -109,8 +109,8 @@ pub(crate) fn start_moves(
     for is_repair_pass in [true, false] {
         for &group in pending_groups {
             let (placement, voters) = (map.get_group(group), &goal[group.0 as usize]);
-            let is_busy = placement.is_moving() || changes.groups.contains_key(&group);
-            let Some(observation) = observations.find_group(group).filter(|_| !is_busy) else { continue };
+            let is_changing = placement.is_moving() || changes.groups.contains_key(&group);
+            let Some(observation) = observations.find_group(group).filter(|_| !is_changing) else { continue };
             let is_lost = |node: &NodeId| !voters.contains(node) && observations.is_down(*node);
             let is_repair = placement.voters.len() < voters.len() || placement.voters.iter().any(is_lost);
             let is_allowed =

@@ -42,7 +42,7 @@ impl Model {
     /// Founds a cluster with one node for each character of `zones`.
     fn create_cluster(zones: &str, group_count: u32, replica_count: u8) -> Self {
         let nodes = (0..).zip(zones.chars()).map(|(id, zone)| describe_node(id, zone)).collect();
-        let map = ClusterMap::create_founding(&ClusterDescriptor {
+        let map = ClusterMap::create_initial(&ClusterDescriptor {
             cluster_id: ClusterId(0),
             group_count,
             replica_count,

@@ -49,8 +49,8 @@ impl SavedReplica {
         }
     }
 
-    /// Returns the state that every founding replica of a new group starts from.
-    pub fn create_founder(voters: &[NodeId]) -> Self {
+    /// Returns the state that every bootstrap replica of a new group starts from.
+    pub fn create_initial_voter(voters: &[NodeId]) -> Self {
         let membership = Membership { voters: voters.into(), ..Membership::default() };
         let mut saved = Self::create_empty();
         saved.hard_state = HardState { term: 1, has_voted: true, trust: Trust::Verified, ..saved.hard_state };

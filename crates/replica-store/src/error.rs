@@ -9,7 +9,7 @@ use tailwater_types::codec::DecodeError;
 /// Why an operation of the store failed.
 #[derive(Debug, thiserror::Error)]
 pub enum StoreError {
-    /// Saved data is missing or damaged. The replicas must be restored from their peers.
+    /// Saved data is missing or corrupt. The replicas must be restored from their peers.
     #[error("the replica store is corrupt: {0}")]
     Corrupt(String),
     /// The data directory was written by an incompatible release.
@@ -35,13 +35,13 @@ pub enum StoreError {
 }
 
 impl StoreError {
-    /// Returns whether saved data is missing or damaged.
+    /// Returns whether saved data is missing or corrupt.
     pub fn is_corruption(&self) -> bool {
         matches!(self, Self::Corrupt(_))
     }
 }
 
-/// `InvalidData` is the error kind by which the row store and the row decoders report damage.
+/// `InvalidData` is the error kind by which the row store and the row decoders report corruption.
 impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         match error.downcast::<Self>() {

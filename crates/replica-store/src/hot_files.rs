@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tailwater_storage::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Disk, DiskFile};
 
 use crate::StoreError;
-use crate::damage::DamagedSegments;
+use crate::corruption::CorruptSegments;
 use crate::layout::{FileId, FragmentId};
 
 pub(crate) const HOT_DIRECTORY: &str = "hot";
@@ -19,7 +19,7 @@ const MAX_OPEN_FILE_COUNT: usize = 256;
 const WRITE_BYTES: usize = 1 << 20;
 /// Most unsynced bytes in a hot file. It bounds the burst that a WAL sync can queue behind.
 const MAX_UNSYNCED_BYTES: u64 = 8 << 20;
-/// Each commit's appends start on a new page, so that a torn write cannot damage committed bytes.
+/// Each commit's appends start on a new page, so that a torn write cannot corruption committed bytes.
 const PAGE_BYTES: u64 = DIRECT_IO_ALIGNMENT as u64;
 
 pub(crate) fn get_file_path(file_id: FileId) -> String {
@@ -33,14 +33,14 @@ pub(crate) fn parse_file_name(name: &str) -> Option<FileId> {
 /// Reads hot files through a bounded cache of open files.
 pub(crate) struct HotFiles {
     pub disk: Arc<dyn Disk>,
-    pub damaged_segments: DamagedSegments,
+    pub corrupt_segments: CorruptSegments,
     /// The most recently used file is first.
     open_files: Mutex<VecDeque<(FileId, Arc<dyn DiskFile>)>>,
 }
 
 impl HotFiles {
     pub(crate) fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, damaged_segments: Mutex::default(), open_files: Mutex::default() }
+        Self { disk, corrupt_segments: Mutex::default(), open_files: Mutex::default() }
     }
 
     /// Reads bytes that a row refers to, so that their absence is corruption.

@@ -12,7 +12,7 @@
 mod change_log;
 mod checkpoint;
 mod config;
-mod damage;
+mod corruption;
 mod error;
 mod fragment;
 mod hot_files;
@@ -29,7 +29,7 @@ mod writer;
 
 pub use checkpoint::{Checkpoint, GroupAction, GroupCheckpoint, Recovered, SavedGroup};
 pub use config::StoreConfig;
-pub use damage::ScrubCursor;
+pub use corruption::ScrubCursor;
 pub use error::StoreError;
 pub use snapshot::{
     FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotService, SnapshotStats,

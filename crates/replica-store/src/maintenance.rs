@@ -244,7 +244,7 @@ impl Writer {
         if fragment.file_id != file_id {
             return Ok(0);
         }
-        // A damaged fragment stays in its file until it is trimmed or its replica is repaired.
+        // A corrupt fragment stays in its file until it is trimmed or its replica is repaired.
         let Ok(data) =
             self.hot_files.read_fragment(fragment_id.generation, fragment_id.segment_id, &fragment)
         else {

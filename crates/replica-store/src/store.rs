@@ -69,7 +69,7 @@ pub struct ReplicaStore {
 impl ReplicaStore {
     /// Opens or creates the store, and removes what an interrupted checkpoint left behind.
     ///
-    /// Returns [`StoreError::Corrupt`] if the row store is damaged or lost. Damage in hot files is
+    /// Returns [`StoreError::Corrupt`] if the row store is corrupt or lost. Corruption in hot files is
     /// found by reads and by [`Self::scrub_fragments`].
     pub fn open(
         disk: Arc<dyn Disk>,

@@ -151,10 +151,10 @@ impl Shard {
                 group.call_replica(&mut self.context, |replica, environment| {
                     replica.acknowledge_commit_index(environment)
                 });
-                self.groups.get_ready(captured.group);
+                self.groups.mark_ready(captured.group);
             } else if group.has_due_snapshot_offer() {
                 group.replica.request_heartbeat();
-                self.groups.get_ready(captured.group);
+                self.groups.mark_ready(captured.group);
             }
         }
     }
@@ -163,7 +163,7 @@ impl Shard {
     /// after a failure. If it returns true, the owner keeps the staged snapshot for the group's
     /// [`CheckpointAction::Install`]; otherwise it discards it.
     pub fn complete_snapshot_fetch(&mut self, group: GroupId, snapshot: Option<FetchedSnapshot>) -> bool {
-        let Some(group) = self.groups.get_ready(group) else { return false };
+        let Some(group) = self.groups.mark_ready(group) else { return false };
         group.snapshot_source = None;
         let Some(FetchedSnapshot { raft_state, header, is_delta }) =
             snapshot.filter(|_| group.replacement.is_none())

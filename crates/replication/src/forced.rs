@@ -27,8 +27,8 @@ pub struct ReplicaReport {
     pub membership: Membership,
     /// Whether the replica leads and has committed an entry of its term.
     pub is_available: bool,
-    /// Whether its checkpoint has known damage.
-    pub is_damaged: bool,
+    /// Whether its checkpoint has known corruption.
+    pub is_corrupt: bool,
     /// The first segment that is in no object. Present if the replica leads and has applied an entry of its term.
     pub first_uncommitted_segment: Option<SegmentId>,
 }
@@ -66,7 +66,7 @@ impl Shard {
             trust: group.replica.get_hard_state().trust,
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
-            is_damaged: group.is_damaged(self.context.now),
+            is_corrupt: group.is_corrupt(self.context.now),
             first_uncommitted_segment: (group.get_applied_led_term())
                 .map(|_| self.context.machines.get_tiering_status(group.id).first_uncommitted_segment),
         };
@@ -87,7 +87,7 @@ impl Shard {
         if self.groups.get_mut(id).is_none() {
             self.open_group(RecoveredGroup::create_empty(id));
         }
-        let group = self.groups.get_ready(id).expect("the group is open");
+        let group = self.groups.mark_ready(id).expect("the group is open");
         let (replica, context) = (&group.replica, &mut self.context);
         if group.replacement.is_some()
             || replica.is_established_leader()
@@ -105,7 +105,7 @@ impl Shard {
 
     /// Fences the replica of `group` unless it has reached `epoch`.
     pub fn fence_replica(&mut self, group: GroupId, epoch: u32) {
-        if let Some(group) = self.groups.get_ready(group)
+        if let Some(group) = self.groups.mark_ready(group)
             && get_epoch(group.replica.get_term()) < epoch
             && group.replacement.is_none()
         {

@@ -35,7 +35,7 @@ impl GroupTable {
     pub(crate) fn insert(&mut self, group: Group) {
         let (id, index) = (group.id, self.get_slot_index(group.id));
         self.slots[index] = Some(Box::new(group));
-        self.get_ready(id);
+        self.mark_ready(id);
     }
 
     pub(crate) fn get(&self, id: GroupId) -> Option<&Group> {
@@ -56,7 +56,7 @@ impl GroupTable {
     }
 
     /// Returns the group and adds it to the next flush.
-    pub(crate) fn get_ready(&mut self, id: GroupId) -> Option<&mut Group> {
+    pub(crate) fn mark_ready(&mut self, id: GroupId) -> Option<&mut Group> {
         let index = self.get_slot_index(id);
         let group = self.slots.get_mut(index)?.as_deref_mut().filter(|group| group.id == id)?;
         if !std::mem::replace(&mut group.is_ready, true) {

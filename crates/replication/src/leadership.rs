@@ -96,7 +96,7 @@ impl Group {
         let now = context.now;
         match &mut message.body {
             RaftBody::Repaired => return self.handle_peer_repair(from),
-            RaftBody::Damaged { index } => return self.handle_peer_damage(from, *index, context),
+            RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, context),
             RaftBody::Append { entries, commit_index, .. } if is_current => {
                 self.cancel_stalled_fetch(from, context);
                 if self.lacks_space_for_entries(context) {
@@ -257,7 +257,7 @@ impl Group {
                 && get_priority(*node) < get_priority(own_node)
         };
         let is_last_resort =
-            context.declines_leadership() || self.is_damaged(context.now) || !self.replica.is_verified();
+            context.declines_leadership() || self.is_corrupt(context.now) || !self.replica.is_verified();
         let penalty = if is_last_resort && membership.voters.len() > 1 { 3 } else { 0 };
         get_members(membership).into_iter().filter(is_ahead).count() as u32 + penalty
     }
@@ -303,7 +303,7 @@ impl Group {
     }
 
     fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
-        let declines_leadership = context.declines_leadership() || self.is_damaged(context.now);
+        let declines_leadership = context.declines_leadership() || self.is_corrupt(context.now);
         let membership = self.replica.get_log().get_membership();
         // Every node must connect and report to a new coordinator, so the metadata group keeps its leader.
         let is_stream_group = self.id.0 < context.config.group_count;
@@ -317,7 +317,7 @@ impl Group {
             .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
             .map(|follower| follower.node)
             .filter(|&node| context.peers.can_lead(node, uptime, context.now))
-            .filter(|&node| !self.is_peer_damaged(node, context.now))
+            .filter(|&node| !self.is_peer_corrupt(node, context.now))
             .collect();
         let preferred_candidate = preferred_leader.filter(|node| candidates.contains(node));
         if declines_leadership {

@@ -45,7 +45,7 @@ pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure}
 pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,
-    encode_empty_batch, encode_founder_state,
+    encode_empty_batch, encode_initial_voter_state,
 };
 pub use repair::REPAIR_INTERVAL;
 pub use shard::Shard;

@@ -38,7 +38,7 @@ impl LogPressure {
 impl Group {
     pub(crate) fn compact_log(&mut self, pressure: LogPressure, context: &Context) {
         // A repair may have to apply the retained entries again.
-        if pressure < LogPressure::High && self.is_damaged(context.now) {
+        if pressure < LogPressure::High && self.is_corrupt(context.now) {
             return;
         }
         let reservation = context.reservation_slot.get_reservation(self.id);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use rustc_hash::FxBuildHasher;
 use tailwater_streams::Command;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{ProducerTuple, Refusal, Reply, StreamCommand};
+use tailwater_types::{ProducerTuple, Reply, StreamCommand, Unavailability};
 
 use crate::group::{Context, Group, Requester};
 use crate::writes::Proposer;
@@ -141,7 +141,7 @@ fn has_sequence(command: &StreamCommand, sequence: u64, reference: &StreamComman
 
 impl Group {
     /// Returns whether the predecessor of `command` is known to be neither applied nor proposed.
-    pub(crate) fn is_early(&self, command: &StreamCommand, context: &mut Context) -> bool {
+    pub(crate) fn is_out_of_order(&self, command: &StreamCommand, context: &mut Context) -> bool {
         let Some(sequence) = command.operation.get_producer().map(|tuple| tuple.sequence) else {
             return false;
         };
@@ -168,7 +168,7 @@ impl Group {
                 > context.config.unsaved_budget_bytes / SHARD_BUDGET_DIVISOR
         {
             return context
-                .send_reply(requester, rejection.unwrap_or(Reply::Refused(Refusal::GroupOverloaded)));
+                .send_reply(requester, rejection.unwrap_or(Reply::Refused(Unavailability::GroupOverloaded)));
         }
         let deadline = context.now + PARK_TIMEOUT;
         parked.insert_write(
@@ -214,7 +214,7 @@ impl Group {
             match retry_reply.clone().or(rejection) {
                 Some(reply) => context.send_reply(requester, reply),
                 None if !context.parking_budget.try_reserve_gap_bytes(count_bytes(&command)) => {
-                    context.send_reply(requester, Reply::Refused(Refusal::GroupOverloaded));
+                    context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 }
                 None => {
                     let proposer = Proposer::Router { requester, may_park: false };

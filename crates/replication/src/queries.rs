@@ -1,7 +1,7 @@
 //! Queries of a group's metadata. Like a read, each waits for a quorum round that began after it arrived.
 
 use tailwater_streams::{QueryPlan, RowMiss};
-use tailwater_types::{Answer, GroupId, LogIndex, Query, Refusal, Reply, Term};
+use tailwater_types::{Answer, GroupId, LogIndex, Query, Reply, Term, Unavailability};
 
 use crate::group::{Context, Group, Requester};
 use crate::{Job, Shard};
@@ -28,7 +28,7 @@ pub struct QueryTicket {
 impl Group {
     pub(crate) fn handle_query(&mut self, requester: Requester, query: Box<Query>, context: &mut Context) {
         if self.queries.len() >= MAX_PENDING_QUERY_COUNT {
-            return context.send_reply(requester, Reply::Refused(Refusal::Overloaded));
+            return context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
         }
         match self.replica.request_read() {
             Some((round, index)) => self.queries.push(PendingQuery { requester, query, round, index }),
@@ -59,7 +59,7 @@ impl Group {
                     QueryTicket { group: self.id, led_term: self.led_term, requester, reserved_bytes };
                 context.jobs.push(Job::RunQuery { group: self.id, query, ticket });
             }
-            QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Refusal::Overloaded)),
+            QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Unavailability::Overloaded)),
         }
         Ok(())
     }
@@ -89,7 +89,7 @@ impl Shard {
                 }
                 Reply::Answer(Box::new(answer))
             }
-            None => Reply::Refused(Refusal::StorageUnavailable),
+            None => Reply::Refused(Unavailability::StorageUnavailable),
         };
         context.send_reply(ticket.requester, reply);
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
-use tailwater_types::{Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Refusal, Reply, StreamId, TailEvent};
+use tailwater_types::{
+    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, StreamId, TailEvent, Unavailability,
+};
 
 use crate::group::{Context, Group, Requester};
 use crate::writes::Proposer;
@@ -64,7 +66,7 @@ impl Group {
 
     fn queue_read(&mut self, read: PendingRead, context: &mut Context) {
         if self.reads.len() >= MAX_PENDING_READ_COUNT {
-            return context.send_reply(read.requester, Reply::Refused(Refusal::Overloaded));
+            return context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
         }
         match self.replica.request_read() {
             Some((round, index)) => self.reads.push_back(PendingRead { round, index, ..read }),
@@ -93,7 +95,7 @@ impl Group {
     /// Returns the read if it must wait for a row or for a command.
     fn serve_read(&mut self, mut read: PendingRead, context: &mut Context) -> Option<PendingRead> {
         if context.is_restoring(self.id) {
-            context.send_reply(read.requester, Reply::Refused(Refusal::StorageUnavailable));
+            context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             return None;
         }
         match context.machines.plan_read(self.id, &read.request, context.get_time()) {
@@ -118,7 +120,7 @@ impl Group {
                 let page_bytes = (stored.range.end - stored.range.start) as usize + stored.suffix.len();
                 let reserved_bytes = page_bytes + STORED_READ_OVERHEAD_BYTES;
                 if !context.reserve_read_bytes(reserved_bytes) {
-                    context.send_reply(read.requester, Reply::Refused(Refusal::Overloaded));
+                    context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
                     return None;
                 }
                 self.subscribe_reader(&read, stored.info.stream_id, context);
@@ -158,7 +160,7 @@ impl Shard {
             // The router may never learn of its subscription.
             context.probe_subscription(read.requester, group, stream_id);
         }
-        let reply = match (result, self.groups.get_ready(group)) {
+        let reply = match (result, self.groups.mark_ready(group)) {
             (Ok(page), _) => {
                 context.stats.read_count += 1;
                 Reply::Read(Ok(page))
@@ -173,8 +175,8 @@ impl Shard {
                 return group.queue_read(read, context);
             }
             (Err(_), Some(group)) if group.can_redirect_request(context) => group.build_not_leader_reply(),
-            (Err(StoredReadFailure::Corrupt), _) => Reply::Refused(Refusal::StorageCorrupt),
-            (Err(_), _) => Reply::Refused(Refusal::StorageUnavailable),
+            (Err(StoredReadFailure::Corrupt), _) => Reply::Refused(Unavailability::StorageCorrupt),
+            (Err(_), _) => Reply::Refused(Unavailability::StorageUnavailable),
         };
         context.send_reply(read.requester, reply);
     }

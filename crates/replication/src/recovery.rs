@@ -46,10 +46,10 @@ impl RaftState {
     }
 }
 
-/// Returns the Raft state of a founding replica, to be written in a node's first checkpoint.
-/// Every founder must pass the same `voters` in the same order. WAL sequence numbers must start above zero.
-pub fn encode_founder_state(voters: &[NodeId]) -> Bytes {
-    RaftState { wal_sequence: 0, replica: SavedReplica::create_founder(voters) }.encode()
+/// Returns the Raft state of a bootstrap replica, to be written in a node's first checkpoint.
+/// Every initial voter must pass the same `voters` in the same order. WAL sequence numbers must start above zero.
+pub fn encode_initial_voter_state(voters: &[NodeId]) -> Bytes {
+    RaftState { wal_sequence: 0, replica: SavedReplica::create_initial_voter(voters) }.encode()
 }
 
 /// Returns the last entry that a checkpoint with `raft_state` has applied.
@@ -156,7 +156,7 @@ mod tests {
 
     #[test]
     fn refuse_unknown_version_of_raft_state() {
-        let mut raft_state = encode_founder_state(&[NodeId(1)]).to_vec();
+        let mut raft_state = encode_initial_voter_state(&[NodeId(1)]).to_vec();
         raft_state[0] = 2;
         let error = decode_applied_position(&raft_state).unwrap_err();
         assert_eq!(error.to_string(), "Raft state has format version 2; this release reads version 1");

@@ -1,6 +1,6 @@
-//! Replaces a replica's state machine when its files are damaged or its disk is full.
+//! Replaces a replica's state machine when its files are corrupt or its disk is full.
 //!
-//! Damage in a checkpoint does not affect the log, term or vote, so the replica keeps counting toward
+//! Corruption in a checkpoint does not affect the log, term or vote, so the replica keeps counting toward
 //! its quorum. It hands over leadership, stages a peer's snapshot, and only then drops its own copy.
 //! If the snapshot is behind, the replica applies its retained log again.
 
@@ -14,47 +14,47 @@ use tailwater_types::{GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, Ra
 use crate::Shard;
 use crate::group::{Context, Group};
 
-/// How often the owner calls [`Shard::repair_replica`] for a damaged replica.
+/// How often the owner calls [`Shard::repair_replica`] for a corrupt replica.
 pub const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
-/// A replica counts as intact when its owner has not reported damage for this long.
-const OWN_DAMAGE_TIMEOUT: Duration = Duration::from_millis(500);
+/// A replica counts as intact when its owner has not reported corruption for this long.
+const OWN_CORRUPTION_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
-const PEER_DAMAGE_TIMEOUT: Duration = Duration::from_secs(3);
+const PEER_CORRUPTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// The least interval between the snapshots by which a full follower skips ahead.
 const SKIP_INTERVAL: Duration = Duration::from_secs(5);
 
-const _: () = assert!(MAX_ATTEMPT_INTERVAL.as_millis() < PEER_DAMAGE_TIMEOUT.as_millis());
+const _: () = assert!(MAX_ATTEMPT_INTERVAL.as_millis() < PEER_CORRUPTION_TIMEOUT.as_millis());
 
-/// Allocated when a group first has a damaged or full replica.
+/// Allocated when a group first has a corrupt or full replica.
 #[derive(Debug, Default)]
 pub(crate) struct Repair {
-    damaged_until: Duration,
+    corrupt_until: Duration,
     next_attempt_at: Duration,
     attempt_count: u32,
     next_skip_at: Duration,
-    /// The peers that have reported damage, and when each report expires.
-    damaged_peers: SmallVec<[(NodeId, Duration); 2]>,
+    /// The peers that have reported corruption, and when each report expires.
+    corrupt_peers: SmallVec<[(NodeId, Duration); 2]>,
 }
 
 impl Group {
-    pub(crate) fn is_damaged(&self, now: Duration) -> bool {
-        self.repair.as_ref().is_some_and(|repair| now < repair.damaged_until)
+    pub(crate) fn is_corrupt(&self, now: Duration) -> bool {
+        self.repair.as_ref().is_some_and(|repair| now < repair.corrupt_until)
     }
 
-    pub(crate) fn is_peer_damaged(&self, node: NodeId, now: Duration) -> bool {
+    pub(crate) fn is_peer_corrupt(&self, node: NodeId, now: Duration) -> bool {
         let is_reported = |&(peer, expires_at): &(NodeId, Duration)| peer == node && now < expires_at;
-        self.repair.as_ref().is_some_and(|repair| repair.damaged_peers.iter().any(is_reported))
+        self.repair.as_ref().is_some_and(|repair| repair.corrupt_peers.iter().any(is_reported))
     }
 
-    /// Returns whether this replica is damaged and another one may answer in its place.
+    /// Returns whether this replica is corrupt and another one may answer in its place.
     pub(crate) fn can_redirect_request(&self, context: &Context) -> bool {
-        self.is_damaged(context.now) && !self.list_intact_peers(context).is_empty()
+        self.is_corrupt(context.now) && !self.list_intact_peers(context).is_empty()
     }
 
-    pub(crate) fn handle_peer_damage(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
-        let damaged_peers = &mut self.repair.get_or_insert_default().damaged_peers;
-        damaged_peers.retain(|(peer, expires_at)| *peer != node && context.now < *expires_at);
-        damaged_peers.push((node, context.now + PEER_DAMAGE_TIMEOUT));
+    pub(crate) fn handle_peer_corruption(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
+        let corrupt_peers = &mut self.repair.get_or_insert_default().corrupt_peers;
+        corrupt_peers.retain(|(peer, expires_at)| *peer != node && context.now < *expires_at);
+        corrupt_peers.push((node, context.now + PEER_CORRUPTION_TIMEOUT));
         if self.checkpointed_index < index {
             context.request_checkpoint();
         }
@@ -62,14 +62,14 @@ impl Group {
 
     pub(crate) fn handle_peer_repair(&mut self, node: NodeId) {
         if let Some(repair) = &mut self.repair {
-            repair.damaged_peers.retain(|(peer, _)| *peer != node);
+            repair.corrupt_peers.retain(|(peer, _)| *peer != node);
         }
     }
 
     /// Runs when a checkpoint has replaced the state machine.
     pub(crate) fn finish_repair(&mut self, context: &mut Context) {
         if let Some(repair) = self.repair.as_mut().filter(|repair| repair.attempt_count > 0) {
-            (repair.attempt_count, repair.damaged_until) = (0, Duration::ZERO);
+            (repair.attempt_count, repair.corrupt_until) = (0, Duration::ZERO);
             self.notify_members(RaftBody::Repaired, context);
         }
     }
@@ -89,12 +89,12 @@ impl Group {
 
     fn list_intact_peers(&self, context: &Context) -> NodeList {
         let peers = self.list_live_peers(context).into_iter();
-        peers.filter(|node| !self.is_peer_damaged(*node, context.now)).collect()
+        peers.filter(|node| !self.is_peer_corrupt(*node, context.now)).collect()
     }
 
-    /// A damaged leader cannot hand over leadership before enough followers have caught up.
+    /// A corrupt leader cannot hand over leadership before enough followers have caught up.
     pub(crate) fn choose_snapshot_source(&self, leader: NodeId, context: &mut Context) -> NodeId {
-        if !self.is_peer_damaged(leader, context.now) {
+        if !self.is_peer_corrupt(leader, context.now) {
             return leader;
         }
         let mut sources = self.list_intact_peers(context);
@@ -107,10 +107,10 @@ impl Group {
     fn attempt_repair(&mut self, context: &mut Context) {
         let (now, log) = (context.now, self.replica.get_log());
         let repair = self.repair.get_or_insert_default();
-        if now >= repair.damaged_until {
+        if now >= repair.corrupt_until {
             (repair.attempt_count, repair.next_attempt_at) = (0, now);
         }
-        repair.damaged_until = now + OWN_DAMAGE_TIMEOUT;
+        repair.corrupt_until = now + OWN_CORRUPTION_TIMEOUT;
         if now < repair.next_attempt_at {
             return;
         }
@@ -118,7 +118,7 @@ impl Group {
         repair.attempt_count += 1;
         repair.next_attempt_at =
             now + MAX_ATTEMPT_INTERVAL.min(REPAIR_INTERVAL * (1 << attempt_index.min(8)));
-        self.notify_members(RaftBody::Damaged { index: log.get_base().index }, context);
+        self.notify_members(RaftBody::Corrupt { index: log.get_base().index }, context);
         self.schedule_leader_tasks_now(now);
         // The first attempt only lets the peers write the checkpoint that later attempts fetch.
         let mut sources = self.list_intact_peers(context);
@@ -138,7 +138,7 @@ impl Group {
     /// Returns whether a snapshot of `source`, which is not ahead of this replica, repairs it.
     pub(crate) fn is_repaired_by(&self, source: &SavedReplica, now: Duration) -> bool {
         let replayable_indexes = self.replica.get_log().get_base().index..=self.replica.get_commit_index();
-        self.is_damaged(now)
+        self.is_corrupt(now)
             && !self.replica.is_leader()
             && replayable_indexes.contains(&source.applied.index)
     }
@@ -147,8 +147,8 @@ impl Group {
     ///
     /// Otherwise the leader refuses appends, and the follower must take the entries that drain the group.
     pub(crate) fn lacks_space_for_entries(&self, context: &Context) -> bool {
-        let has_room = |node| context.peers.is_up(node) && !context.peers.is_full(node);
-        context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_room)
+        let has_capacity = |node| context.peers.is_up(node) && !context.peers.is_full(node);
+        context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_capacity)
     }
 
     /// Fetches a snapshot in place of dropped entries, which would have let the follower trim its fragments.
@@ -170,9 +170,9 @@ impl Group {
 }
 
 impl Shard {
-    /// Reports that the checkpoint of `group` is damaged. Call it every [`REPAIR_INTERVAL`] while it is.
+    /// Reports that the checkpoint of `group` is corrupt. Call it every [`REPAIR_INTERVAL`] while it is.
     pub fn repair_replica(&mut self, group: GroupId) {
-        if let Some(group) = self.groups.get_ready(group).filter(|group| group.replacement.is_none()) {
+        if let Some(group) = self.groups.mark_ready(group).filter(|group| group.replacement.is_none()) {
             group.attempt_repair(&mut self.context);
         }
     }

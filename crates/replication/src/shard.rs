@@ -154,13 +154,13 @@ impl Shard {
             }
             self.open_group(RecoveredGroup::create_empty(id));
         }
-        if let Some(group) = self.groups.get_ready(id).filter(|group| group.replacement.is_none()) {
+        if let Some(group) = self.groups.mark_ready(id).filter(|group| group.replacement.is_none()) {
             group.handle_raft_message(from, message, &mut self.context);
         }
     }
 
     fn receive_request(&mut self, id: GroupId, requester: Requester, request: Request) {
-        let Some(group) = self.groups.get_ready(id) else {
+        let Some(group) = self.groups.mark_ready(id) else {
             let target = self.liveness.pending_targets.get(&id);
             let voters = target.map_or_else(NodeList::new, |target| target.voters.clone());
             let reply = Reply::NotLeader { leader: None, term: 0, voters };
@@ -184,7 +184,7 @@ impl Shard {
                     self.context.messages.push((destination, Message::Raft { group, message }));
                 }
                 AfterSync::ReportSaved { group, position } => {
-                    if let Some(group) = self.groups.get_ready(group) {
+                    if let Some(group) = self.groups.mark_ready(group) {
                         let context = &mut self.context;
                         group.call_replica(context, |replica, environment| {
                             replica.handle_saved(position, environment)
@@ -199,7 +199,7 @@ impl Shard {
     pub fn complete_row_loads(&mut self, rows: impl IntoIterator<Item = (RowLoad, Option<Bytes>)>) {
         for (load, value) in rows {
             self.liveness.row_loads.finish_load(self.context.now);
-            self.groups.get_ready(load.group);
+            self.groups.mark_ready(load.group);
             self.context.machines.complete_row_load(load, value);
         }
     }
@@ -306,7 +306,7 @@ impl Shard {
         let wakeup_time = group.get_wakeup_time(context.now);
         self.groups.set_wakeup_time(id, wakeup_time);
         if has_more_work {
-            self.groups.get_ready(id);
+            self.groups.mark_ready(id);
         }
     }
 

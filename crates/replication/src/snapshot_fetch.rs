@@ -6,7 +6,7 @@ use crate::Job;
 use crate::group::{Context, Group};
 
 impl Group {
-    /// Fetches a snapshot that includes `index`, from `leader` unless its files are damaged.
+    /// Fetches a snapshot that includes `index`, from `leader` unless its files are corrupt.
     pub(crate) fn fetch_snapshot(&mut self, leader: NodeId, index: u64, context: &mut Context) {
         if index <= self.replica.get_commit_index() || self.is_removed() {
             return;
@@ -31,7 +31,7 @@ impl Group {
 
     pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
         self.snapshot_source = Some(source);
-        let accepts_delta = !self.is_damaged(context.now);
+        let accepts_delta = !self.is_corrupt(context.now);
         context.jobs.push(Job::FetchSnapshot { group: self.id, source, accepts_delta });
     }
 }

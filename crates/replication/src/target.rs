@@ -75,7 +75,7 @@ impl Shard {
     }
 
     fn store_target(&mut self, id: GroupId, target: Target) {
-        match self.groups.get_ready(id) {
+        match self.groups.mark_ready(id) {
             Some(group) => {
                 if target.is_moving {
                     group.schedule_leader_tasks_now(self.context.now);

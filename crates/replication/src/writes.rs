@@ -3,7 +3,9 @@
 use tailwater_raft::has_quorum;
 use tailwater_streams::{ApplyResult, Command, LogRecord};
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{Bytes, LogIndex, Operation, Outcome, Refusal, Rejection, Reply, StreamCommand, codec};
+use tailwater_types::{
+    Bytes, LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Unavailability, codec,
+};
 
 use crate::group::{Context, Group, Requester};
 use crate::{Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
@@ -53,7 +55,7 @@ impl Group {
             context.stats.refused_write_count += 1;
             return context.send_reply(requester, Reply::Refused(refusal));
         }
-        if self.is_early(&command, context) {
+        if self.is_out_of_order(&command, context) {
             return self.park_write(command, requester, None, context);
         }
         let predecessor = (!self.parked_writes.is_empty()).then(|| command.clone());
@@ -68,22 +70,22 @@ impl Group {
     }
 
     /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
-    fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Refusal> {
+    fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
         let adds_data = operation.get_byte_count() > 0 || matches!(operation, Operation::Create(_));
-        let has_room = || {
+        let has_capacity = || {
             let membership = self.replica.get_log().get_membership();
             !context.peers.is_any_full() || has_quorum(membership, |node| !context.peers.is_full(node))
         };
         if context.is_restoring(self.id) {
-            Some(Refusal::StorageUnavailable)
-        } else if adds_data && (context.condition.is_full || !has_room()) {
-            Some(Refusal::HotBudgetExhausted)
+            Some(Unavailability::StorageUnavailable)
+        } else if adds_data && (context.condition.is_full || !has_capacity()) {
+            Some(Unavailability::HotBudgetExhausted)
         } else if context.is_overloaded {
-            Some(Refusal::Overloaded)
+            Some(Unavailability::Overloaded)
         } else if self.pending_bytes > MAX_PENDING_BYTES
             || self.exceeds_reservation(operation.get_byte_count(), context)
         {
-            Some(Refusal::GroupOverloaded)
+            Some(Unavailability::GroupOverloaded)
         } else {
             None
         }
@@ -123,15 +125,15 @@ impl Group {
                 ApplyResult::Outcome(outcome),
                 Command::Stream(command),
             ) => {
-                let is_early = matches!(
+                let is_out_of_order = matches!(
                     outcome,
-                    Outcome::Rejected(Rejection::SequenceGap { .. } | Rejection::EpochMustStartAtZero)
+                    Outcome::Rejected(StreamError::SequenceGap { .. } | StreamError::EpochMustStartAtZero)
                 );
                 if !self.parked_writes.is_empty() && matches!(outcome, Outcome::Appended(_)) {
                     self.propose_successors(&command, context);
                 }
                 let reply = Reply::Applied { outcome, index };
-                if is_early && may_park {
+                if is_out_of_order && may_park {
                     self.park_write(command, requester, Some(reply), context);
                 } else {
                     context.send_reply(requester, reply);
@@ -142,7 +144,7 @@ impl Group {
                     let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.jobs.push(Job::FindReceipt { group: self.id, query, ticket });
                 } else {
-                    context.send_reply(requester, Reply::Refused(Refusal::Overloaded));
+                    context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
                 }
             }
             (Proposer::Router { .. }, result, _) => {
@@ -187,7 +189,7 @@ impl Shard {
         command: Command,
         proposal_id: u64,
     ) {
-        match self.groups.get_ready(group) {
+        match self.groups.mark_ready(group) {
             Some(group) if group.led_term == Some(term) && group.replica.accepts_proposals() => {
                 group.propose_command(command, Proposer::Maintenance { proposal_id }, &mut self.context);
             }
@@ -214,8 +216,8 @@ impl Shard {
             {
                 Reply::NotLeader { leader: None, term: 0, voters: Default::default() }
             }
-            Err(StoredReadFailure::Corrupt) => Reply::Refused(Refusal::StorageCorrupt),
-            Err(StoredReadFailure::Unavailable) => Reply::Refused(Refusal::StorageUnavailable),
+            Err(StoredReadFailure::Corrupt) => Reply::Refused(Unavailability::StorageCorrupt),
+            Err(StoredReadFailure::Unavailable) => Reply::Refused(Unavailability::StorageUnavailable),
             Err(StoredReadFailure::Replan) => {
                 // The duplicate had no effect, so the router may send it again.
                 self.context.request_checkpoint();

@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tailwater_types::{Rejection, Reply};
+use tailwater_types::{Reply, StreamError};
 
 use crate::{RouteError, RouterHandle, Tail};
 
@@ -53,7 +53,7 @@ impl JoinFuture {
 }
 
 impl Future for JoinFuture {
-    type Output = Result<Result<Tail, Rejection>, RouteError>;
+    type Output = Result<Result<Tail, StreamError>, RouteError>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
         let slot = self.slot.expect("future was polled after completion");

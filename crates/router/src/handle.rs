@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tailwater_types::{
     Answer, GroupId, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest, ReadResult, ReadStart,
-    Rejection, Reply, StreamName,
+    Reply, StreamError, StreamName,
 };
 
 use crate::futures::{JoinFuture, ReplyFuture};
@@ -190,7 +190,7 @@ impl RouterHandle {
         &self,
         name: StreamName,
         start: ReadStart,
-    ) -> impl Future<Output = Result<Result<Tail, Rejection>, RouteError>> + Unpin + use<> {
+    ) -> impl Future<Output = Result<Result<Tail, StreamError>, RouteError>> + Unpin + use<> {
         JoinFuture::new(self.clone(), self.update_router(|router| router.tails.begin_join(name, start)))
     }
 }

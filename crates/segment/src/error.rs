@@ -16,7 +16,7 @@ pub enum SegmentError {
         /// The input's size.
         actual: u64,
     },
-    /// A block or the footer is damaged.
+    /// A block or the footer is corrupt.
     #[error("segment checksum is {actual:08x}; expected {expected:08x}")]
     Checksum {
         /// The stored checksum.

@@ -1,4 +1,4 @@
-//! Round trips, lookups, merging and damaged input.
+//! Round trips, lookups, merging and corrupt input.
 
 use std::ops::Range;
 

@@ -100,7 +100,7 @@ async fn initialize_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         Err(error) => return build_problem(400, "invalid_cluster", error),
     };
     let group_count = request.groups.unwrap_or(DEFAULT_GROUP_COUNT);
-    describe_founding(server, server.node.initialize_cluster(group_count, request.replicas).await).await
+    describe_bootstrap(server, server.node.initialize_cluster(group_count, request.replicas).await).await
 }
 
 async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
@@ -110,13 +110,13 @@ async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
     };
     match request.from.as_deref().map(str::parse).transpose() {
         Ok(source_id) => {
-            describe_founding(server, server.node.restore_cluster(source_id, request.replicas).await).await
+            describe_bootstrap(server, server.node.restore_cluster(source_id, request.replicas).await).await
         }
         Err(error) => build_problem(400, "invalid_source", error),
     }
 }
 
-async fn describe_founding(server: &Server, result: Result<ClusterDescriptor, InitError>) -> AdminResponse {
+async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, InitError>) -> AdminResponse {
     match result {
         Ok(descriptor) => {
             tokio::time::timeout(INIT_START_TIMEOUT, server.wait_for_workers()).await.ok();

@@ -64,13 +64,13 @@ impl ThreadCache {
     #[inline]
     fn push_block(&self, class_index: usize, block: *mut u8) -> bool {
         let block_count = self.block_counts[class_index].get();
-        let has_room =
+        let has_capacity =
             block_count < MAX_CLASS_BLOCK_COUNT && block_count * CLASS_BYTES[class_index] < MAX_CLASS_BYTES;
-        if has_room {
+        if has_capacity {
             self.blocks[class_index][block_count].set(block);
             self.block_counts[class_index].set(block_count + 1);
         }
-        has_room
+        has_capacity
     }
 }
 

@@ -146,7 +146,7 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("hot_file_bytes", "Size of the files that hold those bytes.", stats.store.hot_file_bytes),
         ("wal_bytes", "Size of the WAL files that cannot be recycled yet.", stats.wal_bytes),
         ("wal_syncs_total", "WAL group commits.", stats.wal_sync_count),
-        ("damaged_replicas", "Replicas with damaged hot files.", stats.damaged_replica_count as u64),
+        ("damaged_replicas", "Replicas with damaged hot files.", stats.corrupt_replica_count as u64),
         ("checkpoints_total", "Checkpoints written.", stats.checkpoint_count),
     ] {
         output.add_metric(name, help, value);

@@ -100,11 +100,11 @@ pub fn run_server(settings: Settings, release_free_memory: ReleaseFreeMemory) ->
         .enable_all()
         .build()?;
     let disk = Arc::new(wiring::lock_data_directory(&settings)?);
-    quarantine::quarantine_damaged_replicas(&disk)?;
+    quarantine::quarantine_corrupt_replicas(&disk)?;
     let result = runtime.block_on(serve_until_stopped(settings, disk.clone(), release_free_memory));
     // Dropping the runtime could wait for a hung disk, and would fail tasks that workers still await.
     std::mem::forget(runtime);
-    result.map_err(|error| quarantine::restart_after_damage(error, &disk))
+    result.map_err(|error| quarantine::restart_after_corruption(error, &disk))
 }
 
 fn configure_process(log_format: LogFormat) {

@@ -1,6 +1,6 @@
-//! Restores a node whose row store is damaged. All replicas share the rows, so all are restored.
+//! Restores a node whose row store is corrupt. All replicas share the rows, so all are restored.
 //!
-//! The process records the damage in a file and executes itself again. The new process moves the
+//! The process records the corruption in a file and executes itself again. The new process moves the
 //! replicas into a quarantine directory and starts empty. The quarantine is deleted only after the
 //! other nodes have shown that they hold the data.
 
@@ -18,8 +18,8 @@ use tailwater_storage::{Disk, LocalDisk, is_corruption};
 
 use crate::process::Server;
 
-/// Exists from the discovery of damage until the replicas are in quarantine. Holds the error message.
-const DAMAGE_FILE: &str = "DAMAGED";
+/// Exists from the discovery of corruption until the replicas are in quarantine. Holds the error message.
+const CORRUPTION_FILE: &str = "DAMAGED";
 const QUARANTINE_DIRECTORY: &str = "quarantine";
 const REPLICA_DIRECTORIES: [&str; 3] = ["wal", "hot", "rows"];
 /// A node stops once this many restores in a row have failed.
@@ -27,16 +27,16 @@ const MAX_QUARANTINE_COUNT: usize = 3;
 const RESTORE_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const POLLS_PER_WARNING: u32 = 60;
 
-fn is_damage(error: &anyhow::Error) -> bool {
+fn is_caused_by_corruption(error: &anyhow::Error) -> bool {
     error.chain().any(|cause| {
         matches!(cause.downcast_ref(), Some(NodeError::Corrupt { .. }))
             || cause.downcast_ref().is_some_and(is_corruption)
     })
 }
 
-/// Replaces this process if `error` reports damage that peers can repair. Otherwise returns the error.
-pub(crate) fn restart_after_damage(error: anyhow::Error, disk: &LocalDisk) -> anyhow::Error {
-    if !is_damage(&error) {
+/// Replaces this process if `error` reports corruption that peers can repair. Otherwise returns the error.
+pub(crate) fn restart_after_corruption(error: anyhow::Error, disk: &LocalDisk) -> anyhow::Error {
+    if !is_caused_by_corruption(&error) {
         return error;
     }
     if !matches!(read_replica_count(disk), Ok(Some(2..))) {
@@ -44,8 +44,9 @@ pub(crate) fn restart_after_damage(error: anyhow::Error, disk: &LocalDisk) -> an
             .context("the data directory is damaged and no other node has a copy; it was left unchanged");
     }
     tracing::error!("restarting to restore the replicas from their peers: {error:#}");
-    let Err(cause) =
-        disk.replace_file(DAMAGE_FILE, format!("{error:#}\n").as_bytes()).and_then(|()| restart_process());
+    let Err(cause) = disk
+        .replace_file(CORRUPTION_FILE, format!("{error:#}\n").as_bytes())
+        .and_then(|()| restart_process());
     error.context(format!("cannot restart for repair: {cause}"))
 }
 
@@ -53,14 +54,14 @@ fn restart_process() -> io::Result<std::convert::Infallible> {
     Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec())
 }
 
-/// Moves the replicas into quarantine if an earlier run has found damage. A crash repeats the move.
-pub(crate) fn quarantine_damaged_replicas(disk: &LocalDisk) -> anyhow::Result<()> {
+/// Moves the replicas into quarantine if an earlier run has found corruption. A crash repeats the move.
+pub(crate) fn quarantine_corrupt_replicas(disk: &LocalDisk) -> anyhow::Result<()> {
     let root = disk.get_root();
-    if !root.join(DAMAGE_FILE).try_exists()? {
+    if !root.join(CORRUPTION_FILE).try_exists()? {
         return Ok(());
     }
     let mut directories = (1..=MAX_QUARANTINE_COUNT).map(|number| format!("{QUARANTINE_DIRECTORY}/{number}"));
-    let Some(directory) = directories.find(|directory| !root.join(directory).join(DAMAGE_FILE).exists())
+    let Some(directory) = directories.find(|directory| !root.join(directory).join(CORRUPTION_FILE).exists())
     else {
         bail!(
             "the data directory was damaged again after {MAX_QUARANTINE_COUNT} attempts to restore it; replace the disk of {}",
@@ -75,7 +76,7 @@ pub(crate) fn quarantine_damaged_replicas(disk: &LocalDisk) -> anyhow::Result<()
     };
     (disk.create_directory(QUARANTINE_DIRECTORY).and_then(|()| disk.create_directory(&directory)))
         .and_then(|()| move_files(&REPLICA_DIRECTORIES))
-        .and_then(|()| move_files(&[DAMAGE_FILE]))
+        .and_then(|()| move_files(&[CORRUPTION_FILE]))
         .with_context(|| format!("cannot move the damaged replicas to {directory}"))?;
     tracing::warn!(directory, "moved the damaged replicas into quarantine");
     Ok(())

@@ -11,7 +11,7 @@ pub struct FileFormat {
     /// The only version that is accepted.
     pub version: u32,
     /// The error for a wrong checksum.
-    pub damage_message: &'static str,
+    pub corruption_message: &'static str,
 }
 
 impl FileFormat {
@@ -29,7 +29,7 @@ impl FileFormat {
             .split_last_chunk()
             .filter(|(content, checksum)| compute_checksum(content).to_le_bytes() == **checksum)
             .and_then(|(content, _)| content.strip_prefix(&self.magic)?.split_first_chunk())
-            .ok_or(self.damage_message)?;
+            .ok_or(self.corruption_message)?;
         let version = u32::from_le_bytes(*version);
         if version != self.version {
             return Err(format!(

@@ -1,4 +1,4 @@
-//! `LsmRowStore` against its in-memory model, under process crashes and file damage.
+//! `LsmRowStore` against its in-memory model, under process crashes and file corruption.
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs;
@@ -235,7 +235,7 @@ fn list_files(directory: &Path) -> Vec<PathBuf> {
 }
 
 /// Returns `content` with a flipped bit or truncated, or `None` for a removed file.
-fn damage_content(mut content: Vec<u8>, seed: u64) -> Option<Vec<u8>> {
+fn corrupt_content(mut content: Vec<u8>, seed: u64) -> Option<Vec<u8>> {
     let mut random = StdRng::seed_from_u64(seed);
     // Half of the faults hit the end of the file, which holds the index, filter and metadata.
     let first_offset = if seed.is_multiple_of(2) { content.len().saturating_sub(2000) } else { 0 };
@@ -249,7 +249,7 @@ fn damage_content(mut content: Vec<u8>, seed: u64) -> Option<Vec<u8>> {
 }
 
 #[test]
-fn keep_rows_or_report_corruption_when_pending_merge_is_damaged() {
+fn keep_rows_or_report_corruption_when_pending_merge_is_corrupt() {
     let model = MemoryRowStore::new();
     (0..3).for_each(|commit_index| model.commit(build_changes(commit_index)).unwrap());
     let mut error_count = 0;
@@ -262,7 +262,7 @@ fn keep_rows_or_report_corruption_when_pending_merge_is_damaged() {
         let paths = list_files(directory.path());
         // The first file is the manifest, which is not read again.
         let path = &paths[1 + seed as usize % (paths.len() - 1)];
-        match damage_content(fs::read(path).unwrap(), seed) {
+        match corrupt_content(fs::read(path).unwrap(), seed) {
             Some(content) => fs::write(path, content).unwrap(),
             None => fs::remove_file(path).unwrap(),
         }
@@ -279,7 +279,7 @@ fn keep_rows_or_report_corruption_when_pending_merge_is_damaged() {
 }
 
 #[test]
-fn report_damage_as_corruption() {
+fn report_corruption_as_corruption() {
     let directory = tempfile::tempdir().unwrap();
     let model = MemoryRowStore::new();
     for commit_index in 0..3 {
@@ -290,7 +290,7 @@ fn report_damage_as_corruption() {
         let original = fs::read(&path).unwrap();
         let mut error_count = 0;
         for seed in 0..150 {
-            match damage_content(original.clone(), seed) {
+            match corrupt_content(original.clone(), seed) {
                 Some(content) => fs::write(&path, content).unwrap(),
                 None => fs::remove_file(&path).unwrap(),
             }

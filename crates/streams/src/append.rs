@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    Acknowledgement, Append, Outcome, ProducerPosition, ProducerTuple, Rejection, StreamId, StreamOffset,
+    Acknowledgement, Append, Outcome, ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset,
     TailEvent,
 };
 
@@ -101,7 +101,7 @@ impl Transition<'_> {
     /// Answers a `tuple` that is not after the position of `producer`.
     fn answer_retry(&self, stream: &StreamRow, producer: &Producer, tuple: &ProducerTuple) -> ApplyResult {
         if tuple.epoch < producer.epoch {
-            let rejection = Rejection::StaleEpoch { current_epoch: producer.epoch };
+            let rejection = StreamError::StaleEpoch { current_epoch: producer.epoch };
             return ApplyResult::Outcome(Outcome::Rejected(rejection));
         }
         let position = ProducerPosition { epoch: producer.epoch, sequence: producer.sequence };
@@ -136,10 +136,10 @@ fn validate_append(stream: &StreamRow, producer: Option<&Producer>, append: &App
         if append.close.is_some() && append.data.is_empty() && append.producer.is_none() {
             return Err(Outcome::Appended(build_acknowledgement(stream, None)));
         }
-        return reject(Rejection::Closed { end: stream.build_token(stream.tail_offset), reason });
+        return reject(StreamError::Closed { end: stream.build_token(stream.tail_offset), reason });
     }
     if append.media_type.as_ref().is_some_and(|media_type| !stream.content_type.has_media_type(media_type)) {
-        return reject(Rejection::MediaTypeMismatch);
+        return reject(StreamError::MediaTypeMismatch);
     }
     if let Some(tuple) = &append.producer {
         validate_sequence(producer, tuple).map_err(Outcome::Rejected)?;
@@ -147,24 +147,24 @@ fn validate_append(stream: &StreamRow, producer: Option<&Producer>, append: &App
     if let (Some(sequence), Some(previous_sequence)) = (&append.stream_sequence, &stream.stream_sequence)
         && sequence[..] <= previous_sequence[..]
     {
-        return reject(Rejection::StreamSequenceRegression);
+        return reject(StreamError::StreamSequenceRegression);
     }
     if append.data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset {
-        return reject(Rejection::StreamFull);
+        return reject(StreamError::StreamFull);
     }
     Ok(())
 }
 
 #[inline]
-fn validate_sequence(producer: Option<&Producer>, tuple: &ProducerTuple) -> Result<(), Rejection> {
+fn validate_sequence(producer: Option<&Producer>, tuple: &ProducerTuple) -> Result<(), StreamError> {
     let expected_sequence = match producer {
         Some(producer) if producer.epoch == tuple.epoch => producer.sequence + 1,
-        Some(_) if tuple.sequence != 0 => return Err(Rejection::EpochMustStartAtZero),
+        Some(_) if tuple.sequence != 0 => return Err(StreamError::EpochMustStartAtZero),
         _ => 0,
     };
     if tuple.sequence == expected_sequence {
         Ok(())
     } else {
-        Err(Rejection::SequenceGap { expected_sequence })
+        Err(StreamError::SequenceGap { expected_sequence })
     }
 }

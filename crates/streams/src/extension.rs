@@ -5,8 +5,8 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Append, Bytes, CloseReason, Incarnation, Lineage, Operation, Outcome, Rejection, StreamOffset, TailEvent,
-    UnixMillis, Visibility,
+    Append, Bytes, CloseReason, Incarnation, Lineage, Operation, Outcome, StreamError, StreamOffset,
+    TailEvent, UnixMillis, Visibility,
 };
 
 use crate::command::ApplyResult;
@@ -73,11 +73,11 @@ impl StreamRow {
     }
 
     /// Fails with the answer to a client that addresses a hidden stream.
-    pub fn check_visibility(&self) -> Result<(), Rejection> {
+    pub fn check_visibility(&self) -> Result<(), StreamError> {
         match self.get_visibility() {
             Visibility::Visible => Ok(()),
-            Visibility::Copying => Err(Rejection::NotFound),
-            Visibility::SoftDeleted => Err(Rejection::SoftDeleted),
+            Visibility::Copying => Err(StreamError::NotFound),
+            Visibility::SoftDeleted => Err(StreamError::SoftDeleted),
         }
     }
 
@@ -110,7 +110,7 @@ impl Transition<'_> {
                 return self.append_with_timer(stream, spilled_producer, append);
             }
             (Operation::CheckTimer, _) => Ok(self.check_timer(row)),
-            (Operation::Create(_), Visibility::SoftDeleted) => Err(Rejection::HeldByForks),
+            (Operation::Create(_), Visibility::SoftDeleted) => Err(StreamError::HeldByForks),
             (Operation::Create(_), Visibility::Copying) => {
                 // The fork does not exist yet, so the creation comes first.
                 self.remove_stream(row);

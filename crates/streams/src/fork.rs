@@ -5,7 +5,7 @@
 
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    BeginFork, CloseReason, ForkOutcome, ForkStep, Incarnation, MediaType, Outcome, PinRelease, Rejection,
+    BeginFork, CloseReason, ForkOutcome, ForkStep, Incarnation, MediaType, Outcome, PinRelease, StreamError,
     StreamId, StreamOffset, TailEvent, Visibility,
 };
 
@@ -30,20 +30,20 @@ pub(crate) fn find_pin_key(step: &ForkStep) -> Option<RowKey> {
     )
 }
 
-fn find_incarnation(row: &mut Option<StreamRow>, stream_id: StreamId) -> Result<&mut StreamRow, Rejection> {
-    row.as_mut().filter(|stream| stream.stream_id == stream_id).ok_or(Rejection::NotFound)
+fn find_incarnation(row: &mut Option<StreamRow>, stream_id: StreamId) -> Result<&mut StreamRow, StreamError> {
+    row.as_mut().filter(|stream| stream.stream_id == stream_id).ok_or(StreamError::NotFound)
 }
 
 /// Returns how far the creation of the fork `stream` is.
-fn describe_progress(stream: &StreamRow) -> Result<Outcome, Rejection> {
-    let origin = stream.get_origin().ok_or(Rejection::ConfigurationMismatch)?;
+fn describe_progress(stream: &StreamRow) -> Result<Outcome, StreamError> {
+    let origin = stream.get_origin().ok_or(StreamError::ConfigurationMismatch)?;
     match stream.get_visibility() {
         Visibility::Copying => Ok(Outcome::Fork(ForkOutcome::Copying {
             fork_id: stream.stream_id,
             remaining: stream.tail_offset..origin.fork_offset,
         })),
         Visibility::Visible => Ok(Outcome::Exists(stream.get_info())),
-        Visibility::SoftDeleted => Err(Rejection::HeldByForks),
+        Visibility::SoftDeleted => Err(StreamError::HeldByForks),
     }
 }
 
@@ -70,7 +70,7 @@ impl Transition<'_> {
         row: &mut Option<StreamRow>,
         pin: &mut Option<Incarnation>,
         step: &ForkStep,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         self.remove_if_expired(row, None);
         match step {
             ForkStep::Begin(begin) => self.begin_fork(row, begin),
@@ -103,28 +103,28 @@ impl Transition<'_> {
         }
     }
 
-    fn begin_fork(&mut self, row: &mut Option<StreamRow>, begin: &BeginFork) -> Result<Outcome, Rejection> {
+    fn begin_fork(&mut self, row: &mut Option<StreamRow>, begin: &BeginFork) -> Result<Outcome, StreamError> {
         let Some(stream) = row else {
             return describe_progress(row.insert(self.create_hidden_fork(begin)?));
         };
         match (stream.get_visibility(), has_configuration(stream, begin)) {
-            (Visibility::Visible, false) => return Err(Rejection::ConfigurationMismatch),
-            (Visibility::Copying, _) if !begin.may_create => return Err(Rejection::NotFound),
-            (Visibility::Copying, false) => return Err(Rejection::ForkInProgress),
+            (Visibility::Visible, false) => return Err(StreamError::ConfigurationMismatch),
+            (Visibility::Copying, _) if !begin.may_create => return Err(StreamError::NotFound),
+            (Visibility::Copying, false) => return Err(StreamError::ForkInProgress),
             (Visibility::Copying, true) => {
                 let origin = stream.extension.as_mut().and_then(|extension| extension.origin.as_mut());
                 origin.expect("a copying stream is a fork").is_joined = true;
                 self.store_hidden_bytes(stream, &[]);
             }
-            (Visibility::SoftDeleted, _) => return Err(Rejection::HeldByForks),
+            (Visibility::SoftDeleted, _) => return Err(StreamError::HeldByForks),
             (Visibility::Visible, true) => {}
         }
         describe_progress(stream)
     }
 
-    fn create_hidden_fork(&mut self, begin: &BeginFork) -> Result<StreamRow, Rejection> {
+    fn create_hidden_fork(&mut self, begin: &BeginFork) -> Result<StreamRow, StreamError> {
         if !begin.may_create || begin.range.start > begin.range.end {
-            return Err(Rejection::NotFound);
+            return Err(StreamError::NotFound);
         }
         let mut stream = self.build_row(&begin.content_type, begin.expiry, begin.source.stream_id);
         (stream.lifecycle.start_offset, stream.tail_offset) = (begin.range.start, begin.range.start);
@@ -158,7 +158,7 @@ impl Transition<'_> {
         pin: &mut Option<Incarnation>,
         fork: &Incarnation,
         fence: u64,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         if pin.is_some() {
             return Ok(DONE);
         }
@@ -177,7 +177,7 @@ impl Transition<'_> {
         stream: &mut StreamRow,
         offset: StreamOffset,
         data: &[u8],
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         if offset == stream.tail_offset && count_missing_bytes(stream) >= Some(data.len() as u64) {
             self.store_hidden_bytes(stream, data);
         }
@@ -189,12 +189,12 @@ impl Transition<'_> {
         stream: &mut StreamRow,
         data: &[u8],
         close: Option<CloseReason>,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         if count_missing_bytes(stream) != Some(0) {
             return describe_progress(stream);
         }
         if data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset {
-            return Err(Rejection::StreamFull);
+            return Err(StreamError::StreamFull);
         }
         stream.extension.get_or_insert_default().visibility = Visibility::Visible;
         self.publish_stream(stream, data, close);
@@ -206,7 +206,7 @@ impl Transition<'_> {
         row: &mut Option<StreamRow>,
         pin: &mut Option<Incarnation>,
         release: &PinRelease,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         let Ok(stream) = find_incarnation(row, release.source.stream_id) else { return Ok(DONE) };
         let extension = stream.extension.get_or_insert_default();
         extension.pin_fence += u64::from(release.raises_fence);

@@ -6,8 +6,8 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, Operation, ProducerTuple, QuorumTime, ReadRequest, Rejection, SegmentId, SessionTag,
-    StreamCommand, StreamName,
+    LogPosition, Operation, ProducerTuple, QuorumTime, ReadRequest, SegmentId, SessionTag, StreamCommand,
+    StreamError, StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -173,7 +173,7 @@ impl Group {
                 Ok(ReadPlan::Propose(Command::Renew { name: request.name.clone() }))
             }
             Row::Stream(Some(stream)) => Ok(plan_stream_read(stream, &self.buffers, request, time)),
-            Row::Stream(None) => Ok(ReadPlan::Ready(Err(Rejection::NotFound))),
+            Row::Stream(None) => Ok(ReadPlan::Ready(Err(StreamError::NotFound))),
             _ => Err(RowMiss),
         }
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    QuorumTime, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamInfo, StreamName,
+    QuorumTime, ReadPage, ReadRequest, ReadResult, ReadStart, StreamError, StreamInfo, StreamName,
     StreamOffset, Visibility,
 };
 
@@ -49,7 +49,7 @@ pub(crate) fn plan_stream_read(
     }
     let is_pinned = matches!(request.start, ReadStart::Pinned(_));
     match stream.check_visibility() {
-        Err(Rejection::SoftDeleted) if is_pinned => {}
+        Err(StreamError::SoftDeleted) if is_pinned => {}
         Err(rejection) => return ReadPlan::Ready(Err(rejection)),
         Ok(()) => {}
     }
@@ -78,14 +78,14 @@ pub(crate) fn plan_stream_read(
     }
 }
 
-fn resolve_start(stream: &StreamRow, start: ReadStart) -> Result<StreamOffset, Rejection> {
+fn resolve_start(stream: &StreamRow, start: ReadStart) -> Result<StreamOffset, StreamError> {
     let start_offset = stream.lifecycle.start_offset;
     match start {
         ReadStart::Beginning => Ok(start_offset),
         ReadStart::Tail => Ok(stream.tail_offset),
         ReadStart::At(token) | ReadStart::Pinned(token) => match stream.resolve_token(token)? {
             offset if offset < start_offset => {
-                Err(Rejection::OffsetTrimmed(stream.build_token(start_offset)))
+                Err(StreamError::OffsetTrimmed(stream.build_token(start_offset)))
             }
             offset => Ok(offset),
         },

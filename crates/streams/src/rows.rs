@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tailwater_types::{
-    Expiry, MediaType, OffsetToken, QuorumTime, Rejection, SegmentId, StreamId, StreamInfo, StreamOffset,
+    Expiry, MediaType, OffsetToken, QuorumTime, SegmentId, StreamError, StreamId, StreamInfo, StreamOffset,
     UnixMillis, codec,
 };
 
@@ -166,11 +166,11 @@ impl StreamRow {
     }
 
     /// Returns the offset of `token` if it belongs to this incarnation and is not after the tail.
-    pub fn resolve_token(&self, token: OffsetToken) -> Result<StreamOffset, Rejection> {
+    pub fn resolve_token(&self, token: OffsetToken) -> Result<StreamOffset, StreamError> {
         if !self.get_lineage().accepts_token(self.stream_id, token) {
-            Err(Rejection::IncarnationMismatch)
+            Err(StreamError::IncarnationMismatch)
         } else if token.offset > self.tail_offset {
-            Err(Rejection::OffsetBeyondTail(self.build_token(self.tail_offset)))
+            Err(StreamError::OffsetBeyondTail(self.build_token(self.tail_offset)))
         } else {
             Ok(token.offset)
         }

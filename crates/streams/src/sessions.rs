@@ -1,14 +1,14 @@
 //! Gateway sessions, which deduplicate a router's retries of operations without a producer tuple.
 //!
 //! A group has a fixed number of bucket rows, each with a bounded number of sessions. Eviction depends
-//! only on the log. It can turn a retry into [`Rejection::SessionExpired`], never into a second
+//! only on the log. It can turn a retry into [`StreamError::SessionExpired`], never into a second
 //! execution: a request that ran at index `i` has `known_index < i`, and evicting its session raises
 //! the bucket's `evicted_index` to at least `i`.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{LogIndex, Outcome, Rejection, SessionTag, UnixMillis};
+use tailwater_types::{LogIndex, Outcome, SessionTag, StreamError, UnixMillis};
 
 const MAX_SESSIONS_PER_BUCKET: usize = 16;
 const MAX_OUTCOMES_PER_SESSION: usize = 4096;
@@ -57,7 +57,7 @@ impl SessionBucket {
     /// Returns the answer to a request that must not be executed. Otherwise the caller executes it and
     /// calls [`Self::record_outcome`].
     pub fn admit_request(&mut self, tag: &SessionTag, index: LogIndex, time: UnixMillis) -> Option<Outcome> {
-        const EXPIRED: Option<Outcome> = Some(Outcome::Rejected(Rejection::SessionExpired));
+        const EXPIRED: Option<Outcome> = Some(Outcome::Rejected(StreamError::SessionExpired));
         let session_index = match self.find_session_index(tag) {
             Some(session_index) => session_index,
             None if tag.known_index < self.evicted_index => return EXPIRED,

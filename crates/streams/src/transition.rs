@@ -1,8 +1,8 @@
 //! The effect of one log entry on one stream: creation, trimming, deletion and expiry.
 
 use tailwater_types::{
-    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, QuorumTime, Rejection,
-    StreamId, StreamName, TailEvent, Visibility,
+    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, QuorumTime,
+    StreamError, StreamId, StreamName, TailEvent, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
@@ -61,7 +61,7 @@ impl Transition<'_> {
         &mut self,
         row: &mut Option<StreamRow>,
         operation: &Operation,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         match (operation, row.as_mut()) {
             (Operation::Create(create), None) => {
                 Ok(Outcome::Created(row.insert(self.create_stream(create)).get_info()))
@@ -70,7 +70,7 @@ impl Transition<'_> {
             (Operation::Trim(token), Some(stream)) => self.trim_stream(stream, *token),
             (Operation::Delete, Some(_)) => Ok(self.remove_stream(row)),
             (Operation::CheckTimer, _) => Ok(Outcome::TimerChecked),
-            (_, None) => Err(Rejection::NotFound),
+            (_, None) => Err(StreamError::NotFound),
             (Operation::Append(_) | Operation::Fork(_), _) => {
                 unreachable!("the caller applies {operation:?}")
             }
@@ -157,7 +157,11 @@ impl Transition<'_> {
         self.update_timer(stream);
     }
 
-    pub fn trim_stream(&mut self, stream: &mut StreamRow, token: OffsetToken) -> Result<Outcome, Rejection> {
+    pub fn trim_stream(
+        &mut self,
+        stream: &mut StreamRow,
+        token: OffsetToken,
+    ) -> Result<Outcome, StreamError> {
         let start_offset = stream.resolve_token(token)?;
         if start_offset > stream.lifecycle.start_offset {
             let range = stream.lifecycle.start_offset..start_offset;
@@ -209,11 +213,11 @@ impl Transition<'_> {
     }
 }
 
-fn confirm_configuration(stream: &StreamRow, create: &Create) -> Result<Outcome, Rejection> {
+fn confirm_configuration(stream: &StreamRow, create: &Create) -> Result<Outcome, StreamError> {
     let is_equal = stream.content_type.has_media_type(&MediaType::parse(&create.content_type))
         && stream.expiry == create.expiry
         && stream.get_writer_timeout() == create.writer_timeout_seconds
         && stream.get_origin().is_none()
         && stream.lifecycle.close_reason.is_some() == create.close.is_some();
-    if is_equal { Ok(Outcome::Exists(stream.get_info())) } else { Err(Rejection::ConfigurationMismatch) }
+    if is_equal { Ok(Outcome::Exists(stream.get_info())) } else { Err(StreamError::ConfigurationMismatch) }
 }

@@ -38,7 +38,7 @@ pub enum CatalogError {
         /// The clusters in the bucket.
         cluster_ids: Vec<ClusterId>,
     },
-    /// The cluster's catalog object is missing, damaged or of an unknown version.
+    /// The cluster's catalog object is missing, corrupt or of an unknown version.
     #[error("cannot use {path}: {cause}")]
     Invalid {
         /// The object.

@@ -60,7 +60,7 @@ pub enum Trust {
     Verified,
     /// The disk may have been rolled back, as after any reboot.
     Unverified,
-    /// The disk is known to be empty, damaged or rolled back.
+    /// The disk is known to be empty, corrupt or rolled back.
     Lost,
 }
 
@@ -160,11 +160,11 @@ pub enum RaftBody {
         /// A committed index.
         index: LogIndex,
     },
-    /// The sender's state machine is damaged, so it should not lead. Its term is always zero.
-    Damaged {
+    /// The sender's state machine is corrupt, so it should not lead. Its term is always zero.
+    Corrupt {
         /// The sender can use a snapshot that includes this index.
         index: LogIndex,
     },
-    /// Withdraws [`RaftBody::Damaged`]. Its term is always zero.
+    /// Withdraws [`RaftBody::Corrupt`]. Its term is always zero.
     Repaired,
 }

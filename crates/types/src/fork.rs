@@ -81,7 +81,7 @@ pub struct BeginFork {
     pub writer_timeout_seconds: Option<u32>,
     /// The copy is aborted after this long without progress.
     pub copy_timeout_seconds: u32,
-    /// If false, a free name is answered with [`crate::Rejection::NotFound`].
+    /// If false, a free name is answered with [`crate::StreamError::NotFound`].
     pub may_create: bool,
 }
 

@@ -24,7 +24,7 @@ pub enum Request {
 
 /// Why a leader did not execute an attempt. The attempt has had no effect and never will.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Refusal {
+pub enum Unavailability {
     /// The hot-storage budget is exhausted.
     HotBudgetExhausted,
     /// A memory or queue limit of the node is reached.
@@ -60,8 +60,8 @@ pub enum Reply {
     },
     /// The leader lost leadership after it had proposed the write, which may still commit.
     Unknown,
-    /// See [`Refusal`].
-    Refused(Refusal),
+    /// See [`Unavailability`].
+    Refused(Unavailability),
     /// The query's result.
     Answer(Box<Answer>),
     /// The append waits for its producer's previous one. Another reply follows.

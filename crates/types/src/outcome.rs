@@ -40,7 +40,7 @@ pub enum Outcome {
     /// The stream's prefix was discarded.
     Trimmed(StreamInfo),
     /// Nothing changed.
-    Rejected(Rejection),
+    Rejected(StreamError),
     /// See [`ForkOutcome`].
     Fork(ForkOutcome),
     /// The stream's timer, if any, was enforced or moved.
@@ -49,7 +49,7 @@ pub enum Outcome {
 
 /// Why an operation or a read was refused, decided on up-to-date state.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Rejection {
+pub enum StreamError {
     /// The stream does not exist.
     NotFound,
     /// The stream exists with another configuration.

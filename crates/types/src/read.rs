@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, OffsetToken, Rejection, StreamInfo, StreamName, StreamOffset};
+use crate::{CloseReason, OffsetToken, StreamError, StreamInfo, StreamName, StreamOffset};
 
 /// Where a read starts.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub struct ReadPage {
 }
 
 /// The answer to a [`ReadRequest`].
-pub type ReadResult = Result<ReadPage, Rejection>;
+pub type ReadResult = Result<ReadPage, StreamError>;
 
 /// A committed change to a subscribed stream, or the end of the subscription.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -60,7 +60,7 @@ fn is_raft_message_valid(message: &RaftMessage) -> bool {
             RaftBody::Verify { index, .. }
             | RaftBody::SnapshotRequired { index }
             | RaftBody::Removed { index }
-            | RaftBody::Damaged { index } => is_counter(*index),
+            | RaftBody::Corrupt { index } => is_counter(*index),
             _ => true,
         }
 }

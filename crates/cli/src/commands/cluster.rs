@@ -90,13 +90,17 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Init { groups, replicas, timeout } => {
             let start_time = Instant::now();
             let is_expired = || start_time.elapsed() >= timeout;
-            client.found_cluster("init", json!({ "groups": groups, "replicas": replicas }), is_expired)?;
+            client.bootstrap_cluster(
+                "init",
+                json!({ "groups": groups, "replicas": replicas }),
+                is_expired,
+            )?;
             format_status(&client.wait_for_leaders(is_expired)?)
         }
         Operation::Restore { from, replicas, timeout } => {
             let start_time = Instant::now();
             let request = json!({ "from": from, "replicas": replicas });
-            client.found_cluster("restore", request, || start_time.elapsed() >= timeout)?;
+            client.bootstrap_cluster("restore", request, || start_time.elapsed() >= timeout)?;
             eprintln!("Restoring. Each group becomes available when all of its objects are copied.");
             format_status(&client.wait_for_leaders(|| false)?)
         }
@@ -122,7 +126,7 @@ struct ClusterClient {
 
 impl ClusterClient {
     /// Retries while the node or one of its seeds is not listening yet.
-    fn found_cluster(
+    fn bootstrap_cluster(
         &self,
         operation: &str,
         request: Value,

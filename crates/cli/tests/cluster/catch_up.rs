@@ -91,9 +91,9 @@ fn replace_every_disk_in_turn() {
     streams.iter().for_each(|stream| stream.assert_retries_deduplicated(2));
 }
 
-/// Nodes 0 and 2 acknowledge appends without node 1. Node 0 then stops, and `damage_disk` makes node 2
+/// Nodes 0 and 2 acknowledge appends without node 1. Node 0 then stops, and `corrupt_disk` makes node 2
 /// lose those appends. Nodes 1 and 2 must not form a quorum.
-fn check_node_with_lost_appends_cannot_vote(damage_disk: impl Fn(&TestCluster)) {
+fn check_node_with_lost_appends_cannot_vote(corrupt_disk: impl Fn(&TestCluster)) {
     let mut cluster = start_cluster(ClusterOptions { group_count: 3, ..ClusterOptions::default() });
     let mut streams = create_stream_per_group(&cluster);
     append_to_streams(&mut streams, 0, 300);
@@ -107,7 +107,7 @@ fn check_node_with_lost_appends_cannot_vote(damage_disk: impl Fn(&TestCluster)) 
     cluster.kill_node(1);
     append_to_streams(&mut streams, 0, 300);
     cluster.kill_all_nodes();
-    damage_disk(&cluster);
+    corrupt_disk(&cluster);
     cluster.restart_node(1);
     cluster.restart_node(2);
     wait_until("the node has joined with unverified replicas", || {

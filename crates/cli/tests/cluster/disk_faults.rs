@@ -1,4 +1,4 @@
-//! Damaged files in the data directories of real processes.
+//! Corrupt files in the data directories of real processes.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -41,12 +41,12 @@ fn truncate_file(path: &Path) {
     fs::File::options().write(true).open(path).unwrap().set_len(5).unwrap();
 }
 
-/// Damages all files at `path` on node 0, and expects it to repair itself. Returns its log.
-fn check_repair(path: &str, damage_file: fn(&Path)) -> String {
+/// Corrupts all files at `path` on node 0, and expects it to repair itself. Returns its log.
+fn check_repair(path: &str, corrupt_file: fn(&Path)) -> String {
     let (mut cluster, mut streams) = start_cluster_with_fragments(3);
     cluster.kill_node(0);
     let data_directory = cluster.get_data_directory(0);
-    list_files(&data_directory.join(path)).iter().for_each(|path| damage_file(path));
+    list_files(&data_directory.join(path)).iter().for_each(|path| corrupt_file(path));
     cluster.restart_node(0);
     assert_streams_read_back(&streams, &[0]);
     cluster.wait_until_ready();
@@ -89,7 +89,7 @@ fn repair_identity_file() {
 }
 
 #[test]
-fn stop_and_keep_damaged_rows_of_only_replica() {
+fn stop_and_keep_corrupt_rows_of_only_replica() {
     let (mut cluster, streams) = start_cluster_with_fragments(1);
     cluster.kill_node(0);
     let paths = list_files(&cluster.get_data_directory(0).join("rows/tables"));

@@ -87,7 +87,7 @@ fn exceeds_max_depth(text: &[u8]) -> bool {
 pub fn check_message_start(stored: &[u8]) -> Result<(), Problem> {
     match stored.first() {
         None | Some(&SEPARATOR) => Ok(()),
-        Some(_) => Err(tailwater_types::Rejection::OffsetInsideMessage.into()),
+        Some(_) => Err(tailwater_types::StreamError::OffsetInsideMessage.into()),
     }
 }
 

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use tailwater_router::{ProcedureError, RouteError, UnavailableCause};
-use tailwater_types::{ByteString, Rejection};
+use tailwater_types::{ByteString, StreamError};
 
 use super::response::{CachePolicy, ResponseHead};
 
@@ -111,7 +111,7 @@ impl Problem {
     }
 
     /// Describes a rejected append. `sequence` is the request's `Producer-Seq`.
-    pub fn from_append_rejection(rejection: Rejection, sequence: Option<u64>) -> Self {
+    pub fn from_append_rejection(rejection: StreamError, sequence: Option<u64>) -> Self {
         let mut problem = Self::from(rejection);
         let head = &mut problem.0.head;
         if head.status == 409 {
@@ -148,60 +148,60 @@ impl Problem {
     }
 }
 
-impl From<Rejection> for Problem {
-    fn from(rejection: Rejection) -> Self {
+impl From<StreamError> for Problem {
+    fn from(rejection: StreamError) -> Self {
         use ErrorCode as Code;
         match rejection {
-            Rejection::NotFound => Self::new(Code::StreamNotFound, "the stream does not exist"),
-            Rejection::ConfigurationMismatch => Self::new(
+            StreamError::NotFound => Self::new(Code::StreamNotFound, "the stream does not exist"),
+            StreamError::ConfigurationMismatch => Self::new(
                 Code::ConfigurationMismatch,
                 "the stream exists with another Content-Type, expiry, writer timeout, source or closure",
             ),
-            Rejection::MediaTypeMismatch => {
+            StreamError::MediaTypeMismatch => {
                 Self::new(Code::ContentTypeMismatch, "Content-Type differs from the stream's content type")
             }
-            Rejection::Closed { end, reason } => Self::new(Code::StreamClosed, "the stream is closed")
+            StreamError::Closed { end, reason } => Self::new(Code::StreamClosed, "the stream is closed")
                 .update_head(|head| (head.next_offset, head.close_reason) = (Some(end), Some(reason))),
-            Rejection::StreamSequenceRegression => Self::new(
+            StreamError::StreamSequenceRegression => Self::new(
                 Code::StreamSequenceRegression,
                 "Stream-Seq is not bytewise greater than the stream's previous Stream-Seq",
             ),
-            Rejection::StaleEpoch { current_epoch } => {
+            StreamError::StaleEpoch { current_epoch } => {
                 Self::new(Code::StaleEpoch, format!("Producer-Epoch is below the current {current_epoch}"))
                     .update_head(|head| head.producer_epoch = Some(current_epoch))
             }
-            Rejection::EpochMustStartAtZero => {
+            StreamError::EpochMustStartAtZero => {
                 Self::new(Code::EpochMustStartAtZero, "a new Producer-Epoch must start at Producer-Seq 0")
             }
-            Rejection::SequenceGap { expected_sequence } => {
+            StreamError::SequenceGap { expected_sequence } => {
                 Self::new(Code::SequenceGap, format!("expected Producer-Seq {expected_sequence}"))
                     .update_head(|head| head.expected_sequence = Some(expected_sequence))
             }
-            Rejection::IncarnationMismatch => {
+            StreamError::IncarnationMismatch => {
                 Self::new(Code::StreamRecreated, "offset belongs to another incarnation of the stream")
             }
-            Rejection::OffsetTrimmed(start) => {
+            StreamError::OffsetTrimmed(start) => {
                 Self::new(Code::OffsetTrimmed, format!("offset is before the first retained byte, {start}"))
                     .update_head(|head| head.start_offset = Some(start))
             }
-            Rejection::OffsetBeyondTail(tail) => {
+            StreamError::OffsetBeyondTail(tail) => {
                 Self::new(Code::OffsetBeyondTail, format!("offset is after the stream's tail, {tail}"))
             }
-            Rejection::StreamFull => {
+            StreamError::StreamFull => {
                 Self::new(Code::StreamFull, "the stream's byte positions would exceed 16 digits")
             }
-            Rejection::SoftDeleted => Self::new(Code::SoftDeleted, "the stream was deleted, and has forks"),
-            Rejection::HeldByForks => Self::new(
+            StreamError::SoftDeleted => Self::new(Code::SoftDeleted, "the stream was deleted, and has forks"),
+            StreamError::HeldByForks => Self::new(
                 Code::HeldByForks,
                 "the name belongs to a deleted stream that has forks; delete them or use purge=true",
             ),
-            Rejection::ForkInProgress => {
+            StreamError::ForkInProgress => {
                 Self::new(Code::ForkInProgress, "another fork is being created with this name")
             }
-            Rejection::OffsetInsideMessage => {
+            StreamError::OffsetInsideMessage => {
                 Self::new(Code::OffsetInsideMessage, "offset is inside a JSON message")
             }
-            Rejection::SessionExpired => RouteError::Unknown.into(),
+            StreamError::SessionExpired => RouteError::Unknown.into(),
         }
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_router::{Chunk, Tail, TailItem};
-use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, Rejection, StreamInfo, StreamOffset};
+use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::event_stream::EventStream;
@@ -156,10 +156,10 @@ fn wait_for_item(tail: &mut Tail) -> impl Future<Output = TailItem> {
 fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {
     match item {
         TailItem::Chunk(chunk) => Ok(chunk),
-        TailItem::Deleted => Err(Rejection::NotFound.into()),
+        TailItem::Deleted => Err(StreamError::NotFound.into()),
         TailItem::Trimmed => {
             let info = tail.get_info();
-            Err(Rejection::OffsetTrimmed(build_token(&info, info.start_offset)).into())
+            Err(StreamError::OffsetTrimmed(build_token(&info, info.start_offset)).into())
         }
         TailItem::Draining => Err(Problem::new(ErrorCode::ShuttingDown, "the node is shutting down")),
         TailItem::Failed(error) => Err(error.into()),

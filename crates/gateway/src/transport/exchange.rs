@@ -30,7 +30,7 @@ pub struct Responder<'a> {
 }
 
 impl Responder<'_> {
-    pub fn has_room(&self) -> bool {
+    pub fn has_capacity(&self) -> bool {
         self.unsent_bytes + self.output.len() < OUTPUT_LIMIT_BYTES
     }
 }
@@ -220,7 +220,7 @@ impl OutgoingBody {
             let part = match &self.remainder {
                 Some(remainder) => remainder.get_bytes().map_err(|_| Aborted)?,
                 // A tail that waits for room stays a cursor. A complete body moves to the backlog.
-                None if !responder.has_room() && !matches!(self.body, ResponseBody::Complete(_)) => {
+                None if !responder.has_capacity() && !matches!(self.body, ResponseBody::Complete(_)) => {
                     return Ok(Progress::NeedsRoom);
                 }
                 None => match self.body.poll_next(context) {
@@ -246,7 +246,7 @@ impl OutgoingBody {
         context: &Context<'_>,
         responder: &mut Responder<'_>,
     ) -> Option<Progress> {
-        let offered_length = if responder.has_room() { part.len().min(OUTPUT_LIMIT_BYTES) } else { 0 };
+        let offered_length = if responder.has_capacity() { part.len().min(OUTPUT_LIMIT_BYTES) } else { 0 };
         let is_last = offered_length == part.len() && self.body.get_remaining_length() == Some(0);
         let sent_length =
             responder.session.send_data(key, &part[..offered_length], is_last, responder.output);

@@ -63,15 +63,15 @@ impl ExchangeTable {
     }
 
     /// Returns whether another turn has work without a further wake-up.
-    pub fn has_work(&self, has_room: bool) -> bool {
-        !self.ready_keys.is_empty() || (has_room && !self.room_keys.is_empty())
+    pub fn has_work(&self, has_capacity: bool) -> bool {
+        !self.ready_keys.is_empty() || (has_capacity && !self.room_keys.is_empty())
     }
 
     /// Polls one time slice of the requests that can advance.
     pub fn advance_exchanges(&mut self, task: &Waker, responder: &mut Responder<'_>) {
         self.wake_queue.take_keys(&mut self.ready_keys, task);
         for _ in 0..MAX_TURN_POLL_COUNT {
-            if responder.has_room()
+            if responder.has_capacity()
                 && let Some(key) = self.room_keys.pop_front()
             {
                 self.slots[key as usize].needs_room = false;

@@ -1,7 +1,7 @@
 //! `POST /v1/batch`.
 
 use serde_json::{Value, json};
-use tailwater_types::Refusal;
+use tailwater_types::Unavailability;
 use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
 
 use crate::client::{Client, JSON, TEXT};
@@ -61,7 +61,7 @@ fn return_one_result_for_each_item() {
         assert_eq!(client.send_get("a%20%25").await.read_body().await, " x\nyz");
         assert_eq!(client.send_get("json").await.read_body().await, "[1,2]");
 
-        server.refusal.set(Some(Refusal::HotBudgetExhausted));
+        server.refusal.set(Some(Unavailability::HotBudgetExhausted));
         let results = send_batch(&client, &items[..1]).await;
         assert_eq!((&results[0]["status"], &results[0]["retry-after"]), (&json!(503), &json!("1")));
     });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_gateway::GatewayConfig;
-use tailwater_types::Refusal;
+use tailwater_types::Unavailability;
 
 use crate::client::{CLOSED, TEXT};
 use crate::server::{ReadLimits, run_test, run_test_with_config, wait_until};
@@ -137,7 +137,7 @@ fn deliver_long_backlog_and_later_append_despite_short_or_refused_pages() {
             server.read_limits.set(ReadLimits { max_page_bytes, max_concurrent_count: None });
             let mut tail = client.send_get("s?offset=-1&live=sse").await;
             assert!(metrics.buffered_response_bytes.get_value() > 0, "the backlog is not read ahead");
-            server.refusal.set(is_refused.then_some(Refusal::Overloaded));
+            server.refusal.set(is_refused.then_some(Unavailability::Overloaded));
             let mut received = String::new();
             let receive_events = async {
                 while received.len() <= content.len() {

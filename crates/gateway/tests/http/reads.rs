@@ -1,6 +1,6 @@
 //! Catch-up reads.
 
-use tailwater_types::Refusal;
+use tailwater_types::Unavailability;
 
 use crate::client::{CLOSED, Client, JSON, TEXT};
 use crate::server::{ReadLimits, run_test};
@@ -96,7 +96,7 @@ fn abort_response_when_later_page_fails() {
         let client = server.create_http2_client().await;
         client.create_stream("s", &[TEXT], vec![b'x'; 8 << 20]).await;
         let reply = client.send_get("s").await;
-        server.refusal.set(Some(Refusal::StorageCorrupt));
+        server.refusal.set(Some(Unavailability::StorageCorrupt));
         assert!(reply.try_read_body().await.is_err());
         client.send_get("s").await.assert_problem(500, "storage_corrupt").await;
     });

@@ -24,7 +24,7 @@ pub struct TestServer {
     pub address: SocketAddr,
     pub gateway: Gateway,
     /// While set, the leader refuses every request.
-    pub refusal: Rc<Cell<Option<Refusal>>>,
+    pub refusal: Rc<Cell<Option<Unavailability>>>,
     pub read_limits: Rc<Cell<ReadLimits>>,
 }
 
@@ -92,7 +92,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
 
 async fn run_leader(
     router: RouterHandle,
-    refusal: Rc<Cell<Option<Refusal>>>,
+    refusal: Rc<Cell<Option<Unavailability>>>,
     read_limits: Rc<Cell<ReadLimits>>,
 ) {
     let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 64 << 20 });
@@ -119,7 +119,7 @@ async fn run_leader(
 struct Leader {
     machines: StateMachines,
     index: LogIndex,
-    refusal: Rc<Cell<Option<Refusal>>>,
+    refusal: Rc<Cell<Option<Unavailability>>>,
     read_limits: Rc<Cell<ReadLimits>>,
     output: Vec<Message>,
 }
@@ -144,7 +144,7 @@ impl Leader {
     fn answer_read(&mut self, mut request: ReadRequest) -> Reply {
         let ReadLimits { max_page_bytes, max_concurrent_count } = self.read_limits.get();
         if max_concurrent_count.is_some_and(|count| self.output.len() >= count) {
-            return Reply::Refused(Refusal::StorageUnavailable);
+            return Reply::Refused(Unavailability::StorageUnavailable);
         }
         request.max_bytes = request.max_bytes.min(max_page_bytes.unwrap_or(u32::MAX));
         Reply::Read(self.read_page(&request))

@@ -1,6 +1,6 @@
 //! Create, append, close and delete.
 
-use tailwater_types::Refusal;
+use tailwater_types::Unavailability;
 
 use crate::client::{CLOSED, Client, Headers, JSON, Reply, TEXT};
 use crate::server::run_test;
@@ -114,7 +114,7 @@ fn report_refusal_as_retryable() {
     run_test(async |server| {
         let client = server.create_http1_client();
         client.create_stream("s", &[TEXT], "").await;
-        server.refusal.set(Some(Refusal::HotBudgetExhausted));
+        server.refusal.set(Some(Unavailability::HotBudgetExhausted));
         let reply = client.send("POST", "s", &[TEXT], "x").await;
         assert_eq!(reply.get_header("retry-after"), Some("1"));
         reply.assert_problem(503, "hot_budget_exhausted").await;

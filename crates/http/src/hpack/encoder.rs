@@ -132,7 +132,7 @@ impl ResponseEncoder {
         output: &mut Vec<u8>,
     ) {
         let field_bytes = entry.0.len() + value.len();
-        let is_inserted = self.0.entries.has_room(field_bytes);
+        let is_inserted = self.0.entries.has_capacity(field_bytes);
         output.push(if is_inserted { 0x40 } else { 0x00 });
         encode_string(entry.0.as_bytes(), output);
         encode_plain_string(value, output);

@@ -63,7 +63,7 @@ impl<T> DynamicTable<T> {
     }
 
     /// Returns whether a field can be inserted without an eviction.
-    pub fn has_room(&self, field_bytes: usize) -> bool {
+    pub fn has_capacity(&self, field_bytes: usize) -> bool {
         self.used_bytes + field_bytes + FIELD_OVERHEAD_BYTES <= self.capacity_bytes
     }
 

@@ -7,7 +7,7 @@ use tailwater_http::frame::*;
 
 use crate::peer::{POST, Peer};
 
-/// Sends `input` in random parts, with random damage, and answers requests at random moments.
+/// Sends `input` in random parts, with random corruption, and answers requests at random moments.
 /// Returns the number of requests that began.
 fn run_session(rng: &mut SmallRng, peer: &mut Peer, mut input: Vec<u8>) -> usize {
     for _ in 0..rng.random_range(0..3) {

@@ -1,6 +1,6 @@
 //! The node's copy of the cluster map: in memory, in the workers, and in the file `cluster-map`.
 //!
-//! The file only shortens a restart. Without it the node starts from the founding map and asks other nodes.
+//! The file only shortens a restart. Without it the node starts from the bootstrap map and asks other nodes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use crate::worker::ShardContext;
 
 const PATH: &str = "cluster-map";
 /// Also the format of the map in the metadata group's log.
-const FORMAT: FileFormat = FileFormat { magic: *b"TWCM", version: 1, damage_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWCM", version: 1, corruption_message: "it is damaged" };
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A map with its encoding.

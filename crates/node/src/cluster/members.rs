@@ -55,7 +55,7 @@ impl Node {
     ) -> Result<Option<ClusterMap>, NodeError> {
         let (node, cluster_id) = (self.build_introduction().node, descriptor.cluster_id);
         let refuse = |cause| NodeError::NotAdmitted { cluster_id, cause };
-        let mut map = ClusterMap::create_founding(descriptor);
+        let mut map = ClusterMap::create_initial(descriptor);
         for has_joined in [false, true] {
             let request = ControlRequest::GetMapUpdate { cluster_id, base_version: map.version };
             let Ok(Some(MapUpdate { changes, .. })) = self.call_node(address, &request).await else { break };

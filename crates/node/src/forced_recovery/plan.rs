@@ -65,7 +65,7 @@ fn plan_group(
 ) -> Option<GroupRecovery> {
     let replicas = reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&group)?)));
     let best = (replicas.filter(|(_, replica)| replica.last.index > 0))
-        .max_by_key(|(_, replica)| (replica.last, !replica.is_damaged, std::cmp::Reverse(replica.trust)));
+        .max_by_key(|(_, replica)| (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.trust)));
     let Some((survivor, best)) = best else {
         let survivor =
             placed_voters.iter().copied().find(|node| reports.contains_key(node)).unwrap_or(own_node);

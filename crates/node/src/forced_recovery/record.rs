@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use super::RecoveryError;
 use crate::Node;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, damage_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, corruption_message: "it is damaged" };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Startup waits this long for the object store, and then continues without it.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);

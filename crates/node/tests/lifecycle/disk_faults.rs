@@ -1,4 +1,4 @@
-//! Damaged files, failed and hung syncs, and full disks.
+//! Corrupt files, failed and hung syncs, and full disks.
 
 use std::time::Duration;
 
@@ -28,7 +28,7 @@ fn list_paths(machine: &Machine, directory: &str) -> Vec<String> {
 }
 
 /// Flips a bit in every fragment.
-fn damage_hot_files(machine: &Machine) {
+fn corrupt_hot_files(machine: &Machine) {
     for path in list_paths(machine, "hot") {
         let bit_count = 8 * machine.disk.open_file(&path).unwrap().get_length().unwrap();
         (0..bit_count).step_by(401).for_each(|bit_index| machine.disk.flip_bit(&path, bit_index).unwrap());
@@ -45,15 +45,15 @@ async fn count_leaders(process: &Process) -> usize {
 
 /// Reads every stream from the first node's own files: the others have lost theirs.
 async fn check_streams_on_first_node(machines: &[Machine], processes: &[Process]) {
-    machines[1..].iter().for_each(damage_hot_files);
+    machines[1..].iter().for_each(corrupt_hot_files);
     check_streams(&processes[0], STREAM_COUNT).await;
 }
 
 #[test]
-fn answer_reads_from_peers_and_repair_two_damaged_nodes() {
+fn answer_reads_from_peers_and_repair_two_corrupt_nodes() {
     run_test(async |mut launcher| {
         let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
-        machines[..2].iter().for_each(damage_hot_files);
+        machines[..2].iter().for_each(corrupt_hot_files);
         check_streams(&processes[0], STREAM_COUNT).await;
         create_streams(&processes[1], STREAM_COUNT..2 * STREAM_COUNT).await;
         wait_until(async || count_snapshots(&processes[0]).await == 8).await;
@@ -63,21 +63,21 @@ fn answer_reads_from_peers_and_repair_two_damaged_nodes() {
 }
 
 #[test]
-fn find_and_repair_latent_damage_without_reads() {
+fn find_and_repair_latent_corruption_without_reads() {
     run_test(async |mut launcher| {
         let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
-        damage_hot_files(&machines[0]);
+        corrupt_hot_files(&machines[0]);
         wait_until(async || count_snapshots(&processes[0]).await == 8).await;
-        wait_until(async || processes[0].node.get_stats().await.damaged_replica_count == 0).await;
+        wait_until(async || processes[0].node.get_stats().await.corrupt_replica_count == 0).await;
         check_streams_on_first_node(&machines, &processes).await;
     });
 }
 
 #[test]
-fn report_corruption_and_keep_data_when_every_copy_is_damaged() {
+fn report_corruption_and_keep_data_when_every_copy_is_corrupt() {
     run_test(async |mut launcher| {
         let (machines, processes) = create_cluster_with_fragments(&mut launcher).await;
-        machines.iter().for_each(damage_hot_files);
+        machines.iter().for_each(corrupt_hot_files);
         let request = ReadRequest {
             name: build_name(0),
             start: ReadStart::Beginning,
@@ -89,7 +89,7 @@ fn report_corruption_and_keep_data_when_every_copy_is_damaged() {
         assert!(matches!(result, Err(RouteError::Corrupt)), "{result:?}");
         sleep(Duration::from_secs(10)).await;
         // Flipping the same bits again restores the files, which must all still exist.
-        damage_hot_files(&machines[1]);
+        corrupt_hot_files(&machines[1]);
         sleep(Duration::from_secs(70)).await;
         check_streams(&processes[0], STREAM_COUNT).await;
     });
@@ -218,7 +218,7 @@ fn skip_ahead_on_full_follower_while_appends_continue() {
 }
 
 #[test]
-fn keep_log_after_power_loss_if_marker_has_shown_damage_to_be_harmless() {
+fn keep_log_after_power_loss_if_marker_has_shown_corruption_to_be_harmless() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);

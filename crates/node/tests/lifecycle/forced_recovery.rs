@@ -71,7 +71,7 @@ async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
     let router = process.wait_for_router().await;
     for name in indexes.map(build_name) {
         let result = router.submit_write(name.clone(), build_append("other")).await;
-        let Ok(Outcome::Rejected(Rejection::Closed { end, reason })) = result else { panic!("{result:?}") };
+        let Ok(Outcome::Rejected(StreamError::Closed { end, reason })) = result else { panic!("{result:?}") };
         assert_eq!((end.offset, reason), (name.as_str().len() as u64, CloseReason::Failed));
     }
 }

@@ -15,7 +15,7 @@ use crate::{build_name, check_streams, create_streams};
 const VERSION_MESSAGE: &str = "it has format version 2; this release supports version 1";
 
 fn encode_version_2(magic: &[u8; 4]) -> Vec<u8> {
-    FileFormat { magic: *magic, version: 2, damage_message: "" }.encode(&"fields of version 2")
+    FileFormat { magic: *magic, version: 2, corruption_message: "" }.encode(&"fields of version 2")
 }
 
 /// Uploads one stream, stops the cluster, and stores `content` at `suffix` below the cluster's prefix.

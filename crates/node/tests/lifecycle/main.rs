@@ -1,4 +1,4 @@
-//! Founding, restarts and fatal errors of whole nodes.
+//! Bootstrapping, restarts and fatal errors of whole nodes.
 
 mod cluster;
 mod disk_faults;
@@ -158,7 +158,7 @@ fn stop_node_after_failed_fsync() {
 }
 
 #[test]
-fn refuse_foreign_or_damaged_data_directory() {
+fn refuse_foreign_or_corrupt_data_directory() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);

@@ -42,7 +42,7 @@ fn serve_and_fail_over_without_metadata_group() {
                 move |&index: &usize| !failed_nodes.iter().all(|&id| get_voters(index).contains(&NodeId(id)));
             (40..140).filter(has_quorum).collect::<Vec<_>>()
         };
-        // The metadata group stays on the founders. Two of them fail, and one of those leads a surviving group.
+        // The metadata group stays on the initial voters. Two of them fail, and one of those leads a surviving group.
         let causes_failover = |failed_nodes: &[u32; 2]| {
             list_surviving_streams(*failed_nodes)
                 .into_iter()

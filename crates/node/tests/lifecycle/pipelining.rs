@@ -49,7 +49,7 @@ fn replicate_reordered_appends_once() {
         assert!((200..250).contains(&entry_count), "200 appends took {entry_count} log entries");
 
         let result = router.submit_write(build_name(0), build_producer_append(201, 1)).await;
-        assert_eq!(result, Ok(Outcome::Rejected(Rejection::SequenceGap { expected_sequence: 200 })));
+        assert_eq!(result, Ok(Outcome::Rejected(StreamError::SequenceGap { expected_sequence: 200 })));
     });
 }
 

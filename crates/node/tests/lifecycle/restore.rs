@@ -51,7 +51,7 @@ async fn check_streams_absent(process: &Process, count: usize) {
     let router = process.wait_for_router().await;
     for name in (0..count).map(build_name) {
         let result = router.submit_write(name.clone(), Operation::Delete).await;
-        assert_eq!(result, Ok(Outcome::Rejected(Rejection::NotFound)), "{name} exists");
+        assert_eq!(result, Ok(Outcome::Rejected(StreamError::NotFound)), "{name} exists");
     }
 }
 

@@ -30,13 +30,13 @@ async fn check_not_starting((process, store): (Process, Arc<dyn ObjectStore>)) {
 }
 
 #[test]
-fn keep_founder_with_other_store_from_starting() {
+fn keep_initial_voter_with_other_store_from_starting() {
     run_test(async |mut launcher| {
         let machines: [Machine; 3] = Default::default();
         let processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
-        let founder = start_with_other_store(&mut launcher, 3, &machines[2]);
+        let initial_voter = start_with_other_store(&mut launcher, 3, &machines[2]);
         processes[0].node.initialize_cluster(8, None).await.unwrap();
-        check_not_starting(founder).await;
+        check_not_starting(initial_voter).await;
         create_streams(&processes[0], 0..8).await;
         check_streams(&launcher.start_node(3, &machines[2]).unwrap(), 8).await;
     });

@@ -14,7 +14,7 @@ const DEFAULT_SEED_COUNT: u64 = 400;
 #[derive(Debug, Clone, Copy)]
 struct Topology {
     node_count: u32,
-    /// The sizes of the voter sets that membership changes choose from. The first founds the group.
+    /// The sizes of the voter sets that membership changes choose from. The first bootstraps the group.
     voter_counts: &'static [u32],
 }
 

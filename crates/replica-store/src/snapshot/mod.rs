@@ -80,7 +80,7 @@ pub enum FetchError {
     Unreachable,
     /// The source is sending its maximum number of snapshots, or other deltas fill the local budget.
     #[error("too many snapshots are in transit")]
-    Busy,
+    SessionLimitReached,
     /// The delta exceeds [`SnapshotConfig::delta_budget_bytes`].
     #[error("the changed rows exceed delta_budget_bytes")]
     DeltaTooLarge,

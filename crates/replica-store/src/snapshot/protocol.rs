@@ -38,7 +38,7 @@ pub(super) enum Request {
 pub(super) enum Response {
     Opened { raft_state: Bytes, header: Option<GroupHeader>, is_delta: bool, page: Page },
     Continued { page: Page },
-    Busy,
+    SessionLimitReached,
     NoCheckpoint,
     Expired,
     Failed { message: String },

@@ -118,9 +118,9 @@ impl SnapshotServer {
         self.reads.push(Box::pin(async move { executor.run(Priority::Background, read).await }));
     }
 
-    fn open_session(&mut self, key: SessionKey, group: GroupId) -> Result<GroupView, Refusal> {
+    fn open_session(&mut self, key: SessionKey, group: GroupId) -> Result<GroupView, SessionError> {
         if self.sessions.len() >= self.context.config.max_session_count {
-            let abandoned_key = self.find_abandoned_session().ok_or(Refusal::Busy)?;
+            let abandoned_key = self.find_abandoned_session().ok_or(SessionError::SessionLimitReached)?;
             self.sessions.remove(&abandoned_key);
         }
         let open_session = || Session {
@@ -141,8 +141,8 @@ impl SnapshotServer {
         (answered_at.elapsed() >= self.context.config.request_timeout / 2).then_some(key)
     }
 
-    fn renew_session(&mut self, key: SessionKey, page_index: u64) -> Result<GroupView, Refusal> {
-        let session = self.sessions.get_mut(&key).ok_or(Refusal::Expired)?;
+    fn renew_session(&mut self, key: SessionKey, page_index: u64) -> Result<GroupView, SessionError> {
+        let session = self.sessions.get_mut(&key).ok_or(SessionError::Expired)?;
         session.deadline = Instant::now() + self.context.config.session_timeout;
         if page_index > session.page_index {
             (session.page_index, session.answered_at) = (page_index, None);
@@ -152,16 +152,16 @@ impl SnapshotServer {
 }
 
 /// A response that needs no read.
-enum Refusal {
-    Busy,
+enum SessionError {
+    SessionLimitReached,
     Expired,
 }
 
-impl From<Refusal> for Response {
-    fn from(refusal: Refusal) -> Self {
+impl From<SessionError> for Response {
+    fn from(refusal: SessionError) -> Self {
         match refusal {
-            Refusal::Busy => Self::Busy,
-            Refusal::Expired => Self::Expired,
+            SessionError::SessionLimitReached => Self::SessionLimitReached,
+            SessionError::Expired => Self::Expired,
         }
     }
 }

@@ -23,7 +23,7 @@ use crate::{ReplicaStore, StagedSnapshot};
 const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
 /// How often a page after the first is requested before the fetch fails.
 const PAGE_ATTEMPT_COUNT: usize = 3;
-const BUSY_RETRY_DELAY: Duration = Duration::from_millis(100);
+const SESSION_LIMIT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How far reception may run ahead of `max_bytes_per_second`.
 const BURST_DURATION: Duration = Duration::from_millis(10);
 
@@ -66,14 +66,14 @@ impl Context {
             .filter(|_| delta.reservation.num_permits() + byte_count <= self.config.delta_budget_bytes);
         let permits =
             self.delta_permits.clone().try_acquire_many_owned(permit_count.ok_or(FetchError::DeltaTooLarge)?);
-        delta.reservation.merge(permits.map_err(|_| FetchError::Busy)?);
+        delta.reservation.merge(permits.map_err(|_| FetchError::SessionLimitReached)?);
         Ok(())
     }
 
     /// Waits until installations have freed half of `delta_budget_bytes`, so that a new delta is likely to fit.
     async fn wait_for_delta_budget(&self) {
         while self.delta_permits.available_permits() < self.config.delta_budget_bytes / 2 {
-            sleep(BUSY_RETRY_DELAY).await;
+            sleep(SESSION_LIMIT_RETRY_DELAY).await;
         }
     }
 }
@@ -192,7 +192,9 @@ impl SnapshotService {
                 delta = context.start_delta(group);
             }
             match Transfer::new(context, source, cancellation_count).run(group, delta).await {
-                Err(FetchError::Busy) if Instant::now() < deadline => sleep(BUSY_RETRY_DELAY).await,
+                Err(FetchError::SessionLimitReached) if Instant::now() < deadline => {
+                    sleep(SESSION_LIMIT_RETRY_DELAY).await
+                }
                 Err(FetchError::DeltaTooLarge) => accepts_delta = false,
                 Err(error) => return Err(error),
                 Ok(snapshot) => {
@@ -322,7 +324,7 @@ impl Drop for Transfer<'_> {
 
 fn convert_refusal(response: Response) -> FetchError {
     match response {
-        Response::Busy => FetchError::Busy,
+        Response::SessionLimitReached => FetchError::SessionLimitReached,
         Response::NoCheckpoint => FetchError::NoCheckpoint,
         Response::Expired => FetchError::Expired,
         Response::Failed { message } => FetchError::Source(message),

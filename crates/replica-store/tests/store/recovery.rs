@@ -1,4 +1,4 @@
-//! Startup after power loss and after damage.
+//! Startup after power loss and after corruption.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -132,12 +132,12 @@ fn assert_reads_are_corrupt(store: &ReplicaStore) {
     assert!(view.read_segment(SegmentId(0)).unwrap_err().is_corruption());
 }
 
-fn assert_scrub_finds_damage(storage: &Storage) {
+fn assert_scrub_finds_corruption(storage: &Storage) {
     let store = storage.open(build_config());
-    assert!(store.list_damaged_groups().is_empty());
+    assert!(store.list_corrupt_groups().is_empty());
     let cursor = store.scrub_fragments(&Default::default(), 1).unwrap().unwrap();
     assert!(store.scrub_fragments(&cursor, 1).unwrap().is_none());
-    assert_eq!(store.list_damaged_groups(), [GROUP]);
+    assert_eq!(store.list_corrupt_groups(), [GROUP]);
     assert_reads_are_corrupt(&store);
 }
 
@@ -146,7 +146,7 @@ fn detect_missing_hot_file() {
     let (storage, store, path) = save_fragment();
     storage.disk.remove_file(&path).unwrap();
     assert_reads_are_corrupt(&store);
-    assert_scrub_finds_damage(&storage);
+    assert_scrub_finds_corruption(&storage);
 }
 
 #[test]
@@ -154,7 +154,7 @@ fn detect_truncated_hot_file() {
     let (storage, store, path) = save_fragment();
     storage.disk.open_file(&path).unwrap().set_length(50).unwrap();
     assert_reads_are_corrupt(&store);
-    assert_scrub_finds_damage(&storage);
+    assert_scrub_finds_corruption(&storage);
 }
 
 #[test]

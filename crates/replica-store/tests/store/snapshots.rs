@@ -97,7 +97,7 @@ async fn transfer_one_checkpoint_while_the_source_changes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn repeat_requests_after_lost_and_damaged_messages() {
+async fn repeat_requests_after_lost_and_corrupt_messages() {
     let scenario = Scenario::new();
     let mut message_count = 0;
     let network = scenario.connect(move |_, payload| {

@@ -9,7 +9,7 @@ use std::ops::Range;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
     BeginFork, ByteString, Bytes, CloseReason, Expiry, ForkOutcome, ForkStep, Incarnation, MediaType,
-    OffsetToken, Outcome, Rejection, SourceState, StreamId, StreamName, StreamOffset,
+    OffsetToken, Outcome, SourceState, StreamError, StreamId, StreamName, StreamOffset,
 };
 
 use super::messages::resolve_token;
@@ -87,7 +87,7 @@ fn clear_ambiguity(error: ProcedureError) -> ProcedureError {
 fn detect_removal(result: Result<Outcome>) -> Result<Option<Outcome>> {
     match result {
         Err(ProcedureError::Rejected(
-            Rejection::NotFound | Rejection::IncarnationMismatch | Rejection::OffsetTrimmed(_),
+            StreamError::NotFound | StreamError::IncarnationMismatch | StreamError::OffsetTrimmed(_),
         )) => Ok(None),
         result => result.map(Some),
     }
@@ -105,14 +105,14 @@ impl RouterHandle {
             let source = self.describe_source(&request.source).await?;
             let media_type = MediaType::parse(&source.info.content_type);
             if request.content_type.as_ref().is_some_and(|text| !media_type.matches_content_type(text)) {
-                return Err(ProcedureError::from(Rejection::MediaTypeMismatch).into());
+                return Err(ProcedureError::from(StreamError::MediaTypeMismatch).into());
             }
             let attempt = Attempt { router: self, request, source, data: encode_data(&media_type)? };
             if let Some(outcome) = attempt.create_fork().await? {
                 return Ok(outcome);
             }
         }
-        Err(ProcedureError::from(Rejection::ForkInProgress).into())
+        Err(ProcedureError::from(StreamError::ForkInProgress).into())
     }
 }
 
@@ -145,8 +145,8 @@ impl Attempt<'_> {
         let anchor = request.offset.map_or(Ok(info.tail_offset), |token| resolve_token(info, token))?;
         let is_trimmed = anchor < info.start_offset;
         // A retry of a request that has succeeded is confirmed even if it could not succeed now.
-        let refusal = (self.source.is_soft_deleted.then_some(Rejection::HeldByForks))
-            .or_else(|| is_trimmed.then(|| Rejection::OffsetTrimmed(info.build_token(info.start_offset))));
+        let refusal = (self.source.is_soft_deleted.then_some(StreamError::HeldByForks))
+            .or_else(|| is_trimmed.then(|| StreamError::OffsetTrimmed(info.build_token(info.start_offset))));
         let fork_offset = match &refusal {
             Some(_) if is_trimmed && request.sub_offset == 0 => anchor,
             // The messages that the sub-offset counts are gone.
@@ -168,7 +168,7 @@ impl Attempt<'_> {
             may_create: refusal.is_none(),
         };
         match (self.execute_step(ForkStep::Begin(begin)).await, refusal) {
-            (Err(ProcedureError::Rejected(Rejection::NotFound)), Some(refusal)) => Err(refusal.into()),
+            (Err(ProcedureError::Rejected(StreamError::NotFound)), Some(refusal)) => Err(refusal.into()),
             (result, _) => result.map_err(clear_ambiguity),
         }
     }
@@ -178,7 +178,7 @@ impl Attempt<'_> {
         let pin = ForkStep::Pin { source_id: self.source.info.stream_id, fork, fence: self.source.pin_fence };
         match detect_removal(self.router.execute_step(&self.request.source, pin).await) {
             Ok(Some(Outcome::Fork(ForkOutcome::Done))) => {}
-            Ok(_) | Err(ProcedureError::Rejected(Rejection::SoftDeleted)) => return Ok(None),
+            Ok(_) | Err(ProcedureError::Rejected(StreamError::SoftDeleted)) => return Ok(None),
             Err(error) => return Err(clear_ambiguity(error)),
         }
         let mut pages = None;

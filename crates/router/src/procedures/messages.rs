@@ -2,7 +2,7 @@
 
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    Bytes, JSON_SEPARATOR, MediaType, OffsetToken, Operation, Outcome, ReadRequest, ReadStart, Rejection,
+    Bytes, JSON_SEPARATOR, MediaType, OffsetToken, Operation, Outcome, ReadRequest, ReadStart, StreamError,
     StreamId, StreamInfo, StreamName, StreamOffset,
 };
 
@@ -18,7 +18,7 @@ impl RouterHandle {
         let source = self.describe_source(name).await?;
         let info = &source.info;
         if source.is_soft_deleted {
-            return Err(Rejection::SoftDeleted.into());
+            return Err(StreamError::SoftDeleted.into());
         }
         let offset = match end {
             ReadStart::Beginning => info.start_offset,
@@ -28,7 +28,7 @@ impl RouterHandle {
         if offset > info.start_offset {
             match self.advance_position(name, info, offset, 0).await {
                 // A concurrent trim went further, so this one changes nothing.
-                Ok(_) | Err(super::ProcedureError::Rejected(Rejection::OffsetTrimmed(_))) => {}
+                Ok(_) | Err(super::ProcedureError::Rejected(StreamError::OffsetTrimmed(_))) => {}
                 Err(error) => return Err(error),
             }
         }
@@ -48,7 +48,7 @@ impl RouterHandle {
         start: StreamOffset,
         unit_count: u64,
     ) -> Result<StreamOffset> {
-        let beyond_tail = Rejection::OffsetBeyondTail(info.build_token(info.tail_offset));
+        let beyond_tail = StreamError::OffsetBeyondTail(info.build_token(info.tail_offset));
         if unit_count > info.tail_offset - start {
             return Err(beyond_tail.into());
         } else if !MediaType::Json.matches_content_type(&info.content_type) {
@@ -60,7 +60,7 @@ impl RouterHandle {
             let max_bytes = if unit_count == 0 { 1 } else { SCAN_PAGE_BYTES.min(info.tail_offset - offset) };
             let data = self.read_pinned_page(name, info.stream_id, offset, max_bytes, false).await?;
             if offset == start && data[0] != JSON_SEPARATOR {
-                return Err(Rejection::OffsetInsideMessage.into());
+                return Err(StreamError::OffsetInsideMessage.into());
             }
             for (index, _) in data.iter().enumerate().filter(|&(_, &byte)| byte == JSON_SEPARATOR) {
                 let Some(count) = remaining_count.checked_sub(1) else { return Ok(offset + index as u64) };
@@ -93,7 +93,9 @@ impl RouterHandle {
             let submit = || first_reply.take().unwrap_or_else(|| router.submit_read(request.clone()));
             let page = router.retry_while_overloaded(submit).await??;
             if page.data.is_empty() {
-                return Err(Rejection::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into());
+                return Err(
+                    StreamError::OffsetBeyondTail(page.info.build_token(page.info.tail_offset)).into()
+                );
             }
             Ok(page.data)
         }
@@ -103,10 +105,10 @@ impl RouterHandle {
 /// Returns the offset of `token`. The official suite expects "beyond the tail" for any incarnation.
 pub(super) fn resolve_token(info: &StreamInfo, token: OffsetToken) -> Result<StreamOffset> {
     if token.offset > info.tail_offset {
-        Err(Rejection::OffsetBeyondTail(info.build_token(info.tail_offset)).into())
+        Err(StreamError::OffsetBeyondTail(info.build_token(info.tail_offset)).into())
     } else if info.accepts_token(token) {
         Ok(token.offset)
     } else {
-        Err(Rejection::IncarnationMismatch.into())
+        Err(StreamError::IncarnationMismatch.into())
     }
 }

@@ -8,7 +8,7 @@ mod pending_tasks;
 mod removal;
 
 use tailwater_types::{
-    Answer, ForkStep, Operation, Outcome, Query, Rejection, SourceState, StreamName, StreamReport,
+    Answer, ForkStep, Operation, Outcome, Query, SourceState, StreamError, StreamName, StreamReport,
 };
 
 pub use self::fork::ForkRequest;
@@ -21,14 +21,14 @@ use crate::{RouteError, RouterHandle};
 pub enum ProcedureError {
     /// A group refused it, on up-to-date state.
     #[error("rejected: {0:?}")]
-    Rejected(Rejection),
+    Rejected(StreamError),
     /// A request had no result.
     #[error(transparent)]
     Route(#[from] RouteError),
 }
 
-impl From<Rejection> for ProcedureError {
-    fn from(rejection: Rejection) -> Self {
+impl From<StreamError> for ProcedureError {
+    fn from(rejection: StreamError) -> Self {
         Self::Rejected(rejection)
     }
 }
@@ -39,14 +39,14 @@ impl RouterHandle {
     /// Describes the row of `name`, also if it is a soft-deleted stream or an incomplete fork.
     pub async fn inspect_stream(&self, name: &StreamName) -> Result<StreamReport> {
         match self.query_stream(name, Query::Inspect(name.clone())).await? {
-            Answer::Report(report) => Ok(report.ok_or(Rejection::NotFound)?),
+            Answer::Report(report) => Ok(report.ok_or(StreamError::NotFound)?),
             other => unreachable!("an inspection had the answer {other:?}"),
         }
     }
 
     async fn describe_source(&self, name: &StreamName) -> Result<SourceState> {
         match self.query_stream(name, Query::DescribeSource(name.clone())).await? {
-            Answer::Source(source) => Ok(source.ok_or(Rejection::NotFound)?),
+            Answer::Source(source) => Ok(source.ok_or(StreamError::NotFound)?),
             other => unreachable!("a source query had the answer {other:?}"),
         }
     }

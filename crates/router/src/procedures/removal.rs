@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tailwater_types::{
-    Answer, ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, Rejection, StreamName,
+    Answer, ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamName,
 };
 
 use super::{ProcedureError, Result};
@@ -65,7 +65,7 @@ impl RouterHandle {
         match self.remove_incarnation(&fork).await {
             Ok(is_released) => Ok((!is_released).then_some(fork)),
             // A row precedes its pin, so the fork was removed and its release is still queued.
-            Err(ProcedureError::Rejected(Rejection::NotFound)) => {
+            Err(ProcedureError::Rejected(StreamError::NotFound)) => {
                 let release = PinRelease { source: source.clone(), fork, raises_fence: false };
                 self.release_pin(release).await.map(|()| None)
             }

@@ -1,6 +1,6 @@
 //! What follows an attempt: a result or another attempt.
 
-use tailwater_types::{NodeId, Outcome, Refusal, Rejection, Reply, Request, StreamCommand};
+use tailwater_types::{NodeId, Outcome, Reply, Request, StreamCommand, StreamError, Unavailability};
 
 use super::windows::WINDOW_TIMEOUT;
 use super::{Attempt, Entry, MAX_ATTEMPT_TIMEOUT, Owner, Requests, SLOT_BITS, State, build_request_id};
@@ -12,14 +12,14 @@ const TIMEOUT_CHECK_INTERVAL: Millis = 100;
 const RETAINED_SLOT_COUNT: usize = 4096;
 const MAX_ABANDONED_SUBSCRIBE_COUNT: usize = 4096;
 
-fn convert_refusal(refusal: Refusal) -> RouteError {
+fn convert_refusal(refusal: Unavailability) -> RouteError {
     match refusal {
-        Refusal::HotBudgetExhausted => RouteError::Unavailable(UnavailableCause::HotBudgetExhausted),
-        Refusal::Overloaded | Refusal::GroupOverloaded => {
+        Unavailability::HotBudgetExhausted => RouteError::Unavailable(UnavailableCause::HotBudgetExhausted),
+        Unavailability::Overloaded | Unavailability::GroupOverloaded => {
             RouteError::Unavailable(UnavailableCause::Overloaded)
         }
-        Refusal::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
-        Refusal::StorageCorrupt => RouteError::Corrupt,
+        Unavailability::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
+        Unavailability::StorageCorrupt => RouteError::Corrupt,
     }
 }
 
@@ -29,11 +29,11 @@ impl Entry {
     /// A session replays its first outcome. A producer's rejections are not recorded: an earlier
     /// attempt may have been stored before a fence or a deletion, or be stored once a gap is filled.
     /// Even a closure proves nothing, because it may be that of a later stream with the same name.
-    fn is_rejection_final(&self, rejection: &Rejection) -> bool {
+    fn is_rejection_final(&self, rejection: &StreamError) -> bool {
         let has_session = matches!(self.request, Request::Write(StreamCommand { session: Some(_), .. }));
         match rejection {
             _ if !self.is_ambiguous => true,
-            Rejection::SessionExpired => false,
+            StreamError::SessionExpired => false,
             _ => has_session,
         }
     }
@@ -70,7 +70,7 @@ impl Requests {
                 self.confirm_leader(group, sender);
             }
             Reply::Refused(refusal) => {
-                if is_write && refusal == Refusal::Overloaded {
+                if is_write && refusal == Unavailability::Overloaded {
                     self.windows.close_window(sender);
                 }
                 self.fail_request(slot, convert_refusal(refusal));
@@ -94,7 +94,7 @@ impl Requests {
             {
                 self.finish_request(slot, Err(RouteError::Unknown));
             }
-            Reply::Applied { outcome: Outcome::Rejected(Rejection::SessionExpired), .. } => {
+            Reply::Applied { outcome: Outcome::Rejected(StreamError::SessionExpired), .. } => {
                 self.replace_session_tag(slot);
                 self.retry_request(slot);
             }

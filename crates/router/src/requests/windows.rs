@@ -73,7 +73,7 @@ pub(super) struct Window {
 }
 
 impl Window {
-    fn has_room(&self, size: usize) -> bool {
+    fn has_capacity(&self, size: usize) -> bool {
         self.used_unit_count < self.reduced_size.map_or(size, |reduced_size| reduced_size.min(size))
     }
 
@@ -148,7 +148,7 @@ impl Requests {
         let size = self.windows.get_size();
         let window = self.windows.by_node.entry(node).or_default();
         let entry = &mut self.entries[slot];
-        if !window.has_room(size) || window.has_queued_writes() {
+        if !window.has_capacity(size) || window.has_queued_writes() {
             let write = WaitingRequest { slot, sequence: entry.sequence };
             return window.queues[entry.client_class as usize].writes.push_back((write, self.now));
         }
@@ -173,7 +173,7 @@ impl Requests {
     /// Returns `None` if the window is full or the queues are empty.
     fn send_next_write(&mut self, node: NodeId) -> Option<()> {
         let size = self.windows.get_size();
-        let window = self.windows.by_node.get_mut(&node).filter(|window| window.has_room(size))?;
+        let window = self.windows.by_node.get_mut(&node).filter(|window| window.has_capacity(size))?;
         let WaitingRequest { slot, sequence } = window.pop_queued_write()?;
         match self.entries.get_mut(slot) {
             Some(entry) if entry.sequence == sequence && matches!(entry.state, State::Waiting) => {

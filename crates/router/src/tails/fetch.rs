@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
 
-use tailwater_types::{OffsetToken, ReadRequest, ReadResult, ReadStart, Rejection, StreamOffset};
+use tailwater_types::{OffsetToken, ReadRequest, ReadResult, ReadStart, StreamError, StreamOffset};
 
 use super::window::{MAX_CHUNK_BYTES, build_chunk};
 use super::{StreamKey, TailRead, Tails};
@@ -108,11 +108,11 @@ impl Tails {
                 }
                 TailItem::Chunk(chunk)
             }
-            Ok(Err(Rejection::NotFound | Rejection::SoftDeleted | Rejection::IncarnationMismatch)) => {
+            Ok(Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch)) => {
                 self.mark_deleted(slot);
                 TailItem::Deleted
             }
-            Ok(Err(Rejection::OffsetTrimmed(start))) => {
+            Ok(Err(StreamError::OffsetTrimmed(start))) => {
                 self.advance_start(slot, start.offset);
                 TailItem::Trimmed
             }

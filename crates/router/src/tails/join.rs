@@ -9,7 +9,7 @@ use std::task::{Context, Poll, Waker};
 
 use smallvec::{SmallVec, smallvec};
 use tailwater_types::{
-    Bytes, ReadPage, ReadRequest, ReadResult, ReadStart, Rejection, StreamInfo, StreamName, StreamOffset,
+    Bytes, ReadPage, ReadRequest, ReadResult, ReadStart, StreamError, StreamInfo, StreamName, StreamOffset,
 };
 
 use super::window::MAX_CHUNK_BYTES;
@@ -18,7 +18,7 @@ use crate::RouteError;
 use crate::requests::{Attempt, Owner};
 
 /// Holds the new reader's slot on success.
-pub(crate) type JoinResult = Result<Result<usize, Rejection>, RouteError>;
+pub(crate) type JoinResult = Result<Result<usize, StreamError>, RouteError>;
 
 type JoinSlots = SmallVec<[u32; 4]>;
 

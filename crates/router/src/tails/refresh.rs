@@ -2,7 +2,7 @@
 //!
 //! A refresh replaces a lost subscription, renews `Stream-TTL`, and finds what was missed.
 
-use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadResult, ReadStart, Rejection};
+use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadResult, ReadStart, StreamError};
 
 use super::refresh_queue::Priority;
 use super::{StreamKey, TailRead, Tails};
@@ -70,10 +70,11 @@ impl Tails {
                 self.attach_subscription(slot, attempt);
                 self.schedule_renewal(slot);
             }
-            Ok((Err(Rejection::NotFound | Rejection::SoftDeleted | Rejection::IncarnationMismatch), _)) => {
-                self.mark_deleted(slot)
-            }
-            Ok((Err(Rejection::OffsetTrimmed(start)), _)) => {
+            Ok((
+                Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch),
+                _,
+            )) => self.mark_deleted(slot),
+            Ok((Err(StreamError::OffsetTrimmed(start)), _)) => {
                 self.advance_start(slot, start.offset);
                 self.schedule_refresh(slot, 0);
             }

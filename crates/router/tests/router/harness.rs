@@ -175,7 +175,7 @@ impl Harness {
         for probe in self.take_requests() {
             assert_eq!((probe.get_read().max_bytes, probe.get_read().subscribes), (0, false));
             let is_leader = probe.node == leader;
-            let reply = if is_leader { Reply::Read(Err(Rejection::NotFound)) } else { build_hint(None, 0) };
+            let reply = if is_leader { Reply::Read(Err(StreamError::NotFound)) } else { build_hint(None, 0) };
             self.send_reply(&probe, reply);
         }
     }

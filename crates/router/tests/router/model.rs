@@ -92,7 +92,7 @@ impl Cluster {
             Message::Request { worker, request_id, request, .. } => {
                 let reply = match *request {
                     _ if !is_leader => self.build_outdated_hint(random),
-                    _ if random.random_bool(0.02) => Reply::Refused(Refusal::Overloaded),
+                    _ if random.random_bool(0.02) => Reply::Refused(Unavailability::Overloaded),
                     Request::Write(command) => self.apply_write(command, random),
                     Request::Read(read) => self.execute_read(&read, random),
                     Request::Query(query) => unreachable!("the workload sent {query:?}"),

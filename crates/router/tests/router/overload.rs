@@ -76,7 +76,7 @@ fn send_one_window_and_continue_in_order() {
         command.name
     };
     drop(writes.remove(WINDOW_SIZE));
-    assert_eq!(take_name(Reply::Refused(Refusal::StorageUnavailable), 0), build_name("s513"));
+    assert_eq!(take_name(Reply::Refused(Unavailability::StorageUnavailable), 0), build_name("s513"));
     assert_eq!(take_name(Reply::Parked, 1), build_name("s514"));
 
     acknowledge_request(&harness, &requests[1]);
@@ -92,7 +92,7 @@ fn restart_slowly_after_leader_exhausts_its_budget() {
     harness.advance_time(20);
     let _writes = start_writes(&harness, 2 * WINDOW_SIZE);
     for request in harness.take_requests() {
-        harness.send_reply(&request, Reply::Refused(Refusal::Overloaded));
+        harness.send_reply(&request, Reply::Refused(Unavailability::Overloaded));
     }
     assert!(harness.take_requests().is_empty());
     harness.advance_time(100);

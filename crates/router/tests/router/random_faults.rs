@@ -35,7 +35,7 @@ struct Simulation {
     cluster: Cluster,
     now: Duration,
     writes: Vec<Write>,
-    joins: Vec<Reader<BoxedTask<Result<Tail, Rejection>>>>,
+    joins: Vec<Reader<BoxedTask<Result<Tail, StreamError>>>>,
     tails: Vec<Reader<Task<Tail>>>,
 }
 

@@ -110,7 +110,7 @@ fn keep_duplicate_outcome_and_ignore_reply_to_earlier_attempt() {
     let mut write = start_write(&harness, Some(0));
     let first = harness.take_request();
     let retry = fail_over(&mut harness);
-    harness.send_reply(&first, Reply::Refused(Refusal::Overloaded));
+    harness.send_reply(&first, Reply::Refused(Unavailability::Overloaded));
     assert_eq!(write.poll_output(), None);
     let outcome = Outcome::Duplicate(build_acknowledgement(3));
     harness.send_reply(&retry, build_applied(outcome.clone(), 1));
@@ -119,10 +119,10 @@ fn keep_duplicate_outcome_and_ignore_reply_to_earlier_attempt() {
 
 #[test]
 fn report_unknown_instead_of_not_stored_after_ambiguous_attempt() {
-    let fenced = Outcome::Rejected(Rejection::StaleEpoch { current_epoch: 1 });
-    let expired = Outcome::Rejected(Rejection::SessionExpired);
+    let fenced = Outcome::Rejected(StreamError::StaleEpoch { current_epoch: 1 });
+    let expired = Outcome::Rejected(StreamError::SessionExpired);
     for (producer_sequence, reply) in [
-        (Some(0), Reply::Refused(Refusal::HotBudgetExhausted)),
+        (Some(0), Reply::Refused(Unavailability::HotBudgetExhausted)),
         (Some(0), build_applied(fenced, 1)),
         (None, build_applied(expired, 1)),
     ] {
@@ -145,7 +145,7 @@ fn retry_expired_session_as_new_request() {
     assert_eq!(first.get_session().low_water, older_tag.sequence);
 
     drop(older_write);
-    harness.send_reply(&first, build_applied(Outcome::Rejected(Rejection::SessionExpired), 77));
+    harness.send_reply(&first, build_applied(Outcome::Rejected(StreamError::SessionExpired), 77));
     let tag = harness.take_request().get_session();
     assert!(tag.sequence > first.get_session().sequence);
     assert_eq!((tag.known_index, tag.low_water), (77, tag.sequence));
@@ -230,7 +230,7 @@ fn repeat_procedure_step_while_leader_is_overloaded() {
         let mut result = None;
         for _ in 0..refusal_count {
             let request = harness.take_request();
-            harness.send_reply(&request, Reply::Refused(Refusal::Overloaded));
+            harness.send_reply(&request, Reply::Refused(Unavailability::Overloaded));
             result = procedure.poll_output();
             assert!(harness.take_requests().is_empty());
             harness.advance_time(100);
@@ -253,7 +253,7 @@ fn report_unknown_when_retry_of_producer_meets_closed_stream() {
     harness.send_reply(&first_attempt, Reply::Unknown);
     harness.answer_probes(NODES[1]);
     // The first attempt may be stored in an earlier stream with the same name.
-    let rejection = Rejection::Closed { end: build_token(2, 0), reason: CloseReason::Completed };
+    let rejection = StreamError::Closed { end: build_token(2, 0), reason: CloseReason::Completed };
     let second_attempt = harness.take_request();
     harness.send_reply(&second_attempt, Reply::Applied { outcome: Outcome::Rejected(rejection), index: 1 });
     assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));

@@ -75,7 +75,7 @@ fn let_leader_reject_start_of_shared_join() {
         .for_each(|read| harness.send_reply(read, build_page(build_info(1, 3), 3, "")));
     let read = harness.take_request();
     assert_eq!(read.get_read().start, start);
-    let rejection = Rejection::OffsetBeyondTail(build_token(1, 3));
+    let rejection = StreamError::OffsetBeyondTail(build_token(1, 3));
     harness.send_reply(&read, Reply::Read(Err(rejection.clone())));
     assert_eq!(join.poll_output().unwrap().unwrap().unwrap_err(), rejection);
 }
@@ -94,7 +94,7 @@ fn share_chunks_and_coalesce_for_slow_reader() {
 }
 
 #[test]
-fn deliver_burst_from_window_only_if_budget_has_room() {
+fn deliver_burst_from_window_only_if_budget_has_capacity() {
     for (budget_bytes, expects_fetch) in [(64 << 20, false), (2 << 20, true)] {
         let mut harness = Harness::with_config(1, budget_bytes, 1);
         let mut tail = open_tail(&mut harness);
@@ -145,7 +145,7 @@ fn resubscribe_when_push_precedes_first_reply() {
 fn learn_closure_or_recreation_by_resubscribing() {
     let closed_info = StreamInfo { close_reason: Some(CloseReason::Cancelled), ..build_info(1, 0) };
     for (reply, is_recreated) in
-        [(build_page(closed_info, 0, ""), false), (Reply::Read(Err(Rejection::IncarnationMismatch)), true)]
+        [(build_page(closed_info, 0, ""), false), (Reply::Read(Err(StreamError::IncarnationMismatch)), true)]
     {
         let mut harness = Harness::new();
         let mut tail = open_tail(&mut harness);
@@ -168,7 +168,7 @@ fn report_trimmed_position_after_resubscribing() {
     harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
     for _ in 0..2 {
         let read = harness.take_request();
-        harness.send_reply(&read, Reply::Read(Err(Rejection::OffsetTrimmed(build_token(1, 7)))));
+        harness.send_reply(&read, Reply::Read(Err(StreamError::OffsetTrimmed(build_token(1, 7)))));
         if let Some(item) = tail.poll_item() {
             assert!(matches!(item, TailItem::Trimmed));
             harness.advance_time(20);

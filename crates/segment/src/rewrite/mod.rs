@@ -41,7 +41,7 @@ impl StoredSegment {
         &self.bytes[block.file_offset as usize..][..block.byte_count as usize]
     }
 
-    /// Verifies the block again: memory damage must not receive a new, valid checksum.
+    /// Verifies the block again: memory corruption must not receive a new, valid checksum.
     pub(crate) fn decode_block(&self, block: &BlockEntry, records: &mut Vec<u8>) -> Result<(), SegmentError> {
         verify_checksum(self.get_frame(block), block.checksum)?;
         decompress_block(self.get_frame(block), block.decoded_byte_count as usize, records)

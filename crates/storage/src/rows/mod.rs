@@ -18,7 +18,7 @@ const MAX_ROW_KEY_BYTES: usize = u16::MAX as usize;
 /// A key with its new value, or with `None` to delete the row.
 pub type RowChange = (Bytes, Option<Bytes>);
 
-/// The rows of a node. Damage is reported as a [`crate::CorruptionError`], never as a missing row.
+/// The rows of a node. Corruption is reported as a [`crate::CorruptionError`], never as a missing row.
 pub trait RowStore: Send + Sync {
     /// Applies `changes`, whose keys must be strictly ascending, atomically and durably.
     ///
@@ -37,8 +37,8 @@ pub trait RowStore: Send + Sync {
         Ok(())
     }
 
-    /// Fails if a read of any snapshot has found damage. Never blocks on I/O.
-    fn check_damage(&self) -> io::Result<()> {
+    /// Fails if a read of any snapshot has found corruption. Never blocks on I/O.
+    fn check_corruption(&self) -> io::Result<()> {
         Ok(())
     }
 }

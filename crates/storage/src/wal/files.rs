@@ -53,15 +53,15 @@ pub struct FileSets {
     pub live: VecDeque<(FileName, u64)>,
     /// Files that may be overwritten.
     pub spare: Vec<FileName>,
-    /// Files that are retired or may hold evidence of damage. They stay untouched until a new frame is durable.
+    /// Files that are retired or may hold evidence of corruption. They stay untouched until a new frame is durable.
     pub quarantined: Vec<FileName>,
     /// Files that are removed by the next maintenance call, even before a new frame is durable.
     pub obsolete: Vec<FileName>,
     /// Files with lower numbers are removed instead of recycled.
     pub first_reusable_number: u64,
     pub next_number: u64,
-    /// Whether recovery has found a damaged file.
-    pub has_found_damage: bool,
+    /// Whether recovery has found a corrupt file.
+    pub has_found_corruption: bool,
 }
 
 #[derive(Default)]
@@ -159,8 +159,8 @@ impl FilePool {
         state.files.quarantined.append(&mut state.files.spare);
     }
 
-    pub fn has_found_damage(&self) -> bool {
-        self.state.lock().files.has_found_damage
+    pub fn has_found_corruption(&self) -> bool {
+        self.state.lock().files.has_found_corruption
     }
 
     pub fn get_live_bytes(&self) -> u64 {

@@ -100,7 +100,7 @@ pub enum Sector {
     /// Sector `index` of frame `id`.
     Valid { id: FrameId, index: usize },
     /// Neither unused nor valid. A torn write cannot cause this.
-    Damaged,
+    Corrupt,
 }
 
 pub fn classify_sector(sector: &[u8]) -> Sector {
@@ -108,7 +108,7 @@ pub fn classify_sector(sector: &[u8]) -> Sector {
         return Sector::Unused;
     }
     if read_u32(sector, 0) != compute_checksum(&sector[4..]) {
-        return Sector::Damaged;
+        return Sector::Corrupt;
     }
     let id = FrameId { first_sequence: read_u64(sector, 8), run_id: RunId(read_u64(sector, 16)) };
     Sector::Valid { id, index: read_u32(sector, 4) as usize }

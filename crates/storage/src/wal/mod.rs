@@ -47,7 +47,7 @@ impl WalOptions {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WalRecovery {
     /// `Verified` if the WAL is intact and contains the marker's position; `Unverified` if it is
-    /// intact and there is no marker; `Lost` if it is empty, damaged or lacks the marker's position.
+    /// intact and there is no marker; `Lost` if it is empty, corrupt or lacks the marker's position.
     ///
     /// Unless this is `Verified`, the first submitted batch and any new checkpoint must record the
     /// loss of trust: once either is durable, the next recovery can report `Verified`.
@@ -67,7 +67,7 @@ pub struct Wal;
 impl Wal {
     /// Opens or creates the log in the `wal` directory of `disk`.
     ///
-    /// Calls `visitor` with each batch from `replay_from_sequence` up to the first damaged one, in
+    /// Calls `visitor` with each batch from `replay_from_sequence` up to the first corrupt one, in
     /// order. Visited batches are durable. Sequence numbers start at 1 and are consecutive within
     /// a run; they may skip between runs.
     pub fn open(

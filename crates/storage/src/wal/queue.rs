@@ -78,10 +78,10 @@ impl WalQueue {
         self.shared.files.get_live_bytes()
     }
 
-    /// Returns whether recovery has found a damaged file. A recovery without the marker can take that
+    /// Returns whether recovery has found a corrupt file. A recovery without the marker can take that
     /// for a lost frame, until a new batch is durable and [`Self::maintain_files`] has run.
-    pub fn has_found_damage(&self) -> bool {
-        self.shared.files.has_found_damage()
+    pub fn has_found_corruption(&self) -> bool {
+        self.shared.files.has_found_corruption()
     }
 
     /// Allows overwriting the batches before `sequence`, which a durable checkpoint must cover.

@@ -111,18 +111,18 @@ fn find_loss_reason(
     }
     if let Some(position) = marker {
         // A crash between the sync and the marker update leaves the marker one frame behind.
-        // Nothing after the marker was acknowledged, so damage there is irrelevant.
+        // Nothing after the marker was acknowledged, so corruption there is irrelevant.
         let is_contained = position == tip.header.get_end() || position == tip.header.previous;
         return Ok((!is_contained).then_some("the WAL does not contain the freshness marker's position"));
     }
     // The tip's successor would follow it directly or start a file outside the chain.
-    for &name in &scan.damaged_files {
+    for &name in &scan.corrupt_files {
         let offset = match chain.iter().any(|frame| frame.file == name) {
             true if name == tip.file => tip.offset + tip.header.get_stored_bytes(),
             true => continue,
             false => 0,
         };
-        if scan::is_successor_damaged(disk, name, offset, last_sequence)? {
+        if scan::is_successor_corrupt(disk, name, offset, last_sequence)? {
             return Ok(Some("the end of the WAL is damaged"));
         }
     }
@@ -130,7 +130,7 @@ fn find_loss_reason(
 }
 
 fn assign_file_roles(names: &[FileName], scan: &Scan, chain: &[StoredFrame], trust: Trust) -> FileSets {
-    let mut files = FileSets { has_found_damage: !scan.damaged_files.is_empty(), ..FileSets::default() };
+    let mut files = FileSets { has_found_corruption: !scan.corrupt_files.is_empty(), ..FileSets::default() };
     for frame in chain {
         files.live.pop_back_if(|(name, _)| *name == frame.file);
         files.live.push_back((frame.file, frame.header.last_sequence));
@@ -138,14 +138,14 @@ fn assign_file_roles(names: &[FileName], scan: &Scan, chain: &[StoredFrame], tru
     for &name in names {
         files.next_number = files.next_number.max(name.number + 1);
         if files.live.iter().any(|(live_name, _)| *live_name == name) {
-            // In a spare file, the damage would look like the loss of the log's next frame.
-            if scan.damaged_files.contains(&name) {
+            // In a spare file, the corruption would look like the loss of the log's next frame.
+            if scan.corrupt_files.contains(&name) {
                 files.first_reusable_number = files.first_reusable_number.max(name.number + 1);
             }
             continue;
         }
-        match (trust, scan.damaged_files.contains(&name)) {
-            // The marker proves that the damage is outside the log. A recovery without the marker could not.
+        match (trust, scan.corrupt_files.contains(&name)) {
+            // The marker proves that the corruption is outside the log. A recovery without the marker could not.
             (Trust::Verified, true) => files.obsolete.push(name),
             (Trust::Lost, _) | (Trust::Unverified, true) => files.quarantined.push(name),
             (Trust::Verified | Trust::Unverified, false) => files.spare.push(name),

@@ -35,12 +35,12 @@ pub fn read_file<'a>(
 pub struct Scan {
     /// Ordered by first sequence number. Includes stale frames of recycled files.
     pub frames: Vec<StoredFrame>,
-    /// Files that are truncated or have a damaged sector.
-    pub damaged_files: Vec<FileName>,
+    /// Files that are truncated or have a corrupt sector.
+    pub corrupt_files: Vec<FileName>,
 }
 
 /// Collects frames from the newest file to the one that holds `replay_from_sequence`. Older files are
-/// only checked for damage, which would look like the loss of the log's next frame once they are recycled.
+/// only checked for corruption, which would look like the loss of the log's next frame once they are recycled.
 pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64) -> io::Result<Scan> {
     let mut buffer = AlignedBuffer::default();
     let mut ordered_files = Vec::new();
@@ -54,8 +54,8 @@ pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64
     let mut has_first_frame = false;
     for (_, name) in ordered_files {
         let content = read_file(disk, name, name.length, &mut buffer)?;
-        let (frames, is_damaged) = scan_content(name, content)?;
-        scan.damaged_files.extend(is_damaged.then_some(name));
+        let (frames, is_corrupt) = scan_content(name, content)?;
+        scan.corrupt_files.extend(is_corrupt.then_some(name));
         if has_first_frame {
             continue;
         }
@@ -71,7 +71,7 @@ pub fn scan_files(disk: &dyn Disk, names: &[FileName], replay_from_sequence: u64
 
 fn scan_content(file: FileName, content: &[u8]) -> io::Result<(Vec<StoredFrame>, bool)> {
     let mut frames = Vec::new();
-    let mut is_damaged = content.len() < file.length;
+    let mut is_corrupt = content.len() < file.length;
     let mut offset = 0;
     while offset < content.len() {
         let remainder = &content[offset..];
@@ -84,17 +84,17 @@ fn scan_content(file: FileName, content: &[u8]) -> io::Result<(Vec<StoredFrame>,
             }
         }
         let mut sectors = remainder[..DIRECT_IO_ALIGNMENT].chunks_exact(SECTOR_BYTES);
-        is_damaged |= sectors.any(|sector| frame::classify_sector(sector) == Sector::Damaged);
+        is_corrupt |= sectors.any(|sector| frame::classify_sector(sector) == Sector::Corrupt);
         offset += DIRECT_IO_ALIGNMENT;
     }
-    Ok((frames, is_damaged))
+    Ok((frames, is_corrupt))
 }
 
-/// Returns whether a frame newer than `last_sequence` may start at `offset` and be damaged.
+/// Returns whether a frame newer than `last_sequence` may start at `offset` and be corrupt.
 ///
 /// A torn write leaves only valid new, valid stale and unused sectors. Reaching a stale or unused
-/// sector before a damaged or missing one proves that no complete frame was written here.
-pub fn is_successor_damaged(
+/// sector before a corrupt or missing one proves that no complete frame was written here.
+pub fn is_successor_corrupt(
     disk: &dyn Disk,
     name: FileName,
     offset: usize,
@@ -104,7 +104,7 @@ pub fn is_successor_damaged(
     let content = read_file(disk, name, name.length, &mut buffer)?;
     for sector in content.get(offset..).unwrap_or_default().chunks_exact(SECTOR_BYTES) {
         match frame::classify_sector(sector) {
-            Sector::Damaged => return Ok(true),
+            Sector::Corrupt => return Ok(true),
             Sector::Valid { id, .. } if id.first_sequence > last_sequence => {}
             Sector::Valid { .. } | Sector::Unused => return Ok(false),
         }

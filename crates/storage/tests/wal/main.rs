@@ -1,4 +1,4 @@
-//! Recovery of the write-ahead log after crashes, power loss, rollback and damage.
+//! Recovery of the write-ahead log after crashes, power loss, rollback and corruption.
 
 mod harness;
 mod properties;

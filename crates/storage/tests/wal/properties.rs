@@ -98,9 +98,9 @@ fn retain_synced_batches_across_repeated_crashes_and_power_losses() {
     assert!(dropped_commit_count > 100 && recovered_commit_count > 100);
 }
 
-/// Damages one file after a clean run. Recovery must replay everything or report `Lost`, must
+/// Corrupts one file after a clean run. Recovery must replay everything or report `Lost`, must
 /// keep reporting it until a new batch is synced, and must then continue from the intact prefix.
-fn check_damage(damage_file: impl Fn(&Machine, &str, &mut StdRng)) {
+fn check_corruption(corrupt_file: impl Fn(&Machine, &str, &mut StdRng)) {
     let mut loss_count = 0;
     for seed in 0..600 {
         let random = &mut StdRng::seed_from_u64(seed);
@@ -111,7 +111,7 @@ fn check_damage(damage_file: impl Fn(&Machine, &str, &mut StdRng)) {
             let step_count = random.random_range(1..12);
             run_workload(&mut machine, &mut run, &mut history, step_count, random);
         }
-        damage_file(&machine, machine.list_paths().choose(random).unwrap(), random);
+        corrupt_file(&machine, machine.list_paths().choose(random).unwrap(), random);
         if seed % 2 == 0 {
             machine.lose_power(seed);
         }
@@ -137,7 +137,7 @@ fn check_damage(damage_file: impl Fn(&Machine, &str, &mut StdRng)) {
 
 #[test]
 fn never_mistake_bit_flip_for_torn_write() {
-    check_damage(|machine, path, random| {
+    check_corruption(|machine, path, random| {
         let length = machine.disk.open_file(path).unwrap().get_length().unwrap();
         machine.disk.flip_bit(path, random.random_range(0..length * 8)).unwrap();
     });
@@ -145,7 +145,7 @@ fn never_mistake_bit_flip_for_torn_write() {
 
 #[test]
 fn never_mistake_truncation_for_torn_write() {
-    check_damage(|machine, path, random| {
+    check_corruption(|machine, path, random| {
         let file = machine.disk.open_file(path).unwrap();
         file.set_length(random.random_range(0..file.get_length().unwrap())).unwrap();
         file.sync().unwrap();

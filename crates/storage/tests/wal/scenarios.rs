@@ -192,7 +192,7 @@ fn replay_concurrent_and_maximum_batches_from_local_disk() {
 }
 
 #[test]
-fn retain_evidence_of_damage_when_the_first_new_commit_is_torn() {
+fn retain_evidence_of_corruption_when_the_first_new_commit_is_torn() {
     for seed in 0..50 {
         let mut machine = Machine::default();
         let mut run = machine.start_run();
@@ -216,7 +216,7 @@ fn retain_evidence_of_damage_when_the_first_new_commit_is_torn() {
 }
 
 #[test]
-fn remove_a_damaged_spare_file_when_the_marker_verifies_the_log() {
+fn remove_a_corrupt_spare_file_when_the_marker_verifies_the_log() {
     let mut machine = Machine::default();
     let mut run = machine.start_run();
     let batch = run.commit_batch(b"acknowledged");
@@ -230,40 +230,40 @@ fn remove_a_damaged_spare_file_when_the_marker_verifies_the_log() {
 }
 
 #[test]
-fn never_recycle_a_file_with_a_damaged_checkpointed_frame() {
+fn never_recycle_a_file_with_a_corrupt_checkpointed_frame() {
     let mut machine = Machine::default();
     let mut run = machine.start_run();
     run.commit_batch(b"checkpointed");
     let (sequence, _) = run.commit_batch(b"replayed");
     machine.write_checkpoint(&run, sequence);
-    let damaged_path = machine.list_paths().remove(0);
-    machine.disk.flip_bit(&damaged_path, 1000).unwrap();
+    let corrupt_path = machine.list_paths().remove(0);
+    machine.disk.flip_bit(&corrupt_path, 1000).unwrap();
 
     let mut run = machine.start_run();
     assert_eq!(run.recovery.trust, Trust::Verified);
     let (sequence, _) = run.commit_batch(b"in the next file");
     machine.write_checkpoint(&run, sequence);
     run.queue.maintain_files().unwrap();
-    assert!(!machine.list_paths().contains(&damaged_path));
+    assert!(!machine.list_paths().contains(&corrupt_path));
 
     machine.lose_power(0);
     assert_eq!(machine.start_run().recovery.trust, Trust::Unverified);
 }
 
 #[test]
-fn remove_a_damaged_file_that_is_older_than_the_checkpoint() {
+fn remove_a_corrupt_file_that_is_older_than_the_checkpoint() {
     let mut machine = Machine::default();
     let mut run = machine.start_run();
     run.commit_batch(b"checkpointed");
-    let damaged_path = machine.list_paths().remove(0);
+    let corrupt_path = machine.list_paths().remove(0);
     let mut run = machine.start_run();
     let (sequence, _) = run.commit_batch(b"in the next file");
     machine.write_checkpoint(&run, sequence);
     // The second block follows the first frame that a later run would write to the recycled file.
-    machine.disk.flip_bit(&damaged_path, 8 * 4096 + 1000).unwrap();
+    machine.disk.flip_bit(&corrupt_path, 8 * 4096 + 1000).unwrap();
 
     let run = machine.start_run();
     assert_eq!(run.recovery.trust, Trust::Verified);
     run.queue.maintain_files().unwrap();
-    assert!(!machine.list_paths().contains(&damaged_path));
+    assert!(!machine.list_paths().contains(&corrupt_path));
 }

@@ -28,12 +28,12 @@ impl ModelStream {
         }
     }
 
-    fn check_token(&self, token: OffsetToken) -> Result<StreamOffset, Rejection> {
+    fn check_token(&self, token: OffsetToken) -> Result<StreamOffset, StreamError> {
         if ![StreamId(0), self.info.stream_id].contains(&token.stream_id) {
-            return Err(Rejection::IncarnationMismatch);
+            return Err(StreamError::IncarnationMismatch);
         }
         if token.offset > self.info.tail_offset {
-            return Err(Rejection::OffsetBeyondTail(self.build_token(self.info.tail_offset)));
+            return Err(StreamError::OffsetBeyondTail(self.build_token(self.info.tail_offset)));
         }
         Ok(token.offset)
     }
@@ -51,13 +51,13 @@ impl ModelStream {
         append: &Append,
         time: QuorumTime,
         event: &mut Event,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         let offset = self.info.tail_offset;
         let mut sequence_error = None;
         if let Some(tuple) = &append.producer {
             sequence_error = match self.producers.get(&tuple.id) {
                 Some(&(current_epoch, _)) if tuple.epoch < current_epoch => {
-                    return Err(Rejection::StaleEpoch { current_epoch });
+                    return Err(StreamError::StaleEpoch { current_epoch });
                 }
                 Some((epoch, receipts)) if tuple.epoch == *epoch => {
                     if let Some(&end_offset) = receipts.get(tuple.sequence as usize) {
@@ -65,24 +65,24 @@ impl ModelStream {
                     }
                     let expected_sequence = receipts.len() as u64;
                     (tuple.sequence > expected_sequence)
-                        .then_some(Rejection::SequenceGap { expected_sequence })
+                        .then_some(StreamError::SequenceGap { expected_sequence })
                 }
-                Some(_) => (tuple.sequence > 0).then_some(Rejection::EpochMustStartAtZero),
-                None => (tuple.sequence > 0).then_some(Rejection::SequenceGap { expected_sequence: 0 }),
+                Some(_) => (tuple.sequence > 0).then_some(StreamError::EpochMustStartAtZero),
+                None => (tuple.sequence > 0).then_some(StreamError::SequenceGap { expected_sequence: 0 }),
             };
         }
         if let Some(reason) = self.info.close_reason {
             return match append.producer.is_none() && append.data.is_empty() {
                 true => Ok(Outcome::Appended(self.build_acknowledgement(append, offset))),
-                false => Err(Rejection::Closed { end: self.build_token(offset), reason }),
+                false => Err(StreamError::Closed { end: self.build_token(offset), reason }),
             };
         }
         if !append.data.is_empty() && append.media_type != Some(MediaType::parse(&self.info.content_type)) {
-            return Err(Rejection::MediaTypeMismatch);
+            return Err(StreamError::MediaTypeMismatch);
         }
         sequence_error.map_or(Ok(()), Err)?;
         if append.stream_sequence.is_some() && append.stream_sequence <= self.stream_sequence {
-            return Err(Rejection::StreamSequenceRegression);
+            return Err(StreamError::StreamSequenceRegression);
         }
         self.store_append(append, time);
         let data = append.data.clone();
@@ -143,7 +143,7 @@ impl Model {
 
     pub fn read_page(&self, request: &ReadRequest, time: QuorumTime) -> ReadPlan {
         let Some(stream) = self.streams.get(&request.name) else {
-            return ReadPlan::Ready(Err(Rejection::NotFound));
+            return ReadPlan::Ready(Err(StreamError::NotFound));
         };
         if stream.is_expired(time, None) {
             return ReadPlan::Propose(Command::Expire { name: request.name.clone(), retention_ms: None });
@@ -155,7 +155,7 @@ impl Model {
         };
         ReadPlan::Ready(offset.and_then(|offset| {
             if offset < stream.info.start_offset {
-                return Err(Rejection::OffsetTrimmed(stream.build_token(stream.info.start_offset)));
+                return Err(StreamError::OffsetTrimmed(stream.build_token(stream.info.start_offset)));
             }
             let data =
                 stream.data[offset as usize..].iter().take(request.max_bytes as usize).copied().collect();
@@ -173,7 +173,7 @@ impl Model {
             let low_water = self.low_waters.entry(tag.session_id).or_default();
             *low_water = tag.low_water.max(*low_water);
             if tag.sequence < *low_water {
-                return Outcome::Rejected(Rejection::SessionExpired);
+                return Outcome::Rejected(StreamError::SessionExpired);
             }
             if let Some(outcome) = self.outcomes.get(&(tag.session_id, tag.sequence)) {
                 return outcome.clone();
@@ -190,9 +190,9 @@ impl Model {
         command: &StreamCommand,
         time: QuorumTime,
         event: &mut Event,
-    ) -> Result<Outcome, Rejection> {
+    ) -> Result<Outcome, StreamError> {
         let Some(stream) = self.streams.get_mut(&command.name) else {
-            let Operation::Create(create) = &command.operation else { return Err(Rejection::NotFound) };
+            let Operation::Create(create) = &command.operation else { return Err(StreamError::NotFound) };
             return Ok(Outcome::Created(self.create_stream(&command.name, create, time)));
         };
         match &command.operation {
@@ -204,7 +204,7 @@ impl Model {
                 if requested == actual {
                     Ok(Outcome::Exists(info))
                 } else {
-                    Err(Rejection::ConfigurationMismatch)
+                    Err(StreamError::ConfigurationMismatch)
                 }
             }
             Operation::Append(append) => stream.apply_append(append, time, event),

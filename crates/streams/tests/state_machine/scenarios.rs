@@ -8,7 +8,7 @@ use crate::replica::{GROUP, Replica, TERM};
 
 const ACCEPTED: ApplyResult = ApplyResult::Maintenance { is_accepted: true };
 const REJECTED: ApplyResult = ApplyResult::Maintenance { is_accepted: false };
-const SESSION_EXPIRED: ApplyResult = ApplyResult::Outcome(Outcome::Rejected(Rejection::SessionExpired));
+const SESSION_EXPIRED: ApplyResult = ApplyResult::Outcome(Outcome::Rejected(StreamError::SessionExpired));
 
 fn create_replica_with_stream(name: &str, expiry: Expiry) -> Replica {
     let mut replica = Replica::new(0);
@@ -243,7 +243,7 @@ fn keep_groups_separate_and_load_each_row_once() {
     let [load] = machines.take_row_loads().try_into().unwrap();
     machines.complete_row_load(load, None);
     let plan = machines.plan_read(other_group, &request, replica.time);
-    assert_eq!(plan, Ok(ReadPlan::Ready(Err(Rejection::NotFound))));
+    assert_eq!(plan, Ok(ReadPlan::Ready(Err(StreamError::NotFound))));
     assert!(machines.capture_changes(other_group).is_none());
     assert!(machines.capture_changes(GROUP).is_some());
 }
@@ -300,6 +300,6 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
         // An incomplete fork only reports its progress.
         let complete = ForkStep::Complete { fork_id, data: Bytes::new(), close: None };
         let result = replica.execute_command(build_command("b", None, Operation::Fork(Box::new(complete))));
-        assert_eq!(result == ApplyResult::Outcome(Outcome::Rejected(Rejection::NotFound)), is_aborted);
+        assert_eq!(result == ApplyResult::Outcome(Outcome::Rejected(StreamError::NotFound)), is_aborted);
     }
 }

@@ -62,7 +62,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         Ok(())
     }
 
-    /// A damaged or missing object is reported, and does not stop the group's other merges.
+    /// A corrupt or missing object is reported, and does not stop the group's other merges.
     async fn merge_range(&mut self, inputs: &[ObjectDescriptor]) -> Result<()> {
         let create_merger = |segments| Merger::new(segments, WRITER_OPTIONS);
         match self.rewrite_objects(inputs, self.erasure.clone(), create_merger).await {

@@ -17,7 +17,7 @@ use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::{Bucket, LIST_TIMEOUT, send_request};
 use crate::{LedGroup, TieringHost};
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 1, damage_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 1, corruption_message: "it is damaged" };
 
 /// All fields are from one checkpoint. The statements stay true forever.
 #[derive(Debug, Default, Serialize, Deserialize)]

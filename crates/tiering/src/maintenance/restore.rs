@@ -75,7 +75,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let references = self.load_references(bucket).await?;
         entries.retain(|&(key, _)| !references.is_orphan(key));
-        // An operator replaces a damaged object with an empty one, to restore the objects after it.
+        // An operator replaces a corrupt object with an empty one, to restore the objects after it.
         let skipped_count = entries.extract_if(.., |(_, byte_count)| *byte_count == 0).count();
         let reads = stream::iter(entries).map(|(key, byte_count)| {
             self.retry_request(async move || self.read_descriptor(bucket, key, byte_count).await)

@@ -189,7 +189,7 @@ impl ColdReader {
     }
 
     /// Fetches `byte_range` until `decode` accepts it. Reports corruption only if several responses
-    /// failed verification, because one can be damaged in transit.
+    /// failed verification, because one can be corrupt in transit.
     async fn fetch_verified<T: Send + 'static>(
         &self,
         group: GroupId,

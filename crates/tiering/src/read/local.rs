@@ -105,7 +105,7 @@ impl<'a> LocalReader<'a> {
         self.check_result(find_object(&self.view, segment))
     }
 
-    /// Falls back to the object if the local copy is trimmed or damaged.
+    /// Falls back to the object if the local copy is trimmed or corrupt.
     fn read_extent(
         &self,
         segment: SegmentId,

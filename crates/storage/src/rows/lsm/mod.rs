@@ -69,7 +69,7 @@ impl LsmRowStore {
         let next_table_id = manifest.list_tables().max().map_or(0, |id| id + 1);
         let tables = TableDirectory::new(directory.join(TABLES_DIRECTORY), config.cache_bytes, next_table_id);
         let manifest = manifest.convert_tables(|&id| tables.open_table(id))?;
-        let snapshot = LsmSnapshot { runs: manifest.runs.clone(), damage: Arc::default() };
+        let snapshot = LsmSnapshot { runs: manifest.runs.clone(), corruption: Arc::default() };
         Ok(Self {
             directory,
             tables,
@@ -112,8 +112,8 @@ impl LsmRowStore {
         let mut manifest = state.manifest.clone();
         change(&mut manifest);
         write_manifest(&self.directory, &manifest)?;
-        let damage = self.latest_snapshot.lock().damage.clone();
-        let snapshot = Arc::new(LsmSnapshot { runs: manifest.runs.clone(), damage });
+        let corruption = self.latest_snapshot.lock().corruption.clone();
+        let snapshot = Arc::new(LsmSnapshot { runs: manifest.runs.clone(), corruption });
         let previous_snapshot = std::mem::replace(&mut *self.latest_snapshot.lock(), snapshot);
         state.manifest = manifest;
         // Dropping a snapshot may unlink table files, so no lock may be held.
@@ -171,9 +171,9 @@ impl RowStore for LsmRowStore {
         self.latest_snapshot.lock().clone()
     }
 
-    fn check_damage(&self) -> io::Result<()> {
-        let damage = self.latest_snapshot.lock().damage.get().cloned();
-        damage.map_or(Ok(()), |description| Err(crate::CorruptionError::build_io_error(description)))
+    fn check_corruption(&self) -> io::Result<()> {
+        let corruption = self.latest_snapshot.lock().corruption.get().cloned();
+        corruption.map_or(Ok(()), |description| Err(crate::CorruptionError::build_io_error(description)))
     }
 
     fn compact(&self) -> io::Result<bool> {

@@ -16,14 +16,14 @@ use crate::RowSnapshot;
 pub struct LsmSnapshot {
     /// Newest first.
     pub runs: Vec<Arc<Run>>,
-    /// The first damage that a read has found. All snapshots of a store share it.
-    pub damage: Arc<OnceLock<String>>,
+    /// The first corruption that a read has found. All snapshots of a store share it.
+    pub corruption: Arc<OnceLock<String>>,
 }
 
 impl LsmSnapshot {
     fn record_error(&self, error: io::Error) -> io::Error {
         if crate::is_corruption(&error) {
-            self.damage.get_or_init(|| error.to_string());
+            self.corruption.get_or_init(|| error.to_string());
         }
         error
     }

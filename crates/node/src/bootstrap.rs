@@ -1,0 +1,255 @@
+//! Creates a cluster, and lets empty nodes find it.
+//!
+//! An empty node cannot tell a new cluster from a wiped disk, so it never decides by itself.
+//! [`Node::initialize_cluster`] checks that all seeds are empty and records their run IDs in the
+//! descriptor. The node with the lowest ID saves it first, which decides between concurrent attempts.
+//! A node that finds its *current* run ID there has never stored anything for this cluster, and
+//! starts verified replicas. Any other empty node is new or has lost data, and gets its replicas from
+//! the groups' leaders.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_placement::{ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
+use tailwater_tiering::{CatalogError, find_restore_source};
+use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource};
+use tokio::time::sleep;
+
+use crate::cluster::CachedMap;
+use crate::control::{ControlRequest, Introduction};
+use crate::identity::Identity;
+use crate::{Node, NodeError};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// An empty node asks this many seeds at a time, so that polling is not all-to-all.
+const POLLED_SEED_COUNT: usize = 3;
+
+/// Why a cluster was not created.
+#[derive(Debug, thiserror::Error)]
+pub enum InitError {
+    /// The parameters or the nodes' settings are invalid.
+    #[error(transparent)]
+    Invalid(#[from] DescriptorError),
+    /// The cluster to restore cannot be determined.
+    #[error(transparent)]
+    Source(#[from] CatalogError),
+    /// A node already belongs to a cluster.
+    #[error("node {node_id} already belongs to cluster {cluster_id}")]
+    AlreadyInitialized {
+        /// The node.
+        node_id: NodeId,
+        /// Its cluster.
+        cluster_id: ClusterId,
+    },
+    /// A seed did not answer. Retry.
+    #[error("seed {address} is unavailable: {cause}")]
+    SeedUnavailable {
+        /// The seed.
+        address: String,
+        /// The failure.
+        cause: std::io::Error,
+    },
+}
+
+impl Node {
+    /// Creates a cluster of this node and its seeds. Without `replica_count`, a single node gets
+    /// one replica per group and a larger cluster gets three.
+    pub async fn initialize_cluster(
+        &self,
+        group_count: u32,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        self.bootstrap_cluster(self.collect_empty_nodes().await?, group_count, replica_count, None).await
+    }
+
+    /// Like [`Self::initialize_cluster`], but the groups then restore themselves from the objects of
+    /// `source_id`, or of the only cluster in the bucket.
+    pub async fn restore_cluster(
+        &self,
+        source_id: Option<ClusterId>,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        let nodes = self.collect_empty_nodes().await?;
+        let (mut source, group_count) =
+            find_restore_source(&*self.environment.object_store, source_id).await?;
+        let last_epoch = self.find_last_epoch(source.cluster_id).await;
+        let last_epoch = last_epoch.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+        source.last_epoch = source.last_epoch.max(last_epoch);
+        self.bootstrap_cluster(nodes, group_count, replica_count, Some(source)).await
+    }
+
+    async fn bootstrap_cluster(
+        &self,
+        nodes: Vec<NodeDescriptor>,
+        group_count: u32,
+        replica_count: Option<u8>,
+        restore_source: Option<RestoreSource>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
+        let cluster_id = ClusterId(self.generate_random_number());
+        let descriptor = ClusterDescriptor { cluster_id, group_count, replica_count, nodes, restore_source };
+        descriptor.validate()?;
+
+        let build_request = |requires_initial_voter| ControlRequest::Join {
+            descriptor: descriptor.clone(),
+            requires_initial_voter,
+        };
+        let (first_node, other_nodes) = descriptor.nodes.split_first().expect("a valid descriptor has nodes");
+        let joined_cluster_id: ClusterId = self
+            .call_node(&first_node.address, &build_request(true))
+            .await
+            .map_err(|cause| InitError::SeedUnavailable { address: first_node.address.clone(), cause })?;
+        if joined_cluster_id != cluster_id {
+            return Err(InitError::AlreadyInitialized {
+                node_id: first_node.id,
+                cluster_id: joined_cluster_id,
+            });
+        }
+        // The cluster now exists. A node that misses this call finds the descriptor by polling.
+        let addresses: Vec<_> = other_nodes.iter().map(|node| node.address.clone()).collect();
+        self.call_nodes::<ClusterId>(&addresses, &build_request(false)).await;
+        Ok(descriptor)
+    }
+
+    /// Returns this node and its seeds in ascending order of ID, if all are reachable and empty.
+    async fn collect_empty_nodes(&self) -> Result<Vec<NodeDescriptor>, InitError> {
+        let own_introduction = self.build_introduction();
+        let request = ControlRequest::Introduce(own_introduction.clone());
+        let mut introductions = vec![own_introduction];
+        let mut seed_error = None;
+        if introductions[0].cluster_id.is_none() {
+            for (address, result) in
+                self.config.seeds.iter().zip(self.call_nodes(&self.config.seeds, &request).await)
+            {
+                match result {
+                    Ok(introduction) => introductions.push(introduction),
+                    Err(cause) => {
+                        seed_error = Some(InitError::SeedUnavailable { address: address.clone(), cause })
+                    }
+                }
+            }
+        }
+        // One node can be reached through several addresses.
+        let mut nodes = BTreeMap::new();
+        for Introduction { node, cluster_id } in introductions {
+            if let Some(cluster_id) = cluster_id {
+                return Err(InitError::AlreadyInitialized { node_id: node.id, cluster_id });
+            }
+            nodes.insert((node.id, node.run_id), node);
+        }
+        seed_error.map_or(Ok(nodes.into_values().collect()), Err)
+    }
+
+    /// Waits until this node belongs to a cluster. An empty node polls its seeds for one.
+    pub async fn wait_for_cluster(self: &Arc<Self>) -> Result<&ClusterDescriptor, NodeError> {
+        let mut seeds = self.config.seeds.iter().cycle();
+        let mut poll_interval = MIN_POLL_INTERVAL;
+        loop {
+            if let Some(descriptor) = self.get_descriptor() {
+                return Ok(descriptor);
+            }
+            let addresses: Vec<_> =
+                seeds.by_ref().take(POLLED_SEED_COUNT.min(self.config.seeds.len())).cloned().collect();
+            let poll_seeds = async {
+                let results = self.call_nodes(&addresses, &ControlRequest::GetDescriptor).await;
+                for (address, result) in addresses.iter().zip(results) {
+                    let Ok(Some(descriptor)) = result else { continue };
+                    if self.join_through_seed(address, descriptor).await? {
+                        return Ok(());
+                    }
+                }
+                sleep(poll_interval).await;
+                Ok::<_, NodeError>(())
+            };
+            tokio::select! {
+                biased;
+                () = self.joined.notified() => {}
+                result = poll_seeds => result?,
+            }
+            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+        }
+    }
+
+    /// Returns whether this node has joined the cluster of the seed at `address`.
+    async fn join_through_seed(
+        self: &Arc<Self>,
+        address: &str,
+        descriptor: ClusterDescriptor,
+    ) -> Result<bool, NodeError> {
+        descriptor.validate()?;
+        if self.is_initial_voter_of(&descriptor) {
+            return self.join_cluster(descriptor, None).await.map(|_| true);
+        }
+        match self.request_admission(address, &descriptor).await? {
+            Some(map) => self.join_cluster(descriptor, Some(map)).await.map(|_| true),
+            None => Ok(false),
+        }
+    }
+
+    pub(crate) fn is_initial_voter_of(&self, descriptor: &ClusterDescriptor) -> bool {
+        descriptor.find_node(self.config.node_id).is_some_and(|node| node.run_id == self.environment.run_id)
+    }
+
+    /// Saves `descriptor` unless this node already has a cluster. Returns the ID of the node's cluster.
+    /// Without `map`, the node starts from the bootstrap map.
+    pub(crate) async fn join_cluster(
+        self: &Arc<Self>,
+        descriptor: ClusterDescriptor,
+        map: Option<ClusterMap>,
+    ) -> Result<ClusterId, NodeError> {
+        descriptor.validate()?;
+        let node_id = self.config.node_id;
+        let node = self.clone();
+        // One blocking task saves and publishes, so a cancelled caller cannot separate the two.
+        let save_identity = move || {
+            let _guard = node.identity_lock.lock();
+            if let Some(existing) = node.get_descriptor() {
+                return Ok(existing.cluster_id);
+            }
+            let (cluster_id, is_initial_voter) =
+                (descriptor.cluster_id, node.is_initial_voter_of(&descriptor));
+            let identity = Identity { node_id, descriptor, needs_bootstrap: is_initial_voter };
+            identity.save(&*node.environment.disk)?;
+            tracing::info!(%cluster_id, is_initial_voter, "joined cluster");
+            node.publish_identity(identity, map.map(CachedMap::new));
+            Ok(cluster_id)
+        };
+        self.environment.executor.run(Priority::Checkpoint, save_identity).await
+    }
+
+    /// Exchanges addresses with the first seeds once, retrying until they answer. Fails if most of them
+    /// belong to one other cluster, because this node then has the wrong data directory.
+    pub async fn introduce_to_seeds(&self) -> Result<(), NodeError> {
+        let own_introduction = self.build_introduction();
+        let own_cluster_id = own_introduction.cluster_id.expect("the node has joined a cluster");
+        let request = ControlRequest::Introduce(own_introduction);
+        let mut pending_seeds: Vec<_> = self.config.seeds.iter().take(POLLED_SEED_COUNT).cloned().collect();
+        let asked_count = pending_seeds.len();
+        let mut foreign_seed_counts = BTreeMap::<ClusterId, usize>::new();
+        let mut poll_interval = MIN_POLL_INTERVAL;
+        while !pending_seeds.is_empty() {
+            let results = self.call_nodes::<Introduction>(&pending_seeds, &request).await;
+            for (address, result) in std::mem::take(&mut pending_seeds).into_iter().zip(results) {
+                match result {
+                    Ok(Introduction { cluster_id: Some(seed_cluster_id), .. })
+                        if seed_cluster_id != own_cluster_id =>
+                    {
+                        tracing::error!(%address, %seed_cluster_id, %own_cluster_id, "seed belongs to another cluster");
+                        let seed_count = foreign_seed_counts.entry(seed_cluster_id).or_default();
+                        *seed_count += 1;
+                        if 2 * *seed_count > asked_count {
+                            return Err(NodeError::WrongCluster { own_cluster_id, seed_cluster_id });
+                        }
+                    }
+                    Ok(introduction) => self.record_address(&introduction),
+                    Err(_) => pending_seeds.push(address),
+                }
+            }
+            sleep(poll_interval).await;
+            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! Finds and records corrupt fragments.
+//!
+//! Corruption never changes saved state: the fragment stays until a snapshot replaces its generation or
+//! its segment is trimmed. Corruption in an uploaded segment needs no repair, since reads use the object.
+
+use std::collections::BTreeMap;
+
+use parking_lot::Mutex;
+use tailwater_types::codec::compute_checksum;
+use tailwater_types::{Bytes, GroupId, SegmentId, codec};
+
+use crate::hot_files::{HotFiles, get_file_path};
+use crate::layout::{
+    FragmentId, FragmentRecord, Generation, MachineRecord, get_fragment_range, get_successor,
+};
+use crate::transaction::visit_rows_until;
+use crate::{ReplicaStore, StoreError};
+
+/// Each fragment counts as at least this many bytes in [`ReplicaStore::scrub_fragments`].
+const MIN_SCRUB_ITEM_BYTES: usize = 4096;
+
+/// For each generation with an unreadable fragment, the highest segment that has one.
+pub(crate) type CorruptSegments = Mutex<BTreeMap<Generation, SegmentId>>;
+
+/// Where a scrub continues. The default value starts a pass.
+#[derive(Debug, Clone, Default)]
+pub struct ScrubCursor {
+    group: GroupId,
+    /// The first fragment row of `group` that is not yet verified.
+    start_key: Bytes,
+}
+
+impl HotFiles {
+    /// Reads and verifies a fragment of `segment_id`. Any failure is recorded as corruption.
+    pub(crate) fn read_fragment(
+        &self,
+        generation: Generation,
+        segment_id: SegmentId,
+        fragment: &FragmentRecord,
+    ) -> Result<Vec<u8>, StoreError> {
+        let FragmentRecord { file_id, offset, summary } = *fragment;
+        let result = self.read_range(file_id, offset, summary.byte_count as usize).and_then(|data| {
+            if compute_checksum(&data) == summary.checksum {
+                return Ok(data);
+            }
+            let path = get_file_path(file_id);
+            Err(StoreError::Corrupt(format!(
+                "the fragment at offset {offset} of {path} has a wrong checksum"
+            )))
+        });
+        if let Err(error) = &result {
+            let mut corrupt_segments = self.corrupt_segments.lock();
+            if corrupt_segments.get(&generation) < Some(&segment_id) {
+                tracing::error!(%error, "found a damaged fragment");
+                corrupt_segments.insert(generation, segment_id);
+            }
+        }
+        result
+    }
+}
+
+fn needs_repair(machine: &MachineRecord, corrupt_segments: &BTreeMap<Generation, SegmentId>) -> bool {
+    corrupt_segments.get(&machine.generation) >= Some(&machine.header.first_uncommitted_segment)
+}
+
+impl ReplicaStore {
+    /// Returns the groups with a known corrupt fragment that is in no object. Does not block.
+    pub fn list_corrupt_groups(&self) -> Vec<GroupId> {
+        let mut corrupt_segments = self.hot_files.corrupt_segments.lock();
+        if corrupt_segments.is_empty() {
+            return Vec::new();
+        }
+        let state = self.get_committed_state();
+        let machines =
+            state.groups.iter().filter_map(|(group, record)| Some((*group, record.machine.as_ref()?)));
+        let corrupt_machines: Vec<_> =
+            machines.filter(|(_, machine)| needs_repair(machine, &corrupt_segments)).collect();
+        if corrupt_machines.is_empty() {
+            corrupt_segments.clear();
+        }
+        corrupt_machines.into_iter().map(|(group, _)| group).collect()
+    }
+
+    /// Verifies about `byte_count` bytes of the fragments that are in no object, and records the
+    /// corrupt ones. Returns the next cursor, or `None` at the end of the pass.
+    pub fn scrub_fragments(
+        &self,
+        cursor: &ScrubCursor,
+        byte_count: usize,
+    ) -> Result<Option<ScrubCursor>, StoreError> {
+        let state = self.get_committed_state();
+        let mut remaining_bytes = byte_count;
+        for (group, record) in state.groups.iter().filter(|(group, _)| *group >= cursor.group) {
+            let Some(machine) = record.machine.as_ref().filter(|machine| machine.untiered_bytes > 0) else {
+                continue;
+            };
+            let segments = machine.header.first_uncommitted_segment..SegmentId(u64::MAX);
+            let mut range = get_fragment_range(machine.generation, segments);
+            if *group == cursor.group {
+                range.start = range.start.max(cursor.start_key.clone());
+            }
+            let mut next_cursor = None;
+            visit_rows_until(&*state.rows, range, |key, value| {
+                let fragment: FragmentRecord = codec::decode(&value)?;
+                self.hot_files
+                    .read_fragment(machine.generation, FragmentId::parse_segment_id(&key)?, &fragment)
+                    .ok();
+                let cost_bytes = MIN_SCRUB_ITEM_BYTES.max(fragment.summary.byte_count as usize);
+                remaining_bytes = remaining_bytes.saturating_sub(cost_bytes);
+                next_cursor = (remaining_bytes == 0)
+                    .then(|| ScrubCursor { group: *group, start_key: get_successor(&key) });
+                Ok(next_cursor.is_some())
+            })?;
+            if next_cursor.is_some() {
+                return Ok(next_cursor);
+            }
+        }
+        Ok(None)
+    }
+}

@@ -1,0 +1,138 @@
+//! A server: what outlives a node's processes.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::time::Duration;
+
+use tailwater_storage::MemoryMarker;
+use tailwater_types::{NodeId, Priority};
+use tokio::time::{Instant, sleep_until};
+
+use crate::environment::Drive;
+use crate::process::Process;
+use crate::random::{draw_option, draw_range, draw_seed, sleep_up_to};
+use crate::signal::FaultGuard;
+
+/// How long a crash waits for the disk operation that it should interrupt.
+const CRASH_POINT_TIMEOUT: Duration = Duration::from_millis(1500);
+
+pub(crate) struct Machine {
+    pub id: NodeId,
+    pub drive: RefCell<Arc<Drive>>,
+    pub marker: Arc<MemoryMarker>,
+    /// The error of the wall clock.
+    pub clock_offset_ms: Arc<AtomicI64>,
+    /// The latest process, which may have exited.
+    pub process: RefCell<Option<Rc<Process>>>,
+    /// While this is above zero, no process starts.
+    pub hold_count: Cell<u32>,
+    /// False from a power loss until the next process starts. Connection attempts then get no answer.
+    pub is_powered: Cell<bool>,
+    /// Counts the events after which the node must not trust its disk.
+    pub distrust_count: Cell<u32>,
+    /// True from a loss of synced data until all replicas are durably verified again.
+    pub is_corrupt: Cell<bool>,
+    /// Whether any process has finished recovery.
+    pub has_recovered: Cell<bool>,
+    /// Whether a fault may make the node stop with an error.
+    pub may_fail: Cell<bool>,
+    /// Whether the node was removed from the cluster permanently.
+    pub is_retired: Cell<bool>,
+    /// When the WAL was last synced, by any process.
+    pub last_sync_time: Cell<Instant>,
+    pub max_disk_delay: Cell<Duration>,
+    /// No disk operation finishes before this time.
+    pub disk_hung_until: Cell<Instant>,
+}
+
+impl Machine {
+    pub fn new(id: NodeId, max_disk_delay: Duration) -> Rc<Self> {
+        Rc::new(Self {
+            id,
+            drive: RefCell::default(),
+            marker: Arc::default(),
+            clock_offset_ms: Arc::default(),
+            process: RefCell::default(),
+            hold_count: Cell::new(0),
+            is_powered: Cell::new(true),
+            distrust_count: Cell::new(0),
+            is_corrupt: Cell::new(false),
+            has_recovered: Cell::new(false),
+            may_fail: Cell::new(false),
+            is_retired: Cell::new(false),
+            last_sync_time: Cell::new(Instant::now()),
+            max_disk_delay: Cell::new(max_disk_delay),
+            disk_hung_until: Cell::new(Instant::now()),
+        })
+    }
+
+    pub fn format_address(id: NodeId) -> String {
+        format!("machine-{id}:4537")
+    }
+
+    pub fn get_drive(&self) -> Arc<Drive> {
+        self.drive.borrow().clone()
+    }
+
+    pub fn get_live_process(&self) -> Option<Rc<Process>> {
+        self.process.borrow().clone().filter(|process| process.is_alive())
+    }
+
+    pub fn get_serving_process(&self) -> Option<Rc<Process>> {
+        self.get_live_process().filter(|process| process.is_serving())
+    }
+
+    /// Waits for the latency of one disk operation.
+    pub async fn wait_for_disk(&self) {
+        sleep_up_to(self.max_disk_delay.get()).await;
+        while self.disk_hung_until.get() > Instant::now() {
+            sleep_until(self.disk_hung_until.get().min(Instant::now() + Duration::from_millis(100))).await;
+        }
+    }
+
+    /// Keeps the next process from starting.
+    pub fn hold_down(self: &Rc<Self>) -> FaultGuard {
+        self.hold_count.set(self.hold_count.get() + 1);
+        let machine = self.clone();
+        FaultGuard::new(move || machine.hold_count.set(machine.hold_count.get() - 1))
+    }
+
+    pub fn kill_process(&self) {
+        self.get_live_process().inspect(|process| process.kill());
+    }
+
+    /// Kills the process: at once, inside a WAL commit, or inside a checkpoint or other background work.
+    pub async fn interrupt_process(&self) {
+        let Some(process) = self.get_live_process() else { return };
+        match draw_range(0..3) {
+            0 => process.kill(),
+            1 => process.drive.set_crash_point(draw_range(0..6)),
+            _ => process.crash_priority.set(Some(draw_option(&[Priority::Checkpoint, Priority::Background]))),
+        }
+        process.exited.sleep_unless_raised(CRASH_POINT_TIMEOUT).await;
+        self.kill_process();
+    }
+
+    /// Kills the process, drops or tears the unsynced writes, and clears the freshness marker.
+    pub fn cut_power(&self) {
+        self.kill_process();
+        self.process.borrow().as_ref().inspect(|process| process.has_lost_power.set(true));
+        self.get_drive().lose_unsynced_writes(draw_seed());
+        self.marker.clear_position();
+        self.is_powered.set(false);
+        self.require_distrust();
+    }
+
+    pub fn require_distrust(&self) {
+        self.distrust_count.set(self.distrust_count.get() + 1);
+    }
+
+    /// Kills the process and gives the next one `drive`, which lacks synced data.
+    pub fn replace_drive(&self, drive: Drive) {
+        self.kill_process();
+        self.drive.replace(Arc::new(drive));
+        self.is_corrupt.set(true);
+    }
+}

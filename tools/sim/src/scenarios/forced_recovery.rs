@@ -1,0 +1,255 @@
+//! `cluster recover` under load and random faults, and the return of the lost nodes.
+//!
+//! A recovery may discard acknowledged bytes, so this scenario has its own, weaker model of the streams:
+//! no offset ever has two values, and only a recovery that announces a loss may cause one.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tailwater_raft::get_epoch;
+use tailwater_router::RouteError;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{
+    Bytes, Expiry, GroupId, NodeId, OffsetToken, Outcome, ReadRequest, ReadStart, StreamId, StreamInfo,
+    StreamName,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::client::{Client, build_append, build_create};
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
+use crate::environment::Drive;
+use crate::faults::inject_matching_faults;
+use crate::machine::Machine;
+use crate::model::DURABILITY;
+use crate::random::{draw_chance, draw_duration, draw_element, draw_range, draw_seed};
+use crate::run_state::{count_path, verify};
+use crate::settings::Settings;
+
+const CHECK: &str = "forced recovery";
+const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
+const APPENDS_PER_STREAM: usize = 12;
+const RETRY_DELAY: Duration = Duration::from_millis(300);
+
+/// What clients have seen of one incarnation.
+struct Observed {
+    name: StreamName,
+    bytes: BTreeMap<u64, u8>,
+}
+
+#[derive(Default)]
+struct History {
+    streams: RefCell<BTreeMap<StreamId, Observed>>,
+    /// For each group, the last epoch whose plan said that it may lose data.
+    lossy_epochs: RefCell<BTreeMap<GroupId, u32>>,
+}
+
+impl History {
+    fn observe_bytes(&self, name: &StreamName, start: OffsetToken, data: &[u8]) {
+        let mut streams = self.streams.borrow_mut();
+        let create_stream = || Observed { name: name.clone(), bytes: BTreeMap::new() };
+        let stream = streams.entry(start.stream_id).or_insert_with(create_stream);
+        verify!(CHECK, stream.name == *name, "{name} has the ID of {}", stream.name);
+        for (offset, &byte) in (start.offset..).zip(data) {
+            let first_byte = *stream.bytes.entry(offset).or_insert(byte);
+            verify!(CHECK, first_byte == byte, "offset {offset} of {name} has had two values");
+        }
+    }
+
+    /// Reads a whole stream, and returns its metadata if it exists.
+    async fn read_stream(
+        &self,
+        client: &Client,
+        name: &StreamName,
+    ) -> Result<Option<StreamInfo>, RouteError> {
+        let mut start = ReadStart::Beginning;
+        loop {
+            let (process, router) = client.draw_router().ok_or(RouteError::Unknown)?;
+            let max_bytes = MAX_READ_PAGE_BYTES as u32;
+            let request =
+                ReadRequest { name: name.clone(), start, max_bytes, renews_ttl: false, subscribes: false };
+            let result =
+                client.send_request(&process, async move { router.submit_read(request).await }).await;
+            let Ok(page) = result.ok_or(RouteError::Unknown)?? else { return Ok(None) };
+            self.observe_bytes(name, page.info.build_token(page.offset), &page.data);
+            let offset = page.offset + page.data.len() as u64;
+            if offset == page.info.tail_offset {
+                return Ok(Some(page.info));
+            }
+            start = ReadStart::At(page.info.build_token(offset));
+        }
+    }
+}
+
+/// Writes and reads one stream after another.
+async fn run_client(client: Client, history: Rc<History>) {
+    loop {
+        let name = StreamName::parse(&format!("{:x}", draw_seed())).expect("the name is valid");
+        for index in 0..APPENDS_PER_STREAM {
+            if !client.wait_for_turn().await {
+                return;
+            }
+            let Some((process, router)) = client.draw_router() else { continue };
+            let data = Bytes::copy_from_slice(&draw_seed().to_le_bytes()[draw_range(0..4)..]);
+            let operation = match index {
+                0 => build_create(Expiry::Retention, data.clone()),
+                _ => build_append(data.clone(), None, None),
+            };
+            let sent_name = name.clone();
+            let end = match client
+                .send_request(&process, async move { router.submit_write(sent_name, operation).await })
+                .await
+            {
+                Some(Ok(Outcome::Created(info))) => info.build_token(info.tail_offset),
+                Some(Ok(Outcome::Appended(acknowledgement))) => acknowledgement.end,
+                Some(Ok(Outcome::Rejected(_))) => break,
+                _ => continue,
+            };
+            history.observe_bytes(
+                &name,
+                OffsetToken { offset: end.offset - data.len() as u64, ..end },
+                &data,
+            );
+            if draw_chance(0.2) {
+                history.read_stream(&client, &name).await.ok();
+            }
+        }
+    }
+}
+
+/// Repeats the command until it has nothing left to do. The operator knows which nodes are lost.
+async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId]) {
+    let deadline = Instant::now() + 2 * RECOVERY_TIMEOUT;
+    loop {
+        sleep(RETRY_DELAY).await;
+        verify!(CHECK, Instant::now() < deadline, "the recovery did not finish");
+        let Some(process) = draw_element(cluster.list_serving_processes()) else { continue };
+        let node = process.get_node().clone();
+        let Some(Ok(plan)) = process.run(async move { node.plan_recovery().await }).await else { continue };
+        if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
+            continue;
+        }
+        let lossy_groups =
+            plan.groups.iter().filter(|group| group.committed_index.is_some() || group.last_entry.index == 0);
+        let lossy_groups: Vec<_> = lossy_groups.map(|planned| planned.group).collect();
+        // An interrupted command does not tell its epoch.
+        history.lossy_epochs.borrow_mut().extend(lossy_groups.iter().map(|&group| (group, u32::MAX)));
+        let (node, plan_id) = (process.get_node().clone(), plan.plan_id);
+        let result = process.run(async move { node.force_recovery(&plan_id, false).await }).await;
+        tracing::info!(?result, ?plan.groups, "cluster recover");
+        let Some(Ok(epoch)) = result else {
+            count_path("recovery interrupted");
+            continue;
+        };
+        history
+            .lossy_epochs
+            .borrow_mut()
+            .values_mut()
+            .for_each(|lossy_epoch| *lossy_epoch = epoch.min(*lossy_epoch));
+        if plan.groups.is_empty() {
+            return;
+        }
+        count_path(if lossy_groups.is_empty() { "recovery without loss" } else { "recovery forced" });
+    }
+}
+
+/// Takes away a majority, or a minority while the others reboot. Then recovers, and lets them return.
+async fn lose_quorum(cluster: &Rc<Cluster>, history: &History) {
+    // A leader that is cut off keeps entries that the others overwrite.
+    let survivor = cluster.draw_leader();
+    let isolation = draw_chance(0.6).then(|| cluster.isolate_node(survivor.id));
+    sleep(draw_duration(100, 5000)).await;
+    let mut others: Vec<Rc<Machine>> = cluster.list_machines();
+    others.retain(|machine| machine.id != survivor.id);
+    let is_majority = draw_chance(0.7);
+    let lost_count = if is_majority { draw_range(others.len() / 2 + 1..=others.len()) } else { 1 };
+    let lost_machines: Vec<_> =
+        (0..lost_count).map(|_| others.swap_remove(draw_range(0..others.len()))).collect();
+    let outages: Vec<_> = lost_machines.iter().map(Machine::hold_down).collect();
+    for machine in &lost_machines {
+        if draw_chance(0.5) { machine.cut_power() } else { machine.kill_process() }
+    }
+    others.iter().filter(|_| !is_majority).for_each(|machine| machine.cut_power());
+    drop(isolation);
+    sleep(draw_duration(1000, 6000)).await;
+
+    let lost_nodes: Vec<_> = lost_machines.iter().map(|machine| machine.id).collect();
+    let end_faults_later = async {
+        sleep(cluster.settings.fault_duration).await;
+        cluster.faults_ended.raise();
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        () = run_operator(cluster, history, &lost_nodes) => {}
+        () = end_faults_later => {}
+    }
+    sleep(draw_duration(10, 8000)).await;
+    if let Some(machine) = draw_element(&lost_machines).filter(|_| is_majority && draw_chance(0.3)) {
+        machine.replace_drive(Drive::default());
+        machine.require_distrust();
+    }
+    drop(outages);
+    sleep(draw_duration(10, 8000)).await;
+}
+
+async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
+    let samples = cluster.list_serving_processes().into_iter().filter_map(|process| process.get_sample());
+    let statuses = samples.flat_map(|sample| sample.groups.clone());
+    let epochs: BTreeMap<_, _> = statuses.map(|status| (status.group, get_epoch(status.term))).collect();
+    let describe_stream = |(&stream_id, stream): (&StreamId, &Observed)| {
+        (stream_id, stream.name.clone(), stream.bytes.last_key_value().map_or(0, |(offset, _)| offset + 1))
+    };
+    let streams: Vec<_> = history.streams.borrow().iter().map(describe_stream).collect();
+    let client = Client::new(cluster).remove_timeout();
+    for (stream_id, name, observed_end) in streams {
+        let deadline = Instant::now() + RECOVERY_TIMEOUT;
+        let info = loop {
+            match history.read_stream(&client, &name).await {
+                Ok(info) => break info.filter(|info| info.stream_id == stream_id),
+                Err(error) => {
+                    verify!("read-back", Instant::now() < deadline, "{name}: {error:?}");
+                }
+            }
+            sleep(RETRY_DELAY).await;
+        };
+        let group = name.get_group(cluster.settings.group_count);
+        let epoch = ((stream_id.0 - 1) / STREAM_IDS_PER_EPOCH) as u32;
+        let is_open = info.as_ref().is_some_and(|info| info.close_reason.is_none());
+        verify!(CHECK, !is_open || epoch == epochs[&group], "{name} of epoch {epoch} is still open");
+        if info.is_none_or(|info| info.tail_offset < observed_end) {
+            let is_announced = history.lossy_epochs.borrow().get(&group).is_some_and(|&lossy| epoch < lossy);
+            verify!(
+                DURABILITY,
+                is_announced && epoch < epochs[&group],
+                "{name} of group {group} has lost bytes"
+            );
+            count_path("discarded bytes");
+        }
+    }
+}
+
+pub(super) async fn run_forced_recovery() {
+    let mut settings = Settings::draw_swarm();
+    settings.replica_count = settings.replica_count.max(3);
+    settings.node_count = settings.node_count.max(3);
+    // The lost voters must not delete an object that the survivor refers to.
+    settings.node.lifecycle = Default::default();
+    settings.node.lifecycle.compaction_interval = draw_duration(200, 3000);
+    let (cluster, history) = (Cluster::bootstrap(settings).await, Rc::new(History::default()));
+    for _ in 0..draw_range(2..6) {
+        cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
+    }
+    let keeps_disks = |name: &str| {
+        !["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"].iter().any(|word| name.contains(word))
+    };
+    cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
+    sleep(draw_duration(500, 5000)).await;
+    lose_quorum(&cluster, &history).await;
+    cluster.end_faults().await;
+    // A wiped node, or a reboot while nodes were lost, can have stopped further groups.
+    run_operator(&cluster, &history, &[]).await;
+    cluster.verify_recovery().await;
+    verify_streams(&cluster, &history).await;
+}

@@ -1,0 +1,100 @@
+//! Retention that empties the bucket, and the restore of a cluster, both under random faults.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use tailwater_tiering::parse_object_path;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{Expiry, OffsetToken, Operation, ReadRequest, ReadStart, StreamId, StreamOffset};
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
+use crate::faults::inject_random_faults;
+use crate::model::{DURABILITY, Stream};
+use crate::random::draw_duration;
+use crate::run_state::{count_path, get_path_count, verify};
+use crate::settings::Settings;
+use crate::signal::wait_until;
+use crate::workloads::{retry_until_answered, run_appender, run_reader, start_random_workloads};
+
+/// Streams expire and are created again. None may expire early, and in the end nothing is stored.
+pub(super) async fn run_retention() {
+    let mut settings = Settings { stream_count: 24, ..Settings::draw_swarm() };
+    let lifecycle = &mut settings.node.lifecycle;
+    (lifecycle.retention, lifecycle.erasure_deadline) =
+        (draw_duration(500, 6000), draw_duration(30_000, 60_000));
+    (lifecycle.compaction_interval, lifecycle.gc_interval) =
+        (draw_duration(100, 2000), draw_duration(100, 2000));
+    let cluster = Cluster::bootstrap(settings).await;
+    (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, true)));
+    cluster.spawn_client(run_appender(Client::new(&cluster)));
+    cluster.spawn_client(run_reader(Client::new(&cluster)));
+    cluster.spawn_fault(inject_random_faults(cluster.clone()));
+    sleep(cluster.settings.fault_duration).await;
+    cluster.verify_recovery().await;
+    // A clock that was ahead at an append postpones that stream's expiry by its error.
+    if get_path_count("fault: shift_clock") > 0 {
+        let (client, streams) = (Client::new(&cluster).remove_timeout(), cluster.streams.borrow().clone());
+        for stream in &streams {
+            let delete_stream = async || client.submit_write(stream, Operation::Delete).await;
+            retry_until_answered("recovery", stream, RECOVERY_TIMEOUT, delete_stream).await;
+        }
+    }
+    wait_until("empty bucket", RECOVERY_TIMEOUT, || {
+        let state = cluster.bucket.lock_state();
+        let path = state.objects.keys().find(|path| parse_object_path(path).is_some());
+        path.map_or(Ok(()), |path| Err(format!("{path} remains")))
+    })
+    .await;
+}
+
+/// A second cluster restores the first, which shares its bucket, and must serve the same streams.
+pub(super) async fn run_restore() {
+    let source = Cluster::bootstrap(Settings::draw_swarm()).await;
+    start_random_workloads(&source);
+    source.spawn_fault(inject_random_faults(source.clone()));
+    sleep(source.settings.fault_duration).await;
+    source.verify_recovery().await;
+    // Only uploaded changes can be restored, and the samples of that check may predate its last appends.
+    sleep(source.settings.node.flush_interval + 3 * source.settings.sample_interval).await;
+    wait_until("recovery", RECOVERY_TIMEOUT, || source.invariants.check_settled(&source)).await;
+    let mut streams = source.streams.borrow().clone();
+    streams.retain(|stream| stream.expiry == Expiry::Retention && !source.settings.has_short_retention());
+    let mut expected_contents = Vec::new();
+    for stream in &streams {
+        expected_contents.push(read_content(&source, stream).await);
+    }
+    // The source must not delete objects during the restore.
+    let _outages: Vec<_> = source.list_machines().iter().map(|machine| machine.hold_down()).collect();
+    source.list_machines().iter().for_each(|machine| machine.kill_process());
+    sleep(Duration::from_secs(10)).await;
+
+    let restored = Cluster::restore(source.settings.clone(), source.bucket.clone()).await;
+    restored.spawn_fault(inject_random_faults(restored.clone()));
+    sleep(restored.settings.fault_duration).await;
+    restored.verify_recovery().await;
+    for (stream, expected_content) in streams.iter().zip(expected_contents) {
+        let content = read_content(&restored, stream).await;
+        verify!(DURABILITY, content == expected_content, "{} differs after the restore", stream.name);
+        count_path("restored stream compared");
+    }
+}
+
+/// Returns the incarnation, first offset and bytes of a stream, without consulting its model.
+async fn read_content(cluster: &Rc<Cluster>, stream: &Stream) -> Option<(StreamId, StreamOffset, Vec<u8>)> {
+    let (mut start, mut data) = (ReadStart::Beginning, Vec::new());
+    loop {
+        let (name, max_bytes) = (stream.name.clone(), MAX_READ_PAGE_BYTES as u32);
+        let request = ReadRequest { name, start, max_bytes, renews_ttl: false, subscribes: false };
+        let (_, router) = Client::new(cluster).draw_router().expect("the cluster has recovered");
+        let read_page = async || router.submit_read(request.clone()).await;
+        let page = retry_until_answered("read-back", stream, RECOVERY_TIMEOUT, read_page).await.ok()?;
+        data.extend_from_slice(&page.data);
+        let offset = page.offset + page.data.len() as u64;
+        if offset == page.info.tail_offset {
+            return Some((page.info.stream_id, page.info.start_offset, data));
+        }
+        start = ReadStart::At(OffsetToken { stream_id: page.info.stream_id, offset });
+    }
+}

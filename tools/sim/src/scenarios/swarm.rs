@@ -1,0 +1,80 @@
+//! Random settings, workloads and faults.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tailwater_router::{RouteError, UnavailableCause};
+use tokio::time::sleep;
+
+use crate::client::Client;
+use crate::cluster::Cluster;
+use crate::faults::{hang_disk, inject_random_faults, pause_process};
+use crate::machine::Machine;
+use crate::random::{draw_chance, draw_option, draw_range};
+use crate::run_state::count_path;
+use crate::settings::Settings;
+use crate::signal::FaultGuard;
+use crate::workloads::{append_record, retry_until_answered, start_random_workloads};
+
+/// How long an append may take when a minority has just failed.
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(15);
+
+pub(super) async fn run_swarm() {
+    let cluster = Cluster::bootstrap(Settings::draw_swarm()).await;
+    start_random_workloads(&cluster);
+    cluster.spawn_fault(inject_random_faults(cluster.clone()));
+    sleep(cluster.settings.fault_duration).await;
+    cluster.end_faults().await;
+    if cluster.settings.replica_count > 1 && draw_chance(0.25) {
+        verify_availability(&cluster).await;
+    }
+    cluster.verify_recovery().await;
+}
+
+/// Checks that every stream accepts appends while a minority stays failed. Random faults end or change
+/// too soon to show a group that cannot make progress under one of them.
+async fn verify_availability(cluster: &Rc<Cluster>) {
+    cluster.wait_for_rejoin().await;
+    let mut healthy_machines = cluster.list_machines();
+    let mut outages = Vec::new();
+    for _ in 0..cluster.settings.get_minority_size() {
+        // A node with undetected corruption is already part of the faulty minority.
+        let corrupt_index = healthy_machines.iter().position(|machine| machine.is_corrupt.get());
+        let index = corrupt_index.unwrap_or_else(|| draw_range(0..healthy_machines.len()));
+        outages.push(start_outage(cluster, healthy_machines.swap_remove(index)));
+    }
+    let streams = cluster.streams.borrow().clone();
+    let appends = streams.iter().map(async |stream| {
+        let process = draw_option(&healthy_machines).get_serving_process();
+        let client = Client { process, ..Client::new(cluster).remove_timeout() };
+        let append = async || match append_record(&client, stream).await {
+            // Only a leader gives this answer, and tiny hot budgets are exhausted most of the time.
+            Err(RouteError::Unavailable(UnavailableCause::HotBudgetExhausted)) => Ok(()),
+            result => result.map(drop),
+        };
+        retry_until_answered("availability", stream, FAILOVER_TIMEOUT, append).await;
+    });
+    join_all(appends).await;
+    count_path("available during a lasting outage");
+}
+
+fn start_outage(cluster: &Rc<Cluster>, machine: Rc<Machine>) -> FaultGuard {
+    let (node, kind) = (machine.id, draw_range(0..8));
+    tracing::info!(%node, kind, "lasting outage");
+    match kind {
+        0 => machine.kill_process(),
+        1 => machine.cut_power(),
+        2 => return pause_process(cluster, machine.get_live_process().expect("the node has rejoined")),
+        3 => return hang_disk(machine),
+        4 => return cluster.isolate_node(node),
+        5 => return cluster.block_paths(cluster.list_paths(|source, _| source == node)),
+        6 => return cluster.block_paths(cluster.list_paths(|_, destination| destination == node)),
+        _ => {
+            let is_blocked =
+                |source, destination| (source == node || destination == node) && draw_chance(0.5);
+            return cluster.block_paths(cluster.list_paths(is_blocked));
+        }
+    }
+    machine.hold_down()
+}
