@@ -18,7 +18,7 @@ mod transport;
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};
 pub use config::GatewayConfig;
 pub use guard::{AccessConfig, AccessGuard, Credentials};
-pub use metrics::{GatewayMetrics, LatencyHistogram, Metric};
+pub use metrics::{GatewayMetrics, Metric};
 pub use transport::Gateway;
 
 /// Returns the valid appends in the body of a `POST /v1/batch`. The entry point of a fuzz target.

@@ -1,7 +1,8 @@
 //! Counters of one worker's gateway.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+
+use tailwater_types::LatencyHistogram;
 
 /// A value that one thread writes and any thread reads. Updates use no locked instruction.
 #[derive(Debug, Default)]
@@ -19,38 +20,6 @@ impl Metric {
 
     pub(crate) fn subtract(&self, amount: usize) {
         self.0.store(self.get_value() - amount as u64, Ordering::Relaxed);
-    }
-}
-
-/// Counts durations in buckets whose upper bounds double from 125 µs to about 33 s.
-#[derive(Debug, Default)]
-pub struct LatencyHistogram {
-    /// Not cumulative. The last bucket has no upper bound.
-    pub buckets: [Metric; Self::BUCKET_COUNT],
-    /// The sum of all durations.
-    pub total_microseconds: Metric,
-}
-
-impl LatencyHistogram {
-    /// The number of buckets.
-    pub const BUCKET_COUNT: usize = 20;
-    const FIRST_BOUND_MICROSECONDS: usize = 125;
-
-    /// Returns the inclusive upper bound of the bucket at `index`, in seconds.
-    pub fn get_bound_seconds(index: usize) -> f64 {
-        if index + 1 == Self::BUCKET_COUNT {
-            f64::INFINITY
-        } else {
-            (Self::FIRST_BOUND_MICROSECONDS << index) as f64 / 1e6
-        }
-    }
-
-    pub(crate) fn record_duration(&self, duration: Duration) {
-        let microseconds = duration.as_micros() as usize;
-        let index =
-            microseconds.div_ceil(Self::FIRST_BOUND_MICROSECONDS).next_power_of_two().ilog2() as usize;
-        self.buckets[index.min(Self::BUCKET_COUNT - 1)].add(1);
-        self.total_microseconds.add(microseconds);
     }
 }
 
@@ -99,21 +68,4 @@ pub struct GatewayMetrics {
     pub append_duration: LatencyHistogram,
     /// From the arrival of committed bytes at this worker to their SSE event for one reader.
     pub delivery_delay: LatencyHistogram,
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn count_each_duration_in_first_bucket_that_bounds_it() {
-        for microseconds in [0, 125, 126, 250, 251, 4000, 4001, 32_768_000, 32_768_001, 1 << 40] {
-            let histogram = LatencyHistogram::default();
-            histogram.record_duration(Duration::from_micros(microseconds));
-            let is_bound =
-                |&index: &usize| microseconds as f64 / 1e6 <= LatencyHistogram::get_bound_seconds(index);
-            let expected_index = (0..LatencyHistogram::BUCKET_COUNT).find(is_bound).unwrap();
-            assert_eq!(histogram.buckets[expected_index].get_value(), 1, "{microseconds}");
-        }
-    }
 }

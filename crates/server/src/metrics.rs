@@ -2,9 +2,11 @@
 
 use std::fmt::Display;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
-use tailwater_gateway::{GatewayMetrics, LatencyHistogram, Metric};
+use tailwater_gateway::{GatewayMetrics, Metric};
 use tailwater_node::{NodeStats, RouterStats, ShardStats};
+use tailwater_types::LatencyHistogram;
 
 use crate::admin::check_readiness;
 use crate::memory::read_resident_bytes;
@@ -34,13 +36,12 @@ impl Exposition {
         self.add_header(name, help, "histogram");
         let mut count = 0;
         for index in 0..LatencyHistogram::BUCKET_COUNT {
-            count += histograms.iter().map(|histogram| histogram.buckets[index].get_value()).sum::<u64>();
+            count += histograms.iter().map(|histogram| histogram.get_bucket_count(index)).sum::<u64>();
             let bound = format_float(LatencyHistogram::get_bound_seconds(index));
             self.add_sample(&format!("{name}_bucket{{le=\"{bound}\"}}"), count);
         }
-        let microseconds: u64 =
-            histograms.iter().map(|histogram| histogram.total_microseconds.get_value()).sum();
-        self.add_sample(&format!("{name}_sum"), microseconds as f64 / 1e6);
+        let total: Duration = histograms.iter().map(|histogram| histogram.get_total_duration()).sum();
+        self.add_sample(&format!("{name}_sum"), total.as_secs_f64());
         self.add_sample(&format!("{name}_count"), count);
     }
 }
