@@ -15,7 +15,7 @@ const MAGIC: [u8; 4] = *b"TWPR";
 /// How a TLS listener answers plaintext.
 const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
 /// Covers the handshake, the frames and every message type.
-const WIRE_VERSION: u32 = 1;
+const WIRE_VERSION: u32 = 2;
 const MAX_HANDSHAKE_BYTES: usize = 1 << 20;
 
 /// Identifies the two ends of a message connection.

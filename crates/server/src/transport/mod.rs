@@ -9,6 +9,7 @@ mod inbound;
 mod link;
 mod listener;
 mod outbound;
+mod resolver;
 mod stream;
 #[cfg(test)]
 mod tests;

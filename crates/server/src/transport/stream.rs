@@ -9,6 +9,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use super::configure_socket;
+use super::resolver::SYSTEM_RESOLVER;
 use crate::credentials::Reloadable;
 
 /// A write may stay in the TLS buffer until the stream is flushed.
@@ -20,7 +21,7 @@ pub(crate) struct PeerSecurity(pub Option<Reloadable<PeerConfig>>);
 
 impl PeerSecurity {
     pub(super) async fn connect_stream(&self, address: &str) -> io::Result<PeerStream> {
-        let socket = TcpStream::connect(address).await?;
+        let socket = TcpStream::connect(&*SYSTEM_RESOLVER.resolve_address(address).await?).await?;
         configure_socket(&socket)?;
         let Some(config) = &self.0 else { return Ok(Either::Left(socket)) };
         let connector = TlsConnector::from(config.read().client.clone());
