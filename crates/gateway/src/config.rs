@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use tailwater_types::ClusterId;
+
 use crate::AccessConfig;
 
 /// Settings of one worker's gateway.
 #[derive(Debug, Clone)]
 pub struct GatewayConfig {
+    /// Distinguishes this cluster's entity tags from those of another one.
+    pub cluster_id: ClusterId,
     /// Who may send requests.
     pub access: AccessConfig,
     /// How long a long-poll waits for bytes before it is answered with 204.
@@ -30,6 +34,7 @@ pub struct GatewayConfig {
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
+            cluster_id: ClusterId::default(),
             access: AccessConfig::default(),
             long_poll_timeout: Duration::from_secs(20),
             sse_rotation_interval: Some(Duration::from_secs(60)),

@@ -9,7 +9,6 @@ use tailwater_access::{Action, AllowedOrigins, Denial, Grant, SharedKeys, TokenV
 use tailwater_types::ByteString;
 use tokio::time::Instant;
 
-use crate::AdminResponse;
 use crate::protocol::problem::{ErrorCode, Problem};
 
 /// A tail ends after this long even if its token is valid for longer, which keeps timers in range.
@@ -105,18 +104,6 @@ impl AccessGuard {
             allowed_origins: config.allowed_origins.clone(),
             allows_any_host: config.allows_any_host,
         }
-    }
-
-    /// Authorizes a request for the [`crate::AdminHandler`], for a server that has no gateway yet.
-    pub fn check_admin_request(
-        &self,
-        path: &str,
-        credentials: &Credentials<'_>,
-    ) -> Result<(), AdminResponse> {
-        self.authorize_admin_path(path, credentials).map_err(|problem| {
-            let (head, body) = problem.into_parts();
-            AdminResponse { status: head.status, content_type: "application/problem+json", body }
-        })
     }
 
     /// Every path needs `admin` on the whole cluster, except those named here.

@@ -13,11 +13,13 @@ mod guard;
 mod metrics;
 mod protocol;
 mod service;
+mod startup;
 mod transport;
 
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};
 pub use config::GatewayConfig;
-pub use guard::{AccessConfig, AccessGuard, Credentials};
+use guard::Credentials;
+pub use guard::{AccessConfig, AccessGuard};
 pub use metrics::{GatewayMetrics, Metric};
 pub use transport::Gateway;
 

@@ -71,7 +71,7 @@ impl Group {
 
     /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
     fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
-        let adds_data = operation.get_byte_count() > 0 || matches!(operation, Operation::Create(_));
+        let adds_data = operation.adds_data();
         let has_capacity = || {
             let membership = self.replica.get_log().get_membership();
             !context.peers.is_any_full() || has_quorum(membership, |node| !context.peers.is_full(node))

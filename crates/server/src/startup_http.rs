@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{CONTENT_TYPE, RETRY_AFTER};
 use http::{Request, Response};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
-use tailwater_gateway::{AccessGuard, AdminRequest, AdminResponse, Credentials};
+use tailwater_gateway::{AccessGuard, AdminRequest, AdminResponse};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -55,14 +54,12 @@ async fn serve_one_request(
 }
 
 /// A stream request is authorized like an administrative one, and gets 503 instead of the denial.
-fn find_denial(server: &Server, request: &http::request::Parts) -> Option<AdminResponse> {
-    let uri = &request.uri;
-    let headers = request.headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
-    let authority = uri.authority().map(|authority| authority.as_str().as_bytes());
-    let credentials = Credentials::collect(authority, uri.query().unwrap_or_default(), headers);
-    let denial = AccessGuard::new(&server.build_access_config())
-        .check_admin_request(uri.path(), &credentials)
-        .err()?;
+fn find_denial(
+    server: &Server,
+    guard: &AccessGuard,
+    request: &http::request::Parts,
+) -> Option<AdminResponse> {
+    let (denial, uri) = (guard.check_admin_request(request).err()?, &request.uri);
     let is_administrative = uri.path().starts_with("/v1/cluster/") || uri.path() == "/metrics";
     Some(if is_administrative { denial } else { build_problem(503, "not_ready", describe_startup(server)) })
 }
@@ -72,21 +69,15 @@ async fn handle_request(
     request: Request<Incoming>,
 ) -> Result<Response<Full<Bytes>>, Infallible> {
     let (parts, body) = request.into_parts();
-    let (mut response, is_head) = (find_denial(&server, &parts), parts.method == http::Method::HEAD);
+    let create_guard = || AccessGuard::new(&server.build_access_config());
+    let mut response = find_denial(&server, &create_guard(), &parts);
     if response.is_none()
         && let Ok(body) = Limited::new(body, MAX_BODY_BYTES).collect().await.map_err(drop)
     {
         let (path, query) = (parts.uri.path().into(), parts.uri.query().unwrap_or_default().into());
-        let request = AdminRequest { method: parts.method, path, query, body: body.to_bytes() };
+        let request = AdminRequest { method: parts.method.clone(), path, query, body: body.to_bytes() };
         response = handle_admin_request(server.clone(), request).await;
     }
-    let AdminResponse { status, content_type, body } =
-        response.unwrap_or_else(|| build_problem(503, "not_ready", describe_startup(&server)));
-    let mut builder = Response::builder().status(status).header(CONTENT_TYPE, content_type);
-    if status == 503 {
-        builder = builder.header(RETRY_AFTER, "1");
-    }
-    // hyper omits the body of a response to HEAD only in HTTP/1.1.
-    let body = if is_head { Bytes::new() } else { body };
-    Ok(builder.body(Full::new(body)).expect("the status and headers are valid"))
+    let response = response.unwrap_or_else(|| build_problem(503, "not_ready", describe_startup(&server)));
+    Ok(create_guard().build_startup_response(&parts, response).map(Full::new))
 }

@@ -203,6 +203,7 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
     let max_connection_count =
         (file_limit * CLIENT_FILE_PERCENT / 100) as usize / server.settings.worker_count;
     GatewayConfig {
+        cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
         access: server.build_access_config(),
         long_poll_timeout: server.settings.long_poll_timeout,
         sse_rotation_interval: Some(server.settings.sse_rotation_interval)

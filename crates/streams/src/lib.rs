@@ -24,6 +24,7 @@ mod keys;
 mod lookup;
 mod machines;
 mod manifest;
+mod precondition;
 mod query;
 mod read;
 mod restore;

@@ -45,6 +45,9 @@ impl Transition<'_> {
     ) -> ApplyResult {
         self.remove_if_expired(row, None);
         let result = match (operation, row.as_mut()) {
+            (Operation::Conditional(precondition, mutation), _) => {
+                return self.apply_conditional_operation(row, spilled_producer, precondition, mutation);
+            }
             (_, Some(stream)) if stream.extension.is_some() => {
                 return self.apply_to_extended_stream(row, spilled_producer, operation);
             }
@@ -71,7 +74,7 @@ impl Transition<'_> {
             (Operation::Delete, Some(_)) => Ok(self.remove_stream(row)),
             (Operation::CheckTimer, _) => Ok(Outcome::TimerChecked),
             (_, None) => Err(StreamError::NotFound),
-            (Operation::Append(_) | Operation::Fork(_), _) => {
+            (Operation::Append(_) | Operation::Fork(_) | Operation::Conditional(..), _) => {
                 unreachable!("the caller applies {operation:?}")
             }
         }

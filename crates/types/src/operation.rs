@@ -4,7 +4,10 @@ use bytes::Bytes;
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, Expiry, ForkStep, LogIndex, MediaType, OffsetToken, StreamName, UnixMillis};
+use crate::{
+    CloseReason, Expiry, ForkStep, LogIndex, MediaType, Mutation, OffsetToken, Precondition, StreamName,
+    UnixMillis,
+};
 
 /// An idempotent producer's identity for one append.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +65,8 @@ pub enum Operation {
     Fork(Box<ForkStep>),
     /// Enforces the stream's writer timeout or copy timeout, if that has passed.
     CheckTimer,
+    /// Performs the mutation if the precondition holds when the entry is applied.
+    Conditional(Box<Precondition>, Box<Mutation>),
 }
 
 impl Operation {
@@ -74,7 +79,20 @@ impl Operation {
                 ForkStep::Copy { data, .. } | ForkStep::Complete { data, .. } => data.len(),
                 _ => 0,
             },
+            Self::Conditional(_, mutation) => match &**mutation {
+                Mutation::Create(Create { data, .. }) | Mutation::Append(Append { data, .. }) => data.len(),
+                Mutation::Delete => 0,
+            },
             Self::Delete | Self::Trim(_) | Self::CheckTimer => 0,
+        }
+    }
+
+    /// Returns whether the operation stores bytes or creates a stream.
+    pub fn adds_data(&self) -> bool {
+        match self {
+            Self::Create(_) => true,
+            Self::Conditional(_, mutation) if matches!(**mutation, Mutation::Create(_)) => true,
+            _ => self.get_byte_count() > 0,
         }
     }
 
@@ -82,6 +100,10 @@ impl Operation {
     pub fn get_producer(&self) -> Option<&ProducerTuple> {
         match self {
             Self::Append(append) => append.producer.as_ref(),
+            Self::Conditional(_, mutation) => match &**mutation {
+                Mutation::Append(append) => append.producer.as_ref(),
+                _ => None,
+            },
             _ => None,
         }
     }

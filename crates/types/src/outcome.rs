@@ -95,4 +95,6 @@ pub enum StreamError {
     ForkInProgress,
     /// The offset is inside a message of a JSON stream.
     OffsetInsideMessage,
+    /// The operation's [`crate::Precondition`] does not hold.
+    PreconditionFailed,
 }

@@ -211,6 +211,14 @@ fn require_admin_token_before_a_node_has_a_cluster() {
     let url = |path| format!("{}{path}", cluster.get_node_url(0));
     assert_problem(&send_once("POST", &url("/v1/cluster/init"), &[], b"{}"), 401, "token_missing");
     assert_problem(&send_once("GET", &url("/v1/stream/chat/1"), &[], b""), 503, "not_ready");
+    let event_source = [APP_ORIGIN, ("accept", "text/event-stream"), ("cache-control", "no-cache")];
+    for (method, headers, status) in
+        [("GET", &event_source[..1], 503), ("OPTIONS", &event_source[..1], 204), ("GET", &event_source, 200)]
+    {
+        let response = send_once(method, &url("/v1/stream/chat/1?offset=-1&live=sse"), headers, b"");
+        assert_eq!(response.status, status);
+        assert_eq!(response.get_header("access-control-allow-origin"), Some(APP_ORIGIN.1));
+    }
     let arguments = ["cluster", "status", "--endpoint", &url(""), "--token", &full_token];
     run_tailwater(&arguments[..4], b"").assert_failure(&["a token is required"]);
     run_tailwater(&arguments, b"").expect_success();
@@ -223,9 +231,17 @@ fn send_cors_headers_only_to_allowed_origins() {
         |response: &HttpResponse, name| response.get_header(name).unwrap_or_default().to_lowercase();
     let preflight = cluster.send_with_token("", "OPTIONS /v1/stream/chat/1", &[APP_ORIGIN], "");
     assert_eq!(preflight.status, 204);
-    for name in
-        ["authorization", "content-type", "if-none-match", "last-event-id", "producer-seq", "stream-closed"]
-    {
+    for name in [
+        "authorization",
+        "content-type",
+        "if-none-match",
+        "last-event-id",
+        "producer-seq",
+        "stream-closed",
+        "if-match",
+        "traceparent",
+        "tracestate",
+    ] {
         assert!(get_list(&preflight, "access-control-allow-headers").contains(name), "{name}");
     }
     for (token, request) in [

@@ -5,7 +5,9 @@ use tailwater_types::limits::MAX_NAME_BYTES;
 use tailwater_types::{ByteString, Create, Expiry, OffsetToken, ReadStart, StreamName};
 
 use super::problem::{ErrorCode, Problem};
-use super::request::{STREAM_PATH_PREFIX, find_parameters, parse_name, parse_start, reject_query};
+use super::request::{
+    STREAM_PATH_PREFIX, find_encoded_name, find_parameters, parse_name, parse_start, reject_query,
+};
 use super::request_headers::{RequestHeaders, parse_canonical_number, reject_header};
 
 const LIST_PATH: &str = "/v1/streams";
@@ -80,8 +82,7 @@ pub fn parse_fork(
             (None, Some(_)) => Err(reject_header("Stream-Fork-Sub-Offset", "requires Stream-Forked-From")),
         };
     };
-    let encoded_source =
-        str::from_utf8(source_path).ok().and_then(|path| path.strip_prefix(STREAM_PATH_PREFIX));
+    let encoded_source = str::from_utf8(source_path).ok().and_then(find_encoded_name);
     let encoded_source = encoded_source.ok_or_else(|| {
         reject_header("Stream-Forked-From", &format!("must be a path that starts with {STREAM_PATH_PREFIX}"))
     })?;

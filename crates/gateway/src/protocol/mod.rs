@@ -2,6 +2,8 @@
 
 pub mod batch;
 pub mod cursor;
+pub mod entity_tag;
+pub mod event_source;
 pub mod extended;
 pub mod json;
 pub mod metadata;

@@ -62,8 +62,10 @@ define_error_codes! {
     SoftDeleted = 410 "stream_soft_deleted",
     StreamRecreated = 410 "stream_recreated",
     OffsetTrimmed = 410 "offset_trimmed",
+    PreconditionFailed = 412 "precondition_failed",
     BodyTooLarge = 413 "body_too_large",
     StreamFull = 413 "stream_full",
+    UnsupportedEncoding = 415 "unsupported_encoding",
     HeadTooLarge = 431 "head_too_large",
     StorageCorrupt = 500 "storage_corrupt",
     NotImplemented = 501 "not_implemented",
@@ -200,6 +202,9 @@ impl From<StreamError> for Problem {
             }
             StreamError::OffsetInsideMessage => {
                 Self::new(Code::OffsetInsideMessage, "offset is inside a JSON message")
+            }
+            StreamError::PreconditionFailed => {
+                Self::new(Code::PreconditionFailed, "the stream does not satisfy If-Match or If-None-Match")
             }
             StreamError::SessionExpired => RouteError::Unknown.into(),
         }

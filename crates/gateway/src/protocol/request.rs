@@ -6,9 +6,12 @@ use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use tailwater_access::{Action, Denial};
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{Append, ByteString, Create, MediaType, OffsetToken, ReadStart, StreamName};
+use tailwater_types::{
+    Append, ByteString, ClusterId, Create, MediaType, OffsetToken, Precondition, ReadStart, StreamName,
+};
 use tokio::time::Instant;
 
+use super::entity_tag::ConditionalHeaders;
 use super::extended::{ExtendedRequest, parse_fork, parse_purge};
 use super::json;
 use super::problem::{ErrorCode, Problem};
@@ -16,8 +19,17 @@ use super::request_headers::{RequestHeaders, reject_header};
 
 /// The path prefix of all streams.
 pub const STREAM_PATH_PREFIX: &str = "/v1/stream/";
+/// The same streams, under the prefix that the official `@durable-streams/proxy` requires.
+const PLURAL_STREAM_PATH_PREFIX: &str = "/v1/streams/";
 /// The first name segment that the protocol reserves for its subscription API.
 const RESERVED_SEGMENT: &str = "__ds";
+
+/// Returns the percent-encoded name in a stream's `path`.
+pub fn find_encoded_name(path: &str) -> Option<&str> {
+    // Without a name, the plural path is the listing.
+    path.strip_prefix(STREAM_PATH_PREFIX)
+        .or_else(|| path.strip_prefix(PLURAL_STREAM_PATH_PREFIX).filter(|name| !name.is_empty()))
+}
 
 /// The head of a request whose path starts with [`STREAM_PATH_PREFIX`].
 #[derive(Debug, Default)]
@@ -27,15 +39,22 @@ pub struct RequestHead<'a> {
     pub encoded_name: &'a str,
     pub query: &'a str,
     pub headers: RequestHeaders<'a>,
+    /// The cluster whose entity tags the request's conditions can match.
+    pub cluster_id: ClusterId,
 }
 
 /// A valid request, without its body.
 #[derive(Debug)]
 pub enum StreamRequest {
-    Create { name: StreamName, create: Create, location: Option<String> },
+    Create {
+        name: StreamName,
+        create: Create,
+        location: Option<String>,
+        precondition: Option<Box<Precondition>>,
+    },
     Append(AppendHead),
-    Delete(StreamName),
-    Head(StreamName),
+    Delete(StreamName, Option<Box<Precondition>>),
+    Head(StreamName, ConditionalHeaders),
     Read(ReadQuery),
     Preflight,
     Extended(Box<ExtendedRequest>),
@@ -46,6 +65,7 @@ pub enum StreamRequest {
 pub struct AppendHead {
     pub name: StreamName,
     pub append: Append,
+    pub precondition: Option<Box<Precondition>>,
     /// False if the token may close the stream, but not append to it.
     pub allows_body: bool,
     /// Reported only if there is a body: a close without bytes ignores `Content-Type`.
@@ -68,23 +88,28 @@ pub struct ReadQuery {
     pub mode: ReadMode,
     pub cursor: Option<u64>,
     pub requests_base64: bool,
-    pub if_none_match: Option<Box<[u8]>>,
+    pub conditions: ConditionalHeaders,
     /// When the token expires, which ends a live read.
     pub token_deadline: Option<Instant>,
 }
 
 impl StreamRequest {
     pub fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
+        let conditions = &head.headers.conditions;
+        let parse_precondition = || conditions.parse_precondition(head.cluster_id);
         match head.method {
             "POST" => {
-                AppendHead::from_headers(&head.headers, || parse_name(head.encoded_name)).map(Self::Append)
+                let append = AppendHead::from_headers(&head.headers, || parse_name(head.encoded_name))?;
+                Ok(Self::Append(AppendHead { precondition: parse_precondition(), ..append }))
             }
             "GET" => ReadQuery::parse(head).map(Self::Read),
             "PUT" => parse_create(head),
-            "HEAD" => parse_name(head.encoded_name).map(Self::Head),
-            "DELETE" if parse_purge(head.query)? => parse_name(head.encoded_name)
-                .map(|name| Self::Extended(Box::new(ExtendedRequest::Purge(name)))),
-            "DELETE" => parse_name(head.encoded_name).map(Self::Delete),
+            "HEAD" => Ok(Self::Head(parse_name(head.encoded_name)?, conditions.clone())),
+            "DELETE" if parse_purge(head.query)? => {
+                conditions.require_absence()?;
+                Ok(Self::Extended(Box::new(ExtendedRequest::Purge(parse_name(head.encoded_name)?))))
+            }
+            "DELETE" => Ok(Self::Delete(parse_name(head.encoded_name)?, parse_precondition())),
             method => Err(Problem::new(
                 ErrorCode::MethodNotAllowed,
                 format!("method {method} is not supported on streams"),
@@ -116,12 +141,12 @@ impl AppendHead {
             stream_sequence: headers.parse_stream_sequence()?.map(Bytes::copy_from_slice),
             close: headers.parse_close()?,
         };
-        Ok(Self { name: parse_name()?, append, allows_body: true, content_type_problem })
+        Ok(Self { name: parse_name()?, append, precondition: None, allows_body: true, content_type_problem })
     }
 
     /// Completes the append with the request's `body`.
     pub fn attach_body(self, body: Bytes) -> Result<(StreamName, Append), Problem> {
-        let Self { name, mut append, allows_body, content_type_problem } = self;
+        let Self { name, mut append, allows_body, content_type_problem, .. } = self;
         if body.is_empty() {
             if append.close.is_none() {
                 let detail = "the body is empty and Stream-Closed is not true";
@@ -177,8 +202,16 @@ fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
     let host = headers.host.and_then(|host| str::from_utf8(host).ok());
     let location = host.map(|host| [scheme, host, STREAM_PATH_PREFIX, head.encoded_name].concat());
     Ok(match parse_fork(&name, &create, headers)? {
-        Some(request) => StreamRequest::Extended(Box::new(ExtendedRequest::Fork { request, location })),
-        None => StreamRequest::Create { name, create, location },
+        Some(request) => {
+            headers.conditions.require_absence()?;
+            StreamRequest::Extended(Box::new(ExtendedRequest::Fork { request, location }))
+        }
+        None => StreamRequest::Create {
+            name,
+            create,
+            location,
+            precondition: headers.conditions.parse_precondition(head.cluster_id),
+        },
     })
 }
 
@@ -231,16 +264,8 @@ impl ReadQuery {
             mode,
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
             requests_base64: encoding.is_some(),
-            if_none_match: head.headers.if_none_match.map(Box::from),
+            conditions: head.headers.conditions.clone(),
             token_deadline: None,
-        })
-    }
-
-    /// Returns whether `If-None-Match` lists `entity_tag`, by weak comparison.
-    pub fn matches_entity_tag(&self, entity_tag: &str) -> bool {
-        self.if_none_match.iter().flat_map(|list| list.split(|&byte| byte == b',')).any(|candidate| {
-            let candidate = candidate.trim_ascii();
-            candidate == b"*" || candidate.strip_prefix(b"W/").unwrap_or(candidate) == entity_tag.as_bytes()
         })
     }
 }

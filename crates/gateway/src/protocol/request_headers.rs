@@ -4,6 +4,7 @@ use chrono::DateTime;
 use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER};
 use tailwater_types::{CloseReason, Expiry, ProducerTuple};
 
+use super::entity_tag::ConditionalHeaders;
 use super::problem::{ErrorCode, Problem};
 use super::response::get_close_reason_name;
 
@@ -16,7 +17,7 @@ const _: () = assert!(MAX_TTL_SECONDS <= u32::MAX as u64);
 pub struct RequestHeaders<'a> {
     pub host: Option<&'a [u8]>,
     pub forwarded_protocol: Option<&'a [u8]>,
-    pub if_none_match: Option<&'a [u8]>,
+    pub conditions: ConditionalHeaders,
     pub last_event_id: Option<&'a [u8]>,
     pub forked_from: Option<&'a [u8]>,
     pub fork_offset: Option<&'a [u8]>,
@@ -48,7 +49,12 @@ impl<'a> RequestHeaders<'a> {
             "stream-expires-at" => (&mut self.expires_at, false),
             "last-event-id" => (&mut self.last_event_id, false),
             "host" => (&mut self.host, false),
-            "if-none-match" => (&mut self.if_none_match, true),
+            "if-match" | "if-none-match" => {
+                self.conditions.add_header(name, value);
+                return Ok(());
+            }
+            "content-encoding" => return check_content_encoding(value),
+            "content-range" => return Err(reject_header("Content-Range", "is not supported")),
             "x-forwarded-proto" => (&mut self.forwarded_protocol, true),
             "stream-forked-from" => (&mut self.forked_from, false),
             "stream-fork-offset" => (&mut self.fork_offset, false),
@@ -135,6 +141,18 @@ impl<'a> RequestHeaders<'a> {
 #[cold]
 pub fn reject_header(name: &str, requirement: &str) -> Problem {
     Problem::new(ErrorCode::InvalidHeader, format!("{name} {requirement}"))
+}
+
+/// Bodies are stored as they arrive, so an encoded one would put other bytes into the stream.
+fn check_content_encoding(value: &[u8]) -> Result<(), Problem> {
+    let mut codings = value.split(|&byte| byte == b',').map(<[u8]>::trim_ascii);
+    if codings.all(|coding| coding.is_empty() || coding.eq_ignore_ascii_case(b"identity")) {
+        return Ok(());
+    }
+    Err(Problem::new(
+        ErrorCode::UnsupportedEncoding,
+        "Content-Encoding must be identity; send the body uncompressed",
+    ))
 }
 
 fn check_length<'a>(name: &str, value: &'a [u8]) -> Result<&'a [u8], Problem> {

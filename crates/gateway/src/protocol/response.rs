@@ -21,6 +21,7 @@ macro_rules! define_headers {
 
 define_headers! {
     AccelBuffering = "x-accel-buffering",
+    AcceptEncoding = "accept-encoding",
     Allow = "allow",
     AllowHeaders = "access-control-allow-headers",
     AllowMethods = "access-control-allow-methods",
@@ -55,8 +56,9 @@ define_headers! {
 
 const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 
-/// Headers of the answer to `OPTIONS`. Browsers ignore them unless the origin is allowed too.
-pub const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
+/// Headers of the answer to `OPTIONS`. Browsers ignore them unless the origin is allowed too. The
+/// wildcard admits the headers of any other tracing library, which nodes ignore.
+const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
     (Header::Allow, ALLOWED_METHODS),
     (Header::AllowMethods, ALLOWED_METHODS),
     (Header::MaxAge, "7200"),
@@ -64,7 +66,8 @@ pub const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
         Header::AllowHeaders,
         "Authorization, Content-Type, If-None-Match, Last-Event-ID, Producer-Id, Producer-Epoch, \
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
-         Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout",
+         Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
+         If-Match, traceparent, tracestate, baggage, *",
     ),
 ];
 
@@ -121,6 +124,17 @@ impl ResponseHead {
         Self { status, ..Self::default() }
     }
 
+    /// Returns the answer to `OPTIONS`.
+    pub fn build_preflight() -> Self {
+        Self { static_headers: PREFLIGHT_HEADERS, ..Self::new(204) }
+    }
+
+    /// Returns the head of an SSE response.
+    pub fn build_event_stream() -> Self {
+        let content_type = Some(ByteString::from_static("text/event-stream"));
+        Self { content_type, cache_policy: Some(CachePolicy::EventStream), ..Self::new(200) }
+    }
+
     /// Describes a stream's metadata, as the answer to `PUT` or `HEAD`.
     pub fn from_info(status: u16, info: StreamInfo) -> Self {
         Self {
@@ -151,6 +165,7 @@ impl ResponseHead {
         match self.status {
             401 => sink.add_static(Header::Authenticate, "Bearer"),
             405 => sink.add_static(Header::Allow, ALLOWED_METHODS),
+            415 => sink.add_static(Header::AcceptEncoding, "identity"),
             503 => sink.add_static(Header::RetryAfter, "1"),
             _ => {}
         }

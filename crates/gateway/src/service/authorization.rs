@@ -58,12 +58,12 @@ fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> 
 fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
     match request {
         StreamRequest::Append(head) => authorize_append(grant, head),
-        StreamRequest::Create { name, create: _, location: _ } => {
+        StreamRequest::Create { name, create: _, location: _, precondition: _ } => {
             grant.authorize_action(name.as_str(), Action::Write)
         }
-        StreamRequest::Delete(name) => grant.authorize_action(name.as_str(), Action::Delete),
+        StreamRequest::Delete(name, _) => grant.authorize_action(name.as_str(), Action::Delete),
         // A producer needs the content type, and its appends reveal the rest.
-        StreamRequest::Head(name) => grant
+        StreamRequest::Head(name, _) => grant
             .authorize_action(name.as_str(), Action::Write)
             .or_else(|_| grant.authorize_action(name.as_str(), Action::Read)),
         StreamRequest::Read(query) => {

@@ -5,12 +5,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    MediaType, ReadPage, ReadRequest, ReadStart, StreamId, StreamInfo, StreamName, StreamOffset,
+    ClusterId, MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset,
 };
 
 use super::page_stream::{PART_BYTES, PageStream};
 use super::read_ahead::PageSource;
 use super::{Response, ResponseBody, StreamService};
+use crate::protocol::entity_tag::{ConditionalHeaders, format_entity_tag};
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::ReadQuery;
@@ -21,11 +22,19 @@ use crate::protocol::sse::{MAX_CHARACTER_BYTES, is_text_type};
 const RESPONSE_TARGET_BYTES: u64 = 16 << 20;
 
 impl StreamService {
-    pub(super) async fn read_metadata(&self, name: StreamName) -> Result<Response, Problem> {
+    pub(super) async fn read_metadata(
+        &self,
+        name: StreamName,
+        conditions: ConditionalHeaders,
+    ) -> Result<Response, Problem> {
         let request =
             ReadRequest { name, start: ReadStart::Tail, max_bytes: 0, renews_ttl: false, subscribes: false };
-        let page = self.router.submit_read(request).await??;
-        Ok(ResponseHead::from_info(200, page.info).into())
+        let info = self.router.submit_read(request).await??.info;
+        let entity_tag =
+            format_entity_tag(self.config.cluster_id, &info, &(info.start_offset..info.tail_offset));
+        let mut head = ResponseHead { entity_tag: Some(entity_tag), ..ResponseHead::from_info(200, info) };
+        conditions.evaluate_read(&mut head)?;
+        Ok(head.into())
     }
 
     /// Answers with the bytes from `start`. The first of them are read before the head is sent.
@@ -60,10 +69,11 @@ impl StreamService {
         if range.end - range.start > RESPONSE_TARGET_BYTES {
             range.end = Box::pin(find_response_end(create_source(), media_type, range.clone())).await?;
         }
-        let head = build_read_head(query, info, &range);
+        let mut head = build_read_head(self.config.cluster_id, query, info, &range);
         self.metrics.reads.add(1);
-        if head.entity_tag.as_deref().is_some_and(|tag| query.matches_entity_tag(tag)) {
-            return Ok(ResponseHead { status: 304, ..head }.into());
+        query.conditions.evaluate_read(&mut head)?;
+        if head.status == 304 {
+            return Ok(head.into());
         }
         let body = if data.len() <= PART_BYTES && offset + data.len() as u64 == range.end {
             self.metrics.delivered_bytes.add(data.len());
@@ -104,18 +114,18 @@ async fn find_response_end(
     Ok(search_end)
 }
 
-fn build_read_head(query: &ReadQuery, info: StreamInfo, range: &Range<StreamOffset>) -> ResponseHead {
+fn build_read_head(
+    cluster_id: ClusterId,
+    query: &ReadQuery,
+    info: StreamInfo,
+    range: &Range<StreamOffset>,
+) -> ResponseHead {
     let is_up_to_date = range.end == info.tail_offset;
     let close_reason = info.close_reason.filter(|_| is_up_to_date);
     let is_cacheable = query.start != ReadStart::Tail;
-    let state = match (close_reason, is_up_to_date) {
-        (Some(_), _) => ":c",
-        (None, true) => "",
-        (None, false) => ":p",
-    };
     ResponseHead {
         cache_policy: Some(if is_cacheable { CachePolicy::Revalidate } else { CachePolicy::NoStore }),
-        entity_tag: is_cacheable.then(|| format_entity_tag(info.stream_id, range, state)),
+        entity_tag: is_cacheable.then(|| format_entity_tag(cluster_id, &info, range)),
         next_offset: Some(build_token(&info, range.end)),
         start_offset: (query.start == ReadStart::Beginning).then(|| build_token(&info, range.start)),
         is_up_to_date,
@@ -123,11 +133,4 @@ fn build_read_head(query: &ReadQuery, info: StreamInfo, range: &Range<StreamOffs
         content_type: Some(info.content_type),
         ..ResponseHead::new(200)
     }
-}
-
-/// Avoids `format!`, which would grow the string several times for each long-poll.
-fn format_entity_tag(stream_id: StreamId, range: &Range<StreamOffset>, state: &str) -> String {
-    let [mut id, mut start, mut end] = [itoa::Buffer::new(); 3];
-    let (id, start, end) = (id.format(stream_id.0), start.format(range.start), end.format(range.end));
-    ["\"", id, ":", start, ":", end, state, "\""].concat()
 }

@@ -5,16 +5,17 @@ use std::rc::Rc;
 use bytes::Bytes;
 use tailwater_access::Grant;
 use tailwater_router::ClientClass;
-use tailwater_types::ByteString;
 use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::{ByteString, ClusterId};
 
 use super::authorization::{authorize_batch, authorize_route};
 use super::shedding::classify_client;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
+use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::{ErrorCode, Problem};
-use crate::protocol::request::{RequestHead, STREAM_PATH_PREFIX, StreamRequest};
+use crate::protocol::request::{ReadMode, RequestHead, STREAM_PATH_PREFIX, StreamRequest, find_encoded_name};
 use crate::protocol::response::{CachePolicy, ResponseHead};
 use crate::{AdminHandler, AdminRequest, Credentials};
 
@@ -39,6 +40,7 @@ pub struct ParsedRequest {
     /// The index of the request's origin, if it is allowed.
     origin_index: Option<usize>,
     client_class: ClientClass,
+    is_event_source: bool,
 }
 
 pub(super) enum Route {
@@ -62,7 +64,12 @@ impl ParsedRequest {
 /// A request whose head cannot be parsed.
 impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
-        Self { route: Err(problem), origin_index: None, client_class: ClientClass::Busy }
+        Self {
+            route: Err(problem),
+            origin_index: None,
+            client_class: ClientClass::Busy,
+            is_event_source: false,
+        }
     }
 }
 
@@ -81,13 +88,16 @@ impl Dispatcher {
     ) -> ParsedRequest {
         let guard = &self.service.guard;
         let credentials = Credentials::collect(head.authority, head.query, headers.clone());
-        let mut route = parse_route(head, headers);
+        let mut route = parse_route(head, headers.clone(), self.service.config.cluster_id);
         if let Ok(valid_route) = &mut route
             && let Err(problem) = authorize_route(guard, &credentials, valid_route)
         {
             route = Err(problem);
         }
+        let is_sse =
+            matches!(&route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode == ReadMode::Sse);
         ParsedRequest {
+            is_event_source: is_sse && is_event_source(headers),
             route,
             origin_index: guard.find_origin(&credentials),
             client_class: ClientClass::Busy,
@@ -127,8 +137,11 @@ impl Dispatcher {
             self.service.refusal_pacer.pace_refusals(1).await;
         }
         let mut response = result.unwrap_or_else(Response::from);
-        response.head.allowed_origin = request.origin_index.map(|index| self.service.guard.get_origin(index));
         self.count_errors(response.head.status);
+        if let (true, ResponseBody::Complete(body)) = (request.is_event_source, &mut response.body) {
+            convert_retryable_error(&mut response.head, body);
+        }
+        response.head.allowed_origin = request.origin_index.map(|index| self.service.guard.get_origin(index));
         response
     }
 
@@ -165,12 +178,20 @@ impl Dispatcher {
 fn parse_route<'a>(
     raw: RawHead<'a>,
     headers: impl Iterator<Item = (&'a str, &'a [u8])>,
+    cluster_id: ClusterId,
 ) -> Result<Route, Problem> {
     let RawHead { method, path, query, .. } = raw;
     if method == "OPTIONS" {
         return Ok(Route::Stream(StreamRequest::Preflight));
     }
-    let Some(encoded_name) = path.strip_prefix(STREAM_PATH_PREFIX) else {
+    let mut head = RequestHead { method, query, cluster_id, ..RequestHead::default() };
+    for (name, value) in headers {
+        head.headers.add_header(name, value)?;
+    }
+    let Some(encoded_name) = find_encoded_name(path) else {
+        if method == "POST" {
+            head.headers.conditions.require_absence()?;
+        }
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
             return Ok(Route::Batch(None));
         }
@@ -183,10 +204,7 @@ fn parse_route<'a>(
         let request = AdminRequest { method, path: path.into(), query: query.into(), body: Bytes::new() };
         return Ok(Route::Admin(Box::new(request)));
     };
-    let mut head = RequestHead { method, encoded_name, query, ..RequestHead::default() };
-    for (name, value) in headers {
-        head.headers.add_header(name, value)?;
-    }
+    head.encoded_name = encoded_name;
     head.headers.host = raw.authority.or(head.headers.host);
     if raw.is_tls {
         head.headers.forwarded_protocol.get_or_insert(b"https");

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_router::{Chunk, Tail, TailItem};
-use tailwater_types::{ByteString, MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
+use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::event_stream::EventStream;
@@ -105,10 +105,8 @@ impl StreamService {
         let events =
             EventStream::new(self, tail, permit, encoder, cursors, first_chunk, query.token_deadline);
         let head = ResponseHead {
-            content_type: Some(ByteString::from_static("text/event-stream")),
-            cache_policy: Some(CachePolicy::EventStream),
             static_headers: if framing.is_base64() { BASE64_EVENT_HEADERS } else { TEXT_EVENT_HEADERS },
-            ..ResponseHead::new(200)
+            ..ResponseHead::build_event_stream()
         };
         Ok(Response { head, body: ResponseBody::Events(Box::new(events)) })
     }

@@ -26,7 +26,7 @@ use self::page_stream::PageStream;
 use crate::budget::Budget;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{ReadMode, StreamRequest};
-use crate::protocol::response::{PREFLIGHT_HEADERS, ResponseHead};
+use crate::protocol::response::ResponseHead;
 use crate::{AccessGuard, GatewayConfig, GatewayMetrics};
 
 /// One worker's implementation of the stream operations.
@@ -69,20 +69,18 @@ impl StreamService {
         // Reads are boxed: every append, and every HTTP/1.1 connection, holds a future of this size.
         match request {
             StreamRequest::Append(head) => self.submit_append(head, body, class)?.await.map(Response::from),
-            StreamRequest::Create { name, create, location } => {
-                self.create_stream(name, create, location, body, class).await
+            StreamRequest::Create { name, create, location, precondition } => {
+                self.create_stream(name, create, location, precondition, body, class).await
             }
-            StreamRequest::Delete(name) => self.delete_stream(name).await,
-            StreamRequest::Head(name) => self.read_metadata(name).await,
+            StreamRequest::Delete(name, precondition) => self.delete_stream(name, precondition).await,
+            StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
             StreamRequest::Read(query) => match query.mode {
                 ReadMode::CatchUp => Box::pin(self.read_range(&query, query.start)).await,
                 ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query)).await,
                 ReadMode::Sse => Box::pin(self.open_event_stream(&query)).await,
             },
             StreamRequest::Extended(request) => Box::pin(self.execute_extended_request(*request, body)).await,
-            StreamRequest::Preflight => {
-                Ok(ResponseHead { static_headers: PREFLIGHT_HEADERS, ..ResponseHead::new(204) }.into())
-            }
+            StreamRequest::Preflight => Ok(ResponseHead::build_preflight().into()),
         }
     }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::FutureExt;
 use tailwater_router::ClientClass;
-use tailwater_types::{Create, ForkOutcome, MediaType, Operation, Outcome, StreamName};
+use tailwater_types::{Create, ForkOutcome, MediaType, Mutation, Outcome, Precondition, StreamName};
 
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
@@ -17,15 +17,20 @@ impl StreamService {
     /// Submits an append at once, so that a caller's appends keep their order.
     pub(super) fn submit_append(
         &self,
-        head: AppendHead,
+        mut head: AppendHead,
         body: Bytes,
         class: ClientClass,
     ) -> Result<impl Future<Output = Result<ResponseHead, Problem>> + Unpin, Problem> {
+        let precondition = head.precondition.take();
         let (name, append) = head.attach_body(body)?;
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);
         let start_time = std::time::Instant::now();
-        let outcome = self.router.submit_client_write(name, Operation::Append(append), class);
+        let outcome = self.router.submit_client_write(
+            name,
+            Mutation::Append(append).into_operation(precondition),
+            class,
+        );
         Ok(outcome.map(move |outcome| {
             self.metrics.append_duration.record_duration(start_time.elapsed());
             self.describe_append(outcome?, byte_count, sequence)
@@ -66,18 +71,25 @@ impl StreamService {
         name: StreamName,
         mut create: Create,
         location: Option<String>,
+        precondition: Option<Box<Precondition>>,
         body: Bytes,
         class: ClientClass,
     ) -> Result<Response, Problem> {
         create.data = convert_to_stored_form(&MediaType::parse(&create.content_type), body)?;
         respond_to_creation(
-            self.router.submit_client_write(name, Operation::Create(create), class).await?,
+            self.router
+                .submit_client_write(name, Mutation::Create(create).into_operation(precondition), class)
+                .await?,
             location,
         )
     }
 
-    pub(super) async fn delete_stream(&self, name: StreamName) -> Result<Response, Problem> {
-        match self.router.submit_write(name, Operation::Delete).await? {
+    pub(super) async fn delete_stream(
+        &self,
+        name: StreamName,
+        precondition: Option<Box<Precondition>>,
+    ) -> Result<Response, Problem> {
+        match self.router.submit_write(name, Mutation::Delete.into_operation(precondition)).await? {
             Outcome::Fork(ForkOutcome::Removed(release)) => {
                 // The fork's group has queued the release too, and performs it if this does not finish.
                 Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();

@@ -157,3 +157,23 @@ fn deliver_long_backlog_and_later_append_despite_short_or_refused_pages() {
         }
     });
 }
+
+#[test]
+fn let_event_source_reconnect_after_retryable_error() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        let headers = [("accept", "text/event-stream"), ("cache-control", "no-cache")];
+        let connect = async || client.send("GET", "s?offset=-1&live=sse", &headers, "").await;
+        connect().await.assert_problem(404, "stream_not_found").await;
+        client.create_stream("s", &[TEXT], "a").await;
+        server.refusal.set(Some(tailwater_types::Unavailability::StorageUnavailable));
+        client.send_get("s?offset=-1&live=sse").await.assert_problem(503, "storage_unavailable").await;
+        let reply = connect().await;
+        assert_eq!((reply.get_status(), reply.get_header("content-type")), (200, Some("text/event-stream")));
+        let body = reply.read_body().await;
+        assert!(body.starts_with(b"retry:1000\n:{\"code\":\"storage_unavailable\""), "{body:?}");
+        assert!(!body.ends_with(b"\n\n"), "an empty event can reset Last-Event-ID");
+        server.refusal.set(None);
+        assert_eq!(connect().await.read_frame().await, ("a".into(), 1));
+    });
+}

@@ -2,6 +2,7 @@
 
 mod batch;
 mod client;
+mod conditions;
 mod limits;
 mod live;
 mod reads;

@@ -78,6 +78,10 @@ fn reject_malformed_requests_without_storing() {
             ("POST", "s", &[JSON], "", 400, "empty_append"),
             ("POST", "s", &[JSON], "[]", 400, "empty_append"),
             ("POST", "s", &[JSON], "[1,", 400, "invalid_json"),
+            ("POST", "s", &[JSON, ("content-encoding", "gzip")], "1", 415, "unsupported_encoding"),
+            ("PUT", "t", &[("content-encoding", "identity, BR")], "1", 415, "unsupported_encoding"),
+            ("POST", "/v1/batch", &[("content-encoding", "gzip")], "1", 415, "unsupported_encoding"),
+            ("PUT", "t", &[("content-range", "bytes 5-5/6")], "1", 400, "invalid_header"),
             ("POST", "s", &[], "1", 400, "invalid_header"),
             ("POST", "s", &[TEXT], "1", 409, "content_type_mismatch"),
             ("POST", "s", &[JSON, TEXT], "1", 400, "invalid_header"),
@@ -118,5 +122,15 @@ fn report_refusal_as_retryable() {
         let reply = client.send("POST", "s", &[TEXT], "x").await;
         assert_eq!(reply.get_header("retry-after"), Some("1"));
         reply.assert_problem(503, "hot_budget_exhausted").await;
+    });
+}
+
+#[test]
+fn serve_the_same_stream_under_the_plural_path() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("/v1/streams/s", &[TEXT], "a").await;
+        client.append_bytes("s", &[TEXT, ("content-encoding", "Identity")], "b").await;
+        assert_eq!(client.send_get("/v1/streams/s").await.read_body().await, "ab");
     });
 }

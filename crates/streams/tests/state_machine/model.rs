@@ -212,7 +212,9 @@ impl Model {
                 stream.info.start_offset = stream.info.start_offset.max(stream.check_token(*token)?);
                 Ok(Outcome::Trimmed(stream.info.clone()))
             }
-            Operation::Fork(_) | Operation::CheckTimer => unreachable!("the model has no forks or timers"),
+            Operation::Fork(_) | Operation::CheckTimer | Operation::Conditional(..) => {
+                unreachable!("the model has no forks or timers")
+            }
             Operation::Delete => {
                 *event = Some((stream.info.stream_id, TailEvent::Deleted));
                 self.streams.remove(&command.name);

@@ -1,0 +1,52 @@
+//! Conditional operations. The check and the change are one log entry, so nothing comes between them.
+
+use tailwater_types::{Mutation, Outcome, Precondition, ProducerTuple, StreamError, StreamVersion};
+
+use crate::command::ApplyResult;
+use crate::rows::{Producer, StreamRow};
+use crate::transition::Transition;
+
+impl Transition<'_> {
+    #[cold]
+    pub fn apply_conditional_operation(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        spilled_producer: Option<&mut Option<Producer>>,
+        precondition: &Precondition,
+        mutation: &Mutation,
+    ) -> ApplyResult {
+        let operation = mutation.clone().into_operation(None);
+        let is_allowed = match row.as_ref().filter(|stream| stream.check_visibility().is_ok()) {
+            // An append or a deletion reports the missing stream instead (RFC 9110, section 13.2.1).
+            None => !matches!(mutation, Mutation::Create(_)) || precondition.accepts_version(None),
+            Some(stream) => {
+                // A stored append has changed the version itself, and its retry gets the original offset.
+                let is_retry = |tuple| is_past_tuple(stream, spilled_producer.as_deref(), tuple);
+                precondition.accepts_version(Some(get_version(stream)))
+                    || operation.get_producer().is_some_and(is_retry)
+            }
+        };
+        if !is_allowed {
+            return ApplyResult::Outcome(Outcome::Rejected(StreamError::PreconditionFailed));
+        }
+        self.apply_operation(row, spilled_producer, &operation)
+    }
+}
+
+fn get_version(stream: &StreamRow) -> StreamVersion {
+    let is_closed = stream.lifecycle.close_reason.is_some();
+    StreamVersion { stream_id: stream.stream_id, tail_offset: stream.tail_offset, is_closed }
+}
+
+/// Returns whether `tuple` is stored or fenced, so that its append changes nothing.
+fn is_past_tuple(
+    stream: &StreamRow,
+    spilled_producer: Option<&Option<Producer>>,
+    tuple: &ProducerTuple,
+) -> bool {
+    let producer = match spilled_producer {
+        Some(row) => row.as_ref(),
+        None => stream.find_inline_producer(tuple.id.as_bytes()).map(|index| &stream.producers[index]),
+    };
+    producer.is_some_and(|producer| (tuple.epoch, tuple.sequence) <= (producer.epoch, producer.sequence))
+}
