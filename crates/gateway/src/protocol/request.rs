@@ -21,6 +21,7 @@ use super::request_headers::{RequestHeaders, reject_header};
 pub const STREAM_PATH_PREFIX: &str = "/v1/stream/";
 /// The same streams, under the prefix that the official `@durable-streams/proxy` requires.
 const PLURAL_STREAM_PATH_PREFIX: &str = "/v1/streams/";
+const MAX_HEARTBEAT_SECONDS: u8 = 15;
 /// The first name segment that the protocol reserves for its subscription API.
 const RESERVED_SEGMENT: &str = "__ds";
 
@@ -88,6 +89,8 @@ pub struct ReadQuery {
     pub mode: ReadMode,
     pub cursor: Option<u64>,
     pub requests_base64: bool,
+    /// The reader's choice of the interval between SSE comment lines.
+    pub heartbeat_seconds: Option<u8>,
     pub conditions: ConditionalHeaders,
     /// When the token expires, which ends a live read.
     pub token_deadline: Option<Instant>,
@@ -239,8 +242,8 @@ pub fn validate_name(name: &str) -> Result<StreamName, Problem> {
 impl ReadQuery {
     fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
         let name = parse_name(head.encoded_name)?;
-        let [offset, live, cursor, encoding] =
-            find_parameters(head.query, ["offset", "live", "cursor", "encoding"])?;
+        let [offset, live, cursor, encoding, heartbeat] =
+            find_parameters(head.query, ["offset", "live", "cursor", "encoding", "heartbeat"])?;
         let mode = match live.as_deref() {
             None | Some("false") => ReadMode::CatchUp,
             Some("long-poll") => ReadMode::LongPoll,
@@ -265,6 +268,7 @@ impl ReadQuery {
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
             requests_base64: encoding.is_some(),
             conditions: head.headers.conditions.clone(),
+            heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             token_deadline: None,
         })
     }
@@ -283,6 +287,13 @@ pub fn find_parameters<'a, const N: usize>(
         }
     }
     Ok(values)
+}
+
+fn parse_heartbeat(text: &str) -> Result<u8, Problem> {
+    let seconds = text.parse().ok().filter(|seconds| (1..=MAX_HEARTBEAT_SECONDS).contains(seconds));
+    seconds.ok_or_else(|| {
+        reject_query(format!("heartbeat must be an integer from 1 to {MAX_HEARTBEAT_SECONDS}"))
+    })
 }
 
 pub fn parse_start(parameter: &str, text: &str) -> Result<ReadStart, Problem> {

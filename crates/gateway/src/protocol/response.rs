@@ -39,6 +39,7 @@ define_headers! {
     ExpectedSequence = "producer-expected-seq",
     ExpiresAt = "stream-expires-at",
     ExposeHeaders = "access-control-expose-headers",
+    HeartbeatInterval = "stream-heartbeat-interval",
     Location = "location",
     MaxAge = "access-control-max-age",
     NextOffset = "stream-next-offset",
@@ -109,6 +110,7 @@ pub struct ResponseHead {
     pub close_reason: Option<CloseReason>,
     pub expiry: Expiry,
     pub writer_timeout_seconds: Option<u32>,
+    pub heartbeat_seconds: Option<u8>,
     pub cursor: Option<u64>,
     pub producer_epoch: Option<u64>,
     pub producer_sequence: Option<u64>,
@@ -202,6 +204,7 @@ impl ResponseHead {
         write_number(sink, Header::ExpectedSequence, self.expected_sequence);
         write_number(sink, Header::ReceivedSequence, self.received_sequence);
         write_number(sink, Header::WriterTimeout, self.writer_timeout_seconds.map(u64::from));
+        write_number(sink, Header::HeartbeatInterval, self.heartbeat_seconds.map(u64::from));
         if self.is_up_to_date {
             sink.add_static(Header::UpToDate, "true");
         }

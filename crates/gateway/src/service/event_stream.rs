@@ -14,6 +14,7 @@ use super::StreamService;
 use super::read_ahead::ReadAhead;
 use crate::budget::{Budget, Permit};
 use crate::protocol::cursor::CursorGenerator;
+use crate::protocol::request::ReadQuery;
 use crate::protocol::sse::{EventEncoder, HEARTBEAT};
 
 /// The official TypeScript client stops after three responses that each end within one second.
@@ -53,9 +54,8 @@ impl EventStream {
         tail: Tail,
         permit: Permit,
         encoder: EventEncoder,
-        cursors: CursorGenerator,
         first_chunk: Option<Rc<Chunk>>,
-        token_deadline: Option<Instant>,
+        query: &ReadQuery,
     ) -> Self {
         let now = Instant::now();
         let add_jitter =
@@ -67,11 +67,13 @@ impl EventStream {
             tail,
             response_budget: response_budget.clone(),
             encoder,
-            cursors,
+            cursors: CursorGenerator::new(query.cursor),
             timer: Box::pin(tokio::time::sleep_until(now)),
-            heartbeat_interval: config.sse_heartbeat_interval,
+            heartbeat_interval: query
+                .heartbeat_seconds
+                .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
             earliest_end: now + MIN_RESPONSE_DURATION,
-            rotation_time: rotation_time.into_iter().chain(token_deadline).min(),
+            rotation_time: rotation_time.into_iter().chain(query.token_deadline).min(),
             permit,
         };
         stream.schedule_timer(now);

@@ -101,10 +101,9 @@ impl StreamService {
         }
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
         let encoder = EventEncoder::new(info.stream_id, framing).with_lineage(info.lineage.clone());
-        let cursors = CursorGenerator::new(query.cursor);
-        let events =
-            EventStream::new(self, tail, permit, encoder, cursors, first_chunk, query.token_deadline);
+        let events = EventStream::new(self, tail, permit, encoder, first_chunk, query);
         let head = ResponseHead {
+            heartbeat_seconds: query.heartbeat_seconds,
             static_headers: if framing.is_base64() { BASE64_EVENT_HEADERS } else { TEXT_EVENT_HEADERS },
             ..ResponseHead::build_event_stream()
         };

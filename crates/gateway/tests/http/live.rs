@@ -177,3 +177,18 @@ fn let_event_source_reconnect_after_retryable_error() {
         assert_eq!(connect().await.read_frame().await, ("a".into(), 1));
     });
 }
+
+#[test]
+fn send_heartbeats_at_the_requested_interval() {
+    let config =
+        GatewayConfig { sse_heartbeat_interval: Duration::from_secs(3600), ..GatewayConfig::default() };
+    run_test_with_config(config, async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "").await;
+        client.send_get("s?offset=now&live=sse&heartbeat=0").await.assert_problem(400, "invalid_query").await;
+        let mut tail = client.send_get("s?offset=now&live=sse&heartbeat=1").await;
+        assert_eq!(tail.get_header("stream-heartbeat-interval"), Some("1"));
+        tail.read_control().await;
+        assert_eq!(tail.read_event().await.as_deref(), Some(":"));
+    });
+}
