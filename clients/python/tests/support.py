@@ -11,9 +11,17 @@ from contextlib import contextmanager, suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
+import aiohttp
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from yarl import URL
+
+from tailwater import AsyncClient
+
 PROGRAM = os.environ.get("TEST_PROGRAM", Path(__file__).parents[3] / "target/debug/tailwater")
 # The range and the locking convention of tests/official-client/dev-cluster.js.
 FIRST_PORTS = range(31_000, 32_000, 20)
+ALL_OPERATIONS = "read,write,close,delete,admin"
 
 
 def run_program(*arguments):
@@ -28,16 +36,17 @@ def reserve_ports():
 
 
 @contextmanager
-def run_cluster(directory, *settings):
+def run_cluster(directory, *settings, group_count=16, options=()):
     """Yields the nodes, each with `url` and `pid`."""
     port, lock = reserve_ports()
     command = [
         PROGRAM,
         "dev",
         f"--port={port}",
-        "--groups=16",
+        f"--groups={group_count}",
         f"--data-dir={directory}",
         "--exit-with-stdin",
+        *options,
     ]
     command += [f"--set={setting}" for setting in ("node.threads=2", *settings)]
     with lock, subprocess.Popen(command, stdin=subprocess.PIPE, start_new_session=True) as process:
@@ -51,8 +60,28 @@ def run_cluster(directory, *settings):
             process.wait()
 
 
+@contextmanager
+def run_tls_cluster(directory, group_count=16):
+    """Yields the nodes and a token for all operations. The certificate authority is `keys/ca.pem`."""
+    keys = directory / "keys"
+    run_program("keys", "generate", f"--directory={keys}")
+    token = run_program("token", f"--keys={keys}/token-keys.json", "--all", f"--allow={ALL_OPERATIONS}")
+    settings = [
+        f"auth.keys_file={keys}/token-keys.json",
+        f"http.tls_certificate={keys}/http.pem",
+        f"http.tls_key={keys}/http-key.pem",
+    ]
+    options = [f"--ca-file={keys}/ca.pem", f"--token={token}"]
+    with run_cluster(directory / "cluster", *settings, group_count=group_count, options=options) as nodes:
+        yield nodes, token
+
+
 def get_urls(nodes):
     return [node["url"] for node in nodes]
+
+
+def read_text(stream, offset="-1"):
+    return "".join(chunk.data for chunk in stream.read_text(offset, live=False))
 
 
 async def collect_text(reader):
@@ -99,3 +128,59 @@ class FaultProxy:
             while data := await client_reader.read(65536):
                 node_writer.write(data)
         node_writer.close()
+
+
+class HttpProxy:
+    """An HTTP proxy that records its requests.
+
+    `handle_request` receives each request and a function that forwards it, and returns the response.
+    """
+
+    def __init__(self, target_url, handle_request=lambda _, forward_request: forward_request()):
+        self.requests = []
+        self.handle_request = handle_request
+        self._target_url = target_url
+
+    async def __aenter__(self):
+        self._session = aiohttp.ClientSession(skip_auto_headers=["Content-Type"])
+        self._server = RawTestServer(self._record_request)
+        await self._server.start_server()
+        self.url = f"http://127.0.0.1:{self._server.port}"
+        return self
+
+    async def __aexit__(self, *_):
+        await self._server.close()
+        await self._session.close()
+
+    def get_requests(self, method):
+        return [request for request in self.requests if request.method == method]
+
+    async def _record_request(self, request):
+        self.requests.append(request)
+        # Like nginx, this answers 413 to a body above 1 MiB.
+        body = await request.read()
+
+        async def forward_request():
+            url = URL(self._target_url + request.rel_url.raw_path_qs, encoded=True)
+            async with self._session.request(
+                request.method, url, headers=request.headers, data=body
+            ) as response:
+                headers = response.headers.copy()
+                for name in ("Content-Length", "Transfer-Encoding"):
+                    headers.pop(name, None)
+                return web.Response(status=response.status, headers=headers, body=await response.read())
+
+        return await self.handle_request(request, forward_request)
+
+
+async def create_streams(client, prefix, stream_count):
+    streams = [client.get_stream(f"{prefix}/{index}") for index in range(stream_count)]
+    await asyncio.gather(*(stream.create() for stream in streams))
+    return streams
+
+
+async def read_streams(endpoints, streams):
+    async with AsyncClient(endpoints) as client:
+        return [
+            await collect_text(client.get_stream(stream.name).read_text(live=False)) for stream in streams
+        ]

@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
-from support import FaultProxy, collect_text, get_urls, run_cluster
+from support import FaultProxy, collect_text, read_text
 
 from tailwater import (
     AsyncClient,
@@ -17,22 +17,6 @@ from tailwater import (
     StreamClosedError,
     TailwaterError,
 )
-
-
-@pytest.fixture(scope="module")
-def endpoints(tmp_path_factory):
-    with run_cluster(tmp_path_factory.mktemp("cluster")) as nodes:
-        yield get_urls(nodes)
-
-
-@pytest.fixture
-def stream(endpoints, request):
-    with Client([f"{url}/" for url in endpoints]) as client:
-        yield client.get_stream(f"{request.node.name}/ü ?#%")
-
-
-def read_text(stream, offset="-1"):
-    return "".join(chunk.data for chunk in stream.read_text(offset, live=False))
 
 
 def create_intercepted_client(endpoints, handle_request):

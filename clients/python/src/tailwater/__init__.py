@@ -1,11 +1,12 @@
 """Clients for Tailwater: `Client` blocks, and `AsyncClient` is for asyncio."""
 
 from ._client import AsyncClient, AsyncStream
-from ._connection import RetryPolicy
+from ._connection import ConnectionState
 from ._errors import FencedError, ResponseError, RetryTimeoutError, StreamClosedError, TailwaterError
 from ._producer import AsyncProducer, ProducerIdentity
-from ._protocol import CloseReason, Closure
+from ._protocol import CloseReason, Closure, StreamInfo
 from ._reader import Chunk
+from ._retry import RetryPolicy
 from ._sync import Client, Producer, Stream
 
 __all__ = [
@@ -16,6 +17,7 @@ __all__ = [
     "Client",
     "CloseReason",
     "Closure",
+    "ConnectionState",
     "FencedError",
     "Producer",
     "ProducerIdentity",
@@ -24,5 +26,6 @@ __all__ = [
     "RetryTimeoutError",
     "Stream",
     "StreamClosedError",
+    "StreamInfo",
     "TailwaterError",
 ]

@@ -1,23 +1,36 @@
 """The asyncio API."""
 
-from collections.abc import AsyncGenerator, Sequence
+import ssl
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Any, Self
+from urllib.parse import quote, urlencode
 
 import httpx
 
-from ._connection import AsyncTokenProvider, Connection, EndpointList, RetryPolicy
-from ._errors import ResponseError
-from ._producer import AsyncProducer, ProducerIdentity, encode_bytes, encode_message
+from ._batcher import Batcher
+from ._cluster import Cluster
+from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
+from ._encoding import MessageEncoder, TextEncoder
+from ._errors import ResponseError, TailwaterError
+from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
     DEFAULT_CONTENT_TYPE,
     JSON_CONTENT_TYPE,
     CloseReason,
     Closure,
+    StreamInfo,
     build_close_headers,
+    build_optional_headers,
+    build_stream_path,
     parse_closure,
+    parse_listing,
     parse_offset,
+    parse_stream_info,
 )
 from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, read_chunks
+from ._retry import RetryPolicy
+from ._routing import RouteTable
+from ._transport import AiohttpTransport, HttpxTransport, Request
 
 
 class AsyncStream:
@@ -27,9 +40,16 @@ class AsyncStream:
     the tail. With `live`, it follows appends until the stream is closed; otherwise it ends at the tail.
     """
 
-    def __init__(self, connection: Connection) -> None:
+    def __init__(self, connection: Connection, batcher: Batcher) -> None:
         self.name = connection.name
+        self._path = build_stream_path(connection.name)
         self._connection = connection
+        self._batcher = batcher
+
+    @property
+    def connection_state(self) -> ConnectionState:
+        """`reconnecting` while any request of this handle, its producers or its readers is being retried."""
+        return self._connection.state
 
     async def create(
         self,
@@ -39,21 +59,71 @@ class AsyncStream:
         writer_timeout_seconds: int | None = None,
     ) -> str:
         """Creates the stream, or confirms that it has this configuration. Returns its tail offset."""
-        headers = {"Content-Type": content_type}
-        if ttl_seconds is not None:
-            headers["Stream-TTL"] = str(ttl_seconds)
-        if writer_timeout_seconds is not None:
-            headers["Stream-Writer-Timeout"] = str(writer_timeout_seconds)
-        return await self._connection.send_request("PUT", headers, parse_offset)
+        return await self._send_creation({"content-type": content_type}, ttl_seconds, writer_timeout_seconds)
+
+    async def fork_from(
+        self,
+        source_name: str,
+        offset: str | int | None = None,
+        *,
+        sub_offset: int | None = None,
+        ttl_seconds: int | None = None,
+        writer_timeout_seconds: int | None = None,
+    ) -> str:
+        """Creates the stream from the source's bytes before `offset` or its tail. Returns the new tail.
+
+        `sub_offset` adds that many JSON messages or bytes after `offset`.
+        """
+        headers = {
+            "stream-forked-from": build_stream_path(source_name),
+            "stream-fork-offset": offset,
+            "stream-fork-sub-offset": sub_offset,
+        }
+        return await self._send_creation(headers, ttl_seconds, writer_timeout_seconds)
+
+    async def _send_creation(
+        self, headers: Mapping[str, object], ttl_seconds: int | None, writer_timeout_seconds: int | None
+    ) -> str:
+        headers = {**headers, "stream-ttl": ttl_seconds, "stream-writer-timeout": writer_timeout_seconds}
+        request = Request("PUT", self._path, build_optional_headers(headers))
+        return await self._connection.send_request(request, lambda headers, _: parse_offset(headers))
+
+    async def get_info(self) -> StreamInfo | None:
+        """Sends `HEAD`. Returns `None` if the stream does not exist or is soft-deleted."""
+        try:
+            return await self._connection.send_request(
+                Request("HEAD", self._path, {}), lambda headers, _: parse_stream_info(self.name, headers)
+            )
+        except ResponseError as error:
+            if error.status not in (404, 410):
+                raise
+            return None
+
+    async def trim(self, offset: str | int) -> str:
+        """Discards the bytes before `offset`. Returns the first retained offset."""
+        if offset == "now":
+            # A delayed attempt with `now` would discard bytes that were appended after this call.
+            if not (info := await self.get_info()):
+                raise TailwaterError("stream_not_found", "the stream does not exist")
+            offset = info.next_offset
+        request = Request("POST", f"{build_stream_path(self.name, 'trim')}?offset={quote(str(offset))}", {})
+        return await self._connection.send_request(
+            request, lambda headers, _: parse_offset(headers, "stream-start-offset")
+        )
 
     async def close(self, reason: CloseReason = "completed") -> Closure:
         """Closes the stream, which stops its producers. A closed stream keeps its first reason."""
-        return await self._connection.send_request("POST", build_close_headers(reason), parse_closure)
+        request = Request("POST", self._path, build_close_headers(reason))
+        return await self._connection.send_request(request, lambda headers, _: parse_closure(headers))
 
     async def delete(self) -> None:
         """Also succeeds if the stream does not exist, as it does not for the retry of a deletion."""
+        # An abandoned attempt can delete a later stream of this name, so it gets the longest timeout.
+        attempt_timeout = self._connection.cluster.policy.idle_timeout
         try:
-            await self._connection.send_request("DELETE", {}, lambda _: None)
+            await self._connection.send_request(
+                Request("DELETE", self._path, {}), lambda *_: None, attempt_timeout
+            )
         except ResponseError as error:
             if error.code not in ("stream_not_found", "stream_soft_deleted"):
                 raise
@@ -64,11 +134,11 @@ class AsyncStream:
         """Returns a producer of text or bytes. `content_type` must be the stream's."""
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
-        return AsyncProducer(self._connection, content_type, encode_bytes, identity)
+        return AsyncProducer(self._connection, self._batcher, content_type, TextEncoder(), identity)
 
     def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> AsyncProducer[object]:
         """Returns a producer for an `application/json` stream. Each value, a list too, is one message."""
-        return AsyncProducer(self._connection, JSON_CONTENT_TYPE, encode_message, identity)
+        return AsyncProducer(self._connection, self._batcher, JSON_CONTENT_TYPE, MessageEncoder(), identity)
 
     def read_bytes(
         self, offset: str | int = "-1", *, live: bool = True
@@ -93,8 +163,11 @@ class AsyncClient:
 
     `endpoints` are the base URLs of nodes or load balancers. `token` is a token, or a function from a stream
     name to a new one, which is called before the stream's first request and after each 401. Its exceptions
-    are retried like network errors, except for `TailwaterError`. The client takes ownership of `http_client`,
-    which can set certificate authorities, proxies or HTTP/2.
+    are retried like network errors, except for `TailwaterError`.
+
+    `is_endpoint_allowed` receives the URL of a node that is not in `endpoints`. If it returns true, requests
+    and their tokens go directly to that node. `ssl_context` sets the certificate authorities. With
+    `http_client`, all requests use that client instead of aiohttp, and `close` closes it.
     """
 
     def __init__(
@@ -104,21 +177,43 @@ class AsyncClient:
         token: str | AsyncTokenProvider | None = None,
         policy: RetryPolicy | None = None,
         http_client: httpx.AsyncClient | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        is_endpoint_allowed: Callable[[str], bool] | None = None,
     ) -> None:
-        self._endpoints = EndpointList(endpoints)
+        if http_client and ssl_context:
+            raise ValueError(
+                "ssl_context cannot be combined with http_client; pass it as that client's verify"
+            )
+        routes = RouteTable(endpoints, is_endpoint_allowed)
+        transport = HttpxTransport(http_client) if http_client else AiohttpTransport(ssl_context)
+        self._cluster = Cluster(transport, routes, policy or RetryPolicy())
+        self._batcher = Batcher(self._cluster)
         self._token = token
-        self._policy = policy or RetryPolicy()
-        # Each reader holds a connection, so a limit would let readers block producers.
-        limits = httpx.Limits(max_connections=None, max_keepalive_connections=64)
-        self._http_client = http_client or httpx.AsyncClient(limits=limits)
 
-    def get_stream(self, name: str) -> AsyncStream:
-        """Returns a handle, without sending a request."""
-        return AsyncStream(Connection(name, self._http_client, self._endpoints, self._token, self._policy))
+    def get_stream(self, name: str, *, on_connection_state: ConnectionListener | None = None) -> AsyncStream:
+        """Returns a handle, without sending a request.
+
+        The event loop calls `on_connection_state` after each change of the handle's `connection_state`.
+        """
+        return AsyncStream(Connection(name, self._cluster, self._token, on_connection_state), self._batcher)
+
+    async def list_streams(
+        self, prefix: str = "", *, after: str | None = None, page_size: int = 1000
+    ) -> AsyncGenerator[StreamInfo, None]:
+        """Yields streams in the bytewise order of their names. A token function receives `prefix`."""
+        connection = Connection(prefix, self._cluster, self._token)
+        while True:
+            query = {"prefix": prefix, "limit": page_size} | ({"after": after} if after else {})
+            request = Request("GET", f"/v1/streams?{urlencode(query, quote_via=quote)}", {})
+            streams, after = await connection.send_request(request, lambda _, body: parse_listing(body))
+            for stream in streams:
+                yield stream
+            if after is None:
+                return
 
     async def close(self) -> None:
         """Closes the connections. Flush the producers first."""
-        await self._http_client.aclose()
+        await self._cluster.close()
 
     async def __aenter__(self) -> Self:
         return self

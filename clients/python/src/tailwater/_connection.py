@@ -1,185 +1,135 @@
-"""Requests with failover, retries, idle timeouts and token refresh."""
+"""The requests of one stream, with retries and token refresh."""
 
 import asyncio
-import email.utils
-import logging
-import random
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
-from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
-from typing import TypeVar
+from collections.abc import Awaitable, Callable, Mapping
+from typing import Literal, TypeVar
 
-import httpx
-
-from ._errors import ResponseError, RetryTimeoutError, TailwaterError, build_response_error
-from ._protocol import InvalidResponseError, build_stream_path
+from ._cluster import Cluster, logger
+from ._errors import ResponseError, RetryTimeoutError, TailwaterError
+from ._retry import (
+    ATTEMPT_ERRORS,
+    FIRST_ATTEMPT_TIMEOUT_SECONDS,
+    RetryState,
+    TokenProviderError,
+    is_retryable,
+)
+from ._routing import Route, hash_stream_name
+from ._transport import NetworkError, Request
 
 T = TypeVar("T")
 AsyncTokenProvider = Callable[[str], Awaitable[str]]
-
-RETRYABLE_STATUSES = (408, 429, 502, 503, 504)
-MIN_BACKOFF_SECONDS = 0.05
-MAX_BACKOFF_SECONDS = 1.0
-
-logger = logging.getLogger("tailwater")
-
-
-class TokenProviderError(Exception):
-    """A retryable failure of the application's token provider."""
-
-
-ATTEMPT_ERRORS = (httpx.RequestError, ResponseError, InvalidResponseError, TokenProviderError)
-
-
-@dataclass(frozen=True)
-class RetryPolicy:
-    retry_timeout: float = 60
-    """Seconds after which a failing request is no longer retried."""
-    idle_timeout: float = 30
-    """Seconds without progress after which a connection is replaced. The default is two SSE heartbeats."""
-
-
-class EndpointList:
-    """The endpoints of a client. Requests use the current one until it fails."""
-
-    def __init__(self, endpoints: Sequence[str]) -> None:
-        if not endpoints or any(httpx.URL(url).scheme not in ("http", "https") for url in endpoints):
-            raise ValueError(f"endpoints must be a non-empty list of HTTP URLs, not {endpoints!r}")
-        self.urls = [url.rstrip("/") for url in endpoints]
-        self.current_index = random.randrange(len(self.urls))
-
-    def report_failure(self, index: int) -> None:
-        """Concurrent failures of one endpoint advance the list only once."""
-        if index == self.current_index:
-            self.current_index = (index + 1) % len(self.urls)
-
-
-@dataclass
-class RetryState:
-    """Consecutive failures of one operation."""
-
-    timeout: float
-    endpoint_index: int = 0
-    failure_count: int = 0
-    retry_after: float = 0
-    backoff: float = MIN_BACKOFF_SECONDS
-    has_refreshed_token: bool = False
-    start_time: float = field(default_factory=time.monotonic)
-
-    def take_delay(self, endpoint_count: int, is_overload: bool) -> float:
-        """There is no delay until every endpoint has failed, or one reports an overload."""
-        self.failure_count += 1
-        if self.failure_count % endpoint_count and not is_overload:
-            return 0
-        delay = self.retry_after * random.uniform(1, 1.5) + self.backoff * random.uniform(0.5, 1)
-        self.retry_after, self.backoff = 0, min(MAX_BACKOFF_SECONDS, self.backoff * 2)
-        return delay
-
-
-def parse_retry_after(headers: httpx.Headers) -> float:
-    value = headers.get("Retry-After", "")
-    if value.isdecimal():
-        return float(value)
-    date = email.utils.parsedate_tz(value)
-    return email.utils.mktime_tz(date) - time.time() if date else 0
+ConnectionState = Literal["connecting", "connected", "reconnecting", "disconnected"]
+ConnectionListener = Callable[[ConnectionState], object]
 
 
 class Connection:
-    """Sends the requests of one stream, and caches its token."""
+    """Sends the requests of one stream, caches its token and tracks whether any request is being retried."""
 
     def __init__(
         self,
         name: str,
-        http_client: httpx.AsyncClient,
-        endpoints: EndpointList,
+        cluster: Cluster,
         token: str | AsyncTokenProvider | None,
-        policy: RetryPolicy,
+        listener: ConnectionListener | None = None,
     ) -> None:
         self.name = name
-        self.policy = policy
-        self._path = build_stream_path(name)
-        self._http_client = http_client
-        self._endpoints = endpoints
+        self.name_hash = hash_stream_name(name)
+        self.cluster = cluster
+        self.state: ConnectionState = "connecting"
+        self.token = None if callable(token) else token
+        self.needs_token = callable(token)
         self._token_provider = token if callable(token) else None
-        self._token = None if callable(token) else token
+        self._listener = listener
+        self._retry_states: set[RetryState] = set()
 
     async def send_request(
         self,
-        method: str,
-        headers: Mapping[str, str],
-        parse_headers: Callable[[httpx.Headers], T],
-        body: bytes = b"",
+        request: Request,
+        parse_response: Callable[[Mapping[str, str], bytes], T],
+        attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT_SECONDS,
     ) -> T:
-        """Repeats an idempotent request until it succeeds, and returns the result of `parse_headers`."""
-        state = RetryState(self.policy.retry_timeout)
-        while True:
-            try:
-                async with self.open_response(state, method, headers, body) as response:
-                    await response.aread()
-                    return parse_headers(response.headers)
-            except ATTEMPT_ERRORS as error:
-                await self.prepare_retry(error, state)
+        """Repeats an idempotent request until it succeeds. `parse_response` gets its headers and body."""
+        state = RetryState(self.cluster.policy.retry_timeout, attempt_timeout=attempt_timeout)
+        try:
+            while True:
+                try:
+                    result = parse_response(*await self._attempt_request(request, state))
+                    self.record_success(state)
+                    return result
+                except ATTEMPT_ERRORS as error:
+                    await asyncio.sleep(self.plan_retry(error, state))
+        finally:
+            self.abandon_retries(state)
 
-    @asynccontextmanager
-    async def open_response(
-        self,
-        state: RetryState,
-        method: str,
-        headers: Mapping[str, str],
-        body: bytes = b"",
-        query: Mapping[str, str] | None = None,
-    ) -> AsyncIterator[httpx.Response]:
-        """Makes one attempt. Yields a 2xx response, and raises otherwise."""
-        state.endpoint_index = self._endpoints.current_index
-        if token := await self._get_token():
-            headers = {**headers, "Authorization": f"Bearer {token}"}
-        async with self._http_client.stream(
-            method,
-            self._endpoints.urls[state.endpoint_index] + self._path,
-            headers=headers,
-            content=body,
-            params=query,
-            timeout=self.policy.idle_timeout,
-            # A followed redirect can turn an append into a successful GET.
-            follow_redirects=False,
-        ) as response:
-            if not response.is_success:
-                await response.aread()
-                raise build_response_error(response)
-            yield response
+    async def _attempt_request(self, request: Request, state: RetryState) -> tuple[Mapping[str, str], bytes]:
+        token = await self.fetch_token()
+        route = self.select_route(state)
+        failed_urls = self.cluster.routes.failed_urls
+        had_failed = route.url in failed_urls
+        async with self.cluster.request_pools[route.url]:
+            has_timed_out = time.monotonic() - state.start_time > state.timeout
+            if route.url in failed_urls and (has_timed_out or not had_failed):
+                raise NetworkError("the endpoint failed while the request waited for a connection")
+            async with self.cluster.open_response(route, token, request, state.attempt_timeout) as response:
+                return response.headers, await response.read_body()
 
-    async def prepare_retry(self, error: Exception, state: RetryState) -> None:
-        """Raises `error` if it is permanent. Otherwise selects the next endpoint or token, and may wait."""
-        if isinstance(error, httpx.LocalProtocolError):
+    def select_route(self, state: RetryState) -> Route:
+        route = self.cluster.routes.select_route(self.name_hash, state.endpoint_url, state.failure_count)
+        state.endpoint_url = route.url
+        return route
+
+    def plan_retry(self, error: Exception, state: RetryState) -> float:
+        """Returns the next attempt's delay. Raises if `error` is permanent or the timeout expires."""
+        if isinstance(error, ResponseError) and error.status == 401 and self._token_provider:
+            self.needs_token = True
+            if not state.has_refreshed_token:
+                state.has_refreshed_token = True
+                return 0
+        if not is_retryable(error):
+            if isinstance(error, ResponseError):
+                self.record_success(state)
             raise error
-        if isinstance(error, ResponseError):
-            if error.status == 401 and self._token_provider:
-                self._token = None
-                if not state.has_refreshed_token:
-                    state.has_refreshed_token = True
-                    return
-            if error.status not in RETRYABLE_STATUSES:
-                raise error
-            state.retry_after = max(state.retry_after, parse_retry_after(error.headers))
         # A refreshed token can expire during an outage.
         state.has_refreshed_token = False
-        self._endpoints.report_failure(state.endpoint_index)
-        is_overload = isinstance(error, ResponseError) and error.code == "overloaded"
-        delay = state.take_delay(len(self._endpoints.urls), is_overload)
+        delay = state.take_delay(error, len(self.cluster.routes.urls))
+        self._retry_states.add(state)
+        self._set_state("reconnecting")
         if time.monotonic() + delay - state.start_time > state.timeout:
             detail = f"no attempt succeeded in {state.timeout} s; the last error was {error!r}"
             raise RetryTimeoutError("retry_timeout", detail) from error
         logger.info("retrying a request for stream %r in %.2f s after %r", self.name, delay, error)
-        await asyncio.sleep(delay)
+        return delay
 
-    async def _get_token(self) -> str | None:
-        if self._token is None and self._token_provider:
+    def record_success(self, state: RetryState | None) -> None:
+        """Records that a node has answered the operation of `state`."""
+        if state:
+            self._retry_states.discard(state)
+        if self.state != "connected" and not self._retry_states:
+            self._set_state("connected")
+
+    def abandon_retries(self, state: RetryState | None) -> None:
+        """Has no effect after `record_success`."""
+        if state in self._retry_states:
+            self._retry_states.remove(state)
+            if not self._retry_states:
+                self._set_state("disconnected")
+
+    async def fetch_token(self) -> str | None:
+        """Returns the cached token, or calls the provider."""
+        if self.needs_token and self._token_provider:
             try:
-                async with asyncio.timeout(self.policy.idle_timeout):
-                    self._token = await self._token_provider(self.name)
+                async with asyncio.timeout(self.cluster.policy.idle_timeout):
+                    self.token = await self._token_provider(self.name)
             except TailwaterError:
                 raise
             except Exception as error:
                 raise TokenProviderError(f"the token provider raised {error!r}") from error
-        return self._token
+            self.needs_token = False
+        return self.token
+
+    def _set_state(self, state: ConnectionState) -> None:
+        if state != self.state and self._listener:
+            # The event loop logs the listener's exceptions, which therefore cannot fail a request.
+            asyncio.get_running_loop().call_soon(self._listener, state)
+        self.state = state

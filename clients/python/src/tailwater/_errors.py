@@ -1,6 +1,12 @@
+import json
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
+
 import httpx
 
 from ._protocol import Closure, parse_closure
+from ._transport import Response
 
 
 class TailwaterError(Exception):
@@ -40,9 +46,20 @@ class RetryTimeoutError(TailwaterError):
     """No attempt succeeded within `retry_timeout`. A write may or may not have been stored."""
 
 
-def build_response_error(response: httpx.Response) -> ResponseError:
-    if response.headers.get("Content-Type") != "application/problem+json":
-        return ResponseError("http_error", f"status {response.status_code}", response)
-    problem = response.json()
+def build_response_error(status: int, headers: Mapping[str, str], problem: Any) -> ResponseError:
     error_types = {"stream_closed": StreamClosedError, "stale_epoch": FencedError}
-    return error_types.get(problem["code"], ResponseError)(problem["code"], problem["detail"], response)
+    error_type = error_types.get(problem["code"], ResponseError)
+    raw_headers = [(name.encode(), value.encode(errors="replace")) for name, value in headers.items()]
+    # With `stream`, the constructor neither decodes a body nor adds headers.
+    response = httpx.Response(status, headers=raw_headers, stream=httpx.ByteStream(b""))
+    return error_type(problem["code"], problem["detail"], response)
+
+
+async def read_response_error(response: Response) -> ResponseError:
+    body = await response.read_body()
+    if response.headers.get("content-type") == "application/problem+json":
+        # The answer to `HEAD` has no body, and a proxy's problem has other fields.
+        with suppress(ValueError, KeyError, TypeError):
+            return build_response_error(response.status, response.headers, json.loads(body))
+    problem = {"code": "http_error", "detail": f"status {response.status}"}
+    return build_response_error(response.status, response.headers, problem)

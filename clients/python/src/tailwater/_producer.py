@@ -1,40 +1,32 @@
 """The exactly-once producer.
 
-A batch receives its sequence number and its final body together, and every retry repeats both. Results are
-applied in sequence order, and the first failure is permanent. Requests run in tasks of their own, so the
-cancellation of a caller does not interrupt them.
+An append's body is final once it has been sent, so every retry repeats the same sequence number and bytes.
+Until then, later values merge into it. Outcomes are applied in sequence order, and the first failure is
+permanent. The cancellation of a caller interrupts no request.
 """
 
 import asyncio
-import json
+import time
 import uuid
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
 
-import httpx
-
+from ._batcher import MAX_REQUEST_BYTES, Append, AppendHead, Batcher
 from ._connection import Connection
+from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
-from ._protocol import (
-    JSON_CONTENT_TYPE,
-    MAX_APPEND_BYTES,
-    CloseReason,
-    Closure,
-    build_close_headers,
-    parse_closure,
-    parse_offset,
-)
+from ._protocol import CloseReason, Closure, build_close_headers, parse_closure
 
 T = TypeVar("T")
 
 MAX_IN_FLIGHT_COUNT = 4
-MAX_BATCH_BYTES = 1024 * 1024
-# A request takes about 1 ms of CPU time. Without this interval, a fast caller pays that for each value.
-MIN_REQUEST_INTERVAL_SECONDS = 0.005
+# With more unfinished appends in the client, values merge instead of being pipelined, which saves CPU time.
+MAX_PIPELINING_LOAD = 64
+YIELD_INTERVAL_SECONDS = 0.001
 MAX_SEQUENCE = 2**53 - 1
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
 
@@ -47,15 +39,6 @@ class ProducerIdentity:
     epoch: int
 
 
-def encode_bytes(value: str | bytes) -> bytes:
-    return value.encode() if isinstance(value, str) else memoryview(value).tobytes()
-
-
-def encode_message(value: object) -> bytes:
-    """The leading comma separates it from the previous message of a batch."""
-    return b"," + json.dumps(value, ensure_ascii=False, allow_nan=False, separators=(",", ":")).encode()
-
-
 class AsyncProducer(Generic[T]):
     """Appends values in the order of the calls, each atomically and exactly once.
 
@@ -66,53 +49,68 @@ class AsyncProducer(Generic[T]):
     def __init__(
         self,
         connection: Connection,
+        batcher: Batcher,
         content_type: str,
-        encode_value: Callable[[T], bytes],
+        encoder: Encoder[T],
         identity: ProducerIdentity | None,
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
-        self._connection = connection
-        self._content_type = content_type
-        self._encode_value = encode_value
+        self._batcher = batcher
+        self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
         self._needs_epoch_check = identity is not None
-        self._batches: deque[bytearray] = deque()
-        self._tasks: deque[asyncio.Task[None]] = deque()
+        headers = {"producer-id": self._identity.id, "producer-epoch": str(self._identity.epoch)}
+        self._head = AppendHead(connection, {"content-type": content_type, **headers})
+        # The unacknowledged appends. The batcher has received the first `_started_count` of them.
+        self._appends: deque[Append] = deque()
+        self._started_count = 0
         self._acknowledged_count = 0
-        self._progress = asyncio.Event()
-        self._error: BaseException | None = None
+        # Each future completes when `_acknowledged_count` reaches its number, or the producer fails.
+        self._waiters: list[tuple[int, asyncio.Future[None]]] = []
+        self._error: Exception | None = None
         self._is_closing = False
-        self._interval_timer: asyncio.TimerHandle | None = None
+        self._next_yield_time = 0.0
 
     async def append(self, value: T) -> str | None:
         """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
         self._enqueue_value(value)
-        return await self.flush()
+        return await self._wait_for_count(self._acknowledged_count + len(self._appends))
 
     async def submit(self, value: T) -> None:
         """Queues `value`, and returns when the queue has capacity for more.
 
         This is no acknowledgement: call `flush` or `close` for that.
         """
+        has_backlog = bool(self._appends)
         self._enqueue_value(value)
-        await self._wait_until(lambda: len(self._batches) <= 1)
-        # Lets the request start even if the caller awaits nothing else.
-        await asyncio.sleep(0)
+        if (excess_count := len(self._appends) - MAX_IN_FLIGHT_COUNT - 1) > 0:
+            await self._wait_for_count(self._acknowledged_count + excess_count)
+        elif time.monotonic() >= self._next_yield_time:
+            # Requests must proceed even if the caller awaits nothing else. A yield after every value would
+            # keep a caller that is behind from merging its values.
+            if has_backlog or self._batcher.unfinished_count <= MAX_PIPELINING_LOAD:
+                await asyncio.sleep(0)
+            self._next_yield_time = time.monotonic() + YIELD_INTERVAL_SECONDS
 
     async def flush(self) -> str | None:
         """Returns `acknowledged_offset` when all earlier values are durable."""
-        batch_count = self._acknowledged_count + len(self._tasks) + len(self._batches)
-        self._end_interval()
-        await self._wait_until(lambda: self._acknowledged_count >= batch_count)
-        return self.acknowledged_offset
+        return await self._wait_for_count(self._acknowledged_count + len(self._appends))
 
     async def close(self, reason: CloseReason = "completed") -> Closure:
         """Flushes, and then closes the stream."""
-        self._is_closing = True
+        if not self._is_closing:
+            self._is_closing = True
+            self._enqueue_bytes(self._encoder.get_remainder())
         await self.flush()
-        headers = self._build_headers(self._acknowledged_count) | build_close_headers(reason)
-        return await self._connection.send_request("POST", headers, self._parse_own_closure)
+        head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
+        completion = asyncio.Event()
+        append = Append(head, self._acknowledged_count, b"", completion.set)
+        self._batcher.send_append(append)
+        await completion.wait()
+        if append.error:
+            raise append.error
+        return self._parse_own_closure(append.response_headers)
 
     async def __aenter__(self) -> Self:
         return self
@@ -132,106 +130,105 @@ class AsyncProducer(Generic[T]):
             raise self._error
         if self._is_closing:
             raise TailwaterError("producer_closed", "close has been called on this producer")
-        data = self._encode_value(value)
-        if len(data) >= MAX_APPEND_BYTES:
-            raise ValueError(f"value has {len(data)} bytes, but must have fewer than {MAX_APPEND_BYTES}")
-        if self._batches and len(self._batches[-1]) + len(data) <= MAX_BATCH_BYTES:
-            self._batches[-1] += data
-        elif data:
-            self._batches.append(bytearray(data))
-        self._start_batches()
+        self._enqueue_bytes(self._encoder.encode_value(value))
 
-    async def _wait_until(self, is_satisfied: Callable[[], bool]) -> None:
-        while not is_satisfied():
+    def _enqueue_bytes(self, data: bytes) -> None:
+        appends = self._appends
+        if appends and not appends[-1].is_sent and len(appends[-1].body) + len(data) <= MAX_REQUEST_BYTES:
+            if data:
+                self._encoder.merge_value(appends[-1].body, data)
+        elif data:
+            sequence = self._acknowledged_count + len(appends)
+            appends.append(Append(self._head, sequence, data, self._apply_outcomes))
+            if self._needs_epoch_check and sequence == 0:
+                self._start_epoch_check(data)
+            self._start_appends()
+
+    async def _wait_for_count(self, acknowledged_count: int) -> str | None:
+        while self._acknowledged_count < acknowledged_count:
             if self._error:
                 raise self._error
-            self._progress.clear()
-            await self._progress.wait()
+            future: asyncio.Future[None] = asyncio.Future()
+            self._waiters.append((acknowledged_count, future))
+            await future
+        return self.acknowledged_offset
 
-    def _start_batches(self) -> None:
+    def _start_appends(self) -> None:
+        while self._started_count < len(self._appends) and not self._needs_epoch_check and not self._error:
+            append = self._appends[self._started_count]
+            if self._started_count:
+                if not self._can_pipeline(append):
+                    return
+                append.may_overtake = True
+            self._started_count += 1
+            self._batcher.send_append(append)
+
+    def _can_pipeline(self, append: Append) -> bool:
         # Sequence number 0 establishes the epoch, so it is sent alone.
-        max_in_flight_count = MAX_IN_FLIGHT_COUNT if self._acknowledged_count else 1
-        while self._batches and len(self._tasks) < max_in_flight_count and not self._error:
-            if self._interval_timer and len(self._batches) == 1:
-                return
-            body = bytes(self._batches.popleft())
-            if self._content_type == JSON_CONTENT_TYPE:
-                body = b"[" + body[1:] + b"]"
-            task = asyncio.create_task(self._send_batch(self._acknowledged_count + len(self._tasks), body))
-            task.add_done_callback(self._record_result)
-            self._tasks.append(task)
-            self._interval_timer = self._interval_timer or task.get_loop().call_later(
-                MIN_REQUEST_INTERVAL_SECONDS, self._end_interval
-            )
+        if self._acknowledged_count == 0 or self._started_count == MAX_IN_FLIGHT_COUNT:
+            return False
+        return append is not self._appends[-1] or self._batcher.unfinished_count < MAX_PIPELINING_LOAD
 
-    def _end_interval(self) -> None:
-        """Lets the last batch start although it has capacity for more values."""
-        if self._interval_timer:
-            self._interval_timer.cancel()
-        self._interval_timer = None
-        self._start_batches()
+    def _apply_outcomes(self) -> None:
+        appends = self._appends
+        while appends and appends[0].offset:
+            self.acknowledged_offset = appends.popleft().offset
+            self._acknowledged_count += 1
+            self._started_count -= 1
+        if appends:
+            if (error := appends[0].error) and not self._error:
+                self._apply_error(appends[0], error)
+            self._start_appends()
+        if self._waiters:
+            self._wake_waiters()
 
-    def _record_result(self, task: asyncio.Task[None]) -> None:
-        error = (
-            TailwaterError("producer_closed", "a request was cancelled")
-            if task.cancelled()
-            else task.exception()
-        )
-        if error and not self._error:
-            self._error = error
-            for later_task in self._tasks:
-                later_task.cancel()
-        self._progress.set()
+    def _apply_error(self, append: Append, error: Exception) -> None:
+        # A gap after acknowledged predecessors means that the stream was deleted and created again.
+        if append.may_overtake and isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES:
+            append.may_overtake, append.error, append.retry_state = False, None, None
+            self._batcher.send_append(append)
+        else:
+            self._record_failure(error)
 
-    async def _send_batch(self, sequence: int, body: bytes) -> None:
-        if self._needs_epoch_check:
-            await self._check_epoch_is_unused(body)
-        may_overtake = self._acknowledged_count < sequence
-        try:
-            offset = await self._send_append(sequence, body)
-        except TailwaterError as error:
-            await self._wait_until(lambda: self._acknowledged_count == sequence)
-            # A gap after acknowledged predecessors means that the stream was deleted and created again.
-            if not may_overtake or error.code not in SEQUENCE_GAP_CODES:
-                raise
-            offset = await self._send_append(sequence, body)
-        await self._wait_until(lambda: self._acknowledged_count == sequence)
-        self.acknowledged_offset = offset
-        self._acknowledged_count += 1
-        self._tasks.popleft()
-        self._start_batches()
+    def _record_failure(self, error: Exception) -> None:
+        self._error = error
+        for append in self._appends:
+            append.is_abandoned = True
+        self._wake_waiters()
 
-    async def _check_epoch_is_unused(self, body: bytes) -> None:
+    def _wake_waiters(self) -> None:
+        waiters, self._waiters = self._waiters, []
+        for acknowledged_count, future in waiters:
+            if acknowledged_count > self._acknowledged_count and not self._error:
+                self._waiters.append((acknowledged_count, future))
+            elif not future.cancelled():
+                future.set_result(None)
+
+    def _start_epoch_check(self, body: bytes) -> None:
         """In an epoch that an earlier producer has used, new bytes would be acknowledged as duplicates.
 
         An unreachable sequence number stores nothing, and its refusal reveals the expected one.
         """
-        try:
-            await self._send_append(MAX_SEQUENCE, body)
-        except ResponseError as error:
-            if error.code not in SEQUENCE_GAP_CODES:
-                raise
-            if int(error.headers.get("Producer-Expected-Seq", 0)) > 0:
-                raise self._build_epoch_error() from None
-        self._needs_epoch_check = False
 
-    def _parse_own_closure(self, headers: httpx.Headers) -> Closure:
+        def apply_outcome() -> None:
+            error = probe.error or self._build_epoch_error()
+            if not isinstance(error, ResponseError) or error.code not in SEQUENCE_GAP_CODES:
+                self._record_failure(error)
+            elif error.headers.get("producer-expected-seq", "0") != "0":
+                self._record_failure(self._build_epoch_error())
+            else:
+                self._needs_epoch_check = False
+                self._start_appends()
+
+        probe = Append(self._head, MAX_SEQUENCE, body, apply_outcome)
+        self._batcher.send_append(probe)
+
+    def _parse_own_closure(self, headers: Mapping[str, str]) -> Closure:
         # A duplicate of another producer's append succeeds without closing the stream.
-        if "Producer-Seq" in headers and "Stream-Closed" not in headers:
+        if "producer-seq" in headers and "stream-closed" not in headers:
             raise self._build_epoch_error()
         return parse_closure(headers)
 
     def _build_epoch_error(self) -> TailwaterError:
         detail = f"producer {self._identity.id} has used epoch {self._identity.epoch}; use a higher epoch"
         return TailwaterError("epoch_in_use", detail)
-
-    async def _send_append(self, sequence: int, body: bytes) -> str:
-        return await self._connection.send_request("POST", self._build_headers(sequence), parse_offset, body)
-
-    def _build_headers(self, sequence: int) -> dict[str, str]:
-        return {
-            "Content-Type": self._content_type,
-            "Producer-Id": self._identity.id,
-            "Producer-Epoch": str(self._identity.epoch),
-            "Producer-Seq": str(sequence),
-        }

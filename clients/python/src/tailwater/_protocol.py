@@ -1,10 +1,10 @@
-"""Names and formats of the HTTP API."""
+"""Names and formats of the HTTP API. Header names are in lower case, as batches require."""
 
-from dataclasses import dataclass
+import json
+from collections.abc import Mapping
+from dataclasses import dataclass, fields
 from typing import Literal, cast
 from urllib.parse import quote
-
-import httpx
 
 CloseReason = Literal["completed", "cancelled", "failed"]
 
@@ -21,28 +21,75 @@ class Closure:
     close_reason: CloseReason
 
 
+@dataclass(frozen=True)
+class StreamInfo:
+    name: str
+    content_type: str
+    start_offset: str
+    """The first retained position."""
+    next_offset: str
+    """The tail."""
+    close_reason: CloseReason | None
+    """`None` while the stream is open."""
+    ttl_seconds: int | None
+    expires_at: str | None
+    """In RFC 3339 format."""
+    writer_timeout_seconds: int | None
+
+
 class InvalidResponseError(Exception):
     """A retryable response that is not a node's, such as a login page."""
 
 
-def build_stream_path(name: str) -> str:
+def build_stream_path(name: str, operation: str = "stream") -> str:
     if {".", ".."} & set(name.split("/")):
         raise ValueError(f"stream name {name!r} has a dot segment, which URL parsers remove")
-    return f"/v1/stream/{quote(name)}"
+    return f"/v1/{operation}/{quote(name)}"
+
+
+def build_optional_headers(values: Mapping[str, object]) -> dict[str, str]:
+    return {name: str(value) for name, value in values.items() if value is not None}
 
 
 def build_close_headers(reason: CloseReason) -> dict[str, str]:
-    return {"Stream-Closed": "true", "Stream-Close-Reason": reason}
+    return {"stream-closed": "true", "stream-close-reason": reason}
 
 
-def parse_offset(headers: httpx.Headers) -> str:
-    if "Stream-Next-Offset" not in headers:
-        raise InvalidResponseError("the response has no Stream-Next-Offset header")
-    return headers["Stream-Next-Offset"]
+def parse_offset(headers: Mapping[str, str], name: str = "stream-next-offset") -> str:
+    if not (offset := headers.get(name)):
+        raise InvalidResponseError(f"the response has no {name} header")
+    return offset
 
 
-def parse_closure(headers: httpx.Headers) -> Closure:
-    return Closure(parse_offset(headers), cast(CloseReason, headers.get("Stream-Close-Reason", "completed")))
+def parse_closure(headers: Mapping[str, str]) -> Closure:
+    return Closure(parse_offset(headers), cast(CloseReason, headers.get("stream-close-reason", "completed")))
+
+
+def parse_stream_info(name: str, headers: Mapping[str, str]) -> StreamInfo:
+    closure = parse_closure(headers)
+    ttl, writer_timeout = headers.get("stream-ttl"), headers.get("stream-writer-timeout")
+    return StreamInfo(
+        name=name,
+        content_type=headers["content-type"],
+        start_offset=headers["stream-start-offset"],
+        next_offset=closure.offset,
+        close_reason=closure.close_reason if "stream-closed" in headers else None,
+        ttl_seconds=int(ttl) if ttl else None,
+        expires_at=headers.get("stream-expires-at"),
+        writer_timeout_seconds=int(writer_timeout) if writer_timeout else None,
+    )
+
+
+def parse_listing(body: bytes) -> tuple[list[StreamInfo], str | None]:
+    """Returns a page's streams, and the value of `after` for the next page."""
+    names = [field.name for field in fields(StreamInfo)]
+    try:
+        page = json.loads(body)
+        return [StreamInfo(*(stream[name] for name in names)) for stream in page["streams"]], page[
+            "next_after"
+        ]
+    except (ValueError, KeyError, TypeError) as error:
+        raise InvalidResponseError("the response is not a listing") from error
 
 
 def rewind_offset(offset: str, byte_count: int) -> str:

@@ -4,22 +4,26 @@ A data event is delivered only with its control event, which gives the offset af
 end at any byte without a loss or a repetition.
 """
 
+import asyncio
 import base64
 import codecs
 import json
 import math
-from collections.abc import AsyncGenerator, Callable
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
+from urllib.parse import urlencode
 
-import httpx
-
-from ._connection import ATTEMPT_ERRORS, Connection, RetryState
+from ._connection import Connection
 from ._errors import TailwaterError
-from ._protocol import CloseReason, InvalidResponseError, rewind_offset
+from ._protocol import CloseReason, InvalidResponseError, build_stream_path, rewind_offset
+from ._retry import ATTEMPT_ERRORS, RetryState
+from ._transport import Request, Response
 
 T = TypeVar("T")
+
+HEARTBEAT_SECONDS = 2
 
 
 @dataclass(frozen=True)
@@ -35,15 +39,26 @@ class Chunk(Generic[T]):
 Decoder = Callable[[Chunk[list[bytes]]], Chunk[T]]
 
 
-async def parse_events(response: httpx.Response) -> AsyncGenerator[tuple[list[bytes], Any], None]:
+async def receive_chunks(response: Response) -> AsyncIterator[bytes]:
+    """Raises `TimeoutError` after two missed heartbeats, if the node has confirmed their interval."""
+    interval = response.headers.get("stream-heartbeat-interval", "")
+    timeout = 2 * int(interval) + 1 if interval.isdecimal() else None
+    while True:
+        async with asyncio.timeout(timeout):
+            chunk = await anext(response.chunks, None)
+        if chunk is None:
+            return
+        yield chunk
+
+
+async def parse_events(response: Response) -> AsyncGenerator[tuple[list[bytes], Any], None]:
     """Yields the payloads of the data events before each control event, with that event."""
-    if not response.headers.get("Content-Type", "").startswith("text/event-stream"):
+    if not response.headers.get("content-type", "").startswith("text/event-stream"):
         raise InvalidResponseError("the response is not an event stream")
     partial_line = event_type = b""
     data_lines: list[bytes] = []
     payloads: list[bytes] = []
-    # `aiter_lines` would also split at U+2028, which JSON strings may contain.
-    async for received_bytes in response.aiter_bytes():
+    async for received_bytes in receive_chunks(response):
         *lines, partial_line = (partial_line + received_bytes).split(b"\n")
         for line in lines:
             field_name, _, value = line.partition(b":")
@@ -64,32 +79,56 @@ async def read_chunks(
     connection: Connection, offset: str | int, live: bool, decode_chunk: Decoder[T], *, uses_base64: bool
 ) -> AsyncGenerator[Chunk[T], None]:
     """Reconnects until the read is complete."""
-    query = {"live": "sse", "offset": str(offset)} | ({"encoding": "base64"} if uses_base64 else {})
-    state = RetryState(connection.policy.retry_timeout)
-    while True:
-        has_progress = False
-        failure: Exception | None = None
-        try:
-            async with (
-                connection.open_response(state, "GET", {}, query=query) as response,
-                aclosing(parse_events(response)) as events,
-            ):
-                async for payloads, control in events:
-                    has_progress = True
-                    query["offset"] = control["streamNextOffset"]
-                    reason = control.get("closeReason", "completed") if control.get("streamClosed") else None
-                    yield decode_chunk(Chunk(payloads, query["offset"], reason))
-                    if reason or (not live and control.get("upToDate")):
-                        return
-            if not has_progress:
-                raise InvalidResponseError("the event stream ended before its first control event")
-        except ATTEMPT_ERRORS as error:
-            failure = error
-        if has_progress:
-            # A tail that has connected once outlasts any outage.
-            state = RetryState(math.inf if live else state.timeout, state.endpoint_index)
-        if failure:
-            await connection.prepare_retry(failure, state)
+    query = {"live": "sse", "offset": str(offset), "heartbeat": str(HEARTBEAT_SECONDS)}
+    if uses_base64:
+        query["encoding"] = "base64"
+    state = RetryState(connection.cluster.policy.retry_timeout)
+    try:
+        while True:
+            has_progress = False
+            failure: Exception | None = None
+            try:
+                async with open_events(connection, query, state) as events:
+                    async for payloads, control in events:
+                        has_progress = True
+                        connection.record_success(state)
+                        query["offset"] = control["streamNextOffset"]
+                        reason = parse_close_reason(control)
+                        yield decode_chunk(Chunk(payloads, query["offset"], reason))
+                        if reason or (not live and control.get("upToDate")):
+                            return
+                if not has_progress:
+                    raise InvalidResponseError("the event stream ended before its first control event")
+            except ATTEMPT_ERRORS as error:
+                failure = error
+            if has_progress:
+                # A tail that has connected once outlasts any outage.
+                failed_url = state.endpoint_url if failure else None
+                state = RetryState(math.inf if live else state.timeout, endpoint_url=failed_url)
+            if failure:
+                await asyncio.sleep(connection.plan_retry(failure, state))
+    finally:
+        connection.abandon_retries(state)
+
+
+@asynccontextmanager
+async def open_events(
+    connection: Connection, query: dict[str, str], state: RetryState
+) -> AsyncIterator[AsyncIterator[tuple[list[bytes], Any]]]:
+    cluster = connection.cluster
+    token = await connection.fetch_token()
+    request = Request("GET", f"{build_stream_path(connection.name)}?{urlencode(query)}", {})
+    async with (
+        cluster.open_response(
+            connection.select_route(state), token, request, state.attempt_timeout, cluster.policy.idle_timeout
+        ) as response,
+        aclosing(parse_events(response)) as events,
+    ):
+        yield events
+
+
+def parse_close_reason(control: Any) -> CloseReason | None:
+    return control.get("closeReason", "completed") if control.get("streamClosed") else None
 
 
 def decode_bytes(chunk: Chunk[list[bytes]]) -> Chunk[bytes]:

@@ -1,6 +1,7 @@
 """The blocking API. It runs the asyncio API in a background thread, so appends proceed between calls."""
 
 import asyncio
+import ssl
 import threading
 from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Sequence
 from types import TracebackType
@@ -9,11 +10,12 @@ from typing import Any, Generic, Self, TypeVar
 import httpx
 
 from ._client import AsyncClient, AsyncStream
-from ._connection import RetryPolicy
+from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
 from ._producer import AsyncProducer, ProducerIdentity
-from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure
+from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, StreamInfo
 from ._reader import Chunk
+from ._retry import RetryPolicy
 
 T = TypeVar("T")
 
@@ -53,10 +55,10 @@ class LoopThread:
             # Stops the operation after a `KeyboardInterrupt`.
             future.cancel()
 
-    def iterate_chunks(self, reader: AsyncGenerator[Chunk[T], None]) -> Generator[Chunk[T], None, None]:
-        # The event loop closes `reader` when this generator releases it.
-        while chunk := self.run_operation(lambda: anext(reader, None)):
-            yield chunk
+    def iterate_items(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
+        # The event loop closes `source` when this generator releases it.
+        while item := self.run_operation(lambda: anext(source, None)):
+            yield item
 
     def stop_loop(self) -> None:
         with self._lock:
@@ -107,6 +109,10 @@ class Stream:
         self._stream = stream
         self._thread = thread
 
+    @property
+    def connection_state(self) -> ConnectionState:
+        return self._stream.connection_state
+
     def create(
         self,
         content_type: str = DEFAULT_CONTENT_TYPE,
@@ -119,6 +125,28 @@ class Stream:
                 content_type, ttl_seconds=ttl_seconds, writer_timeout_seconds=writer_timeout_seconds
             )
         )
+
+    def fork_from(
+        self,
+        source_name: str,
+        offset: str | int | None = None,
+        *,
+        sub_offset: int | None = None,
+        ttl_seconds: int | None = None,
+        writer_timeout_seconds: int | None = None,
+    ) -> str:
+        options = {
+            "sub_offset": sub_offset,
+            "ttl_seconds": ttl_seconds,
+            "writer_timeout_seconds": writer_timeout_seconds,
+        }
+        return self._thread.run_operation(lambda: self._stream.fork_from(source_name, offset, **options))
+
+    def get_info(self) -> StreamInfo | None:
+        return self._thread.run_operation(self._stream.get_info)
+
+    def trim(self, offset: str | int) -> str:
+        return self._thread.run_operation(lambda: self._stream.trim(offset))
 
     def close(self, reason: CloseReason = "completed") -> Closure:
         return self._thread.run_operation(lambda: self._stream.close(reason))
@@ -137,15 +165,15 @@ class Stream:
     def read_bytes(
         self, offset: str | int = "-1", *, live: bool = True
     ) -> Generator[Chunk[bytes], None, None]:
-        return self._thread.iterate_chunks(self._stream.read_bytes(offset, live=live))
+        return self._thread.iterate_items(self._stream.read_bytes(offset, live=live))
 
     def read_text(self, offset: str | int = "-1", *, live: bool = True) -> Generator[Chunk[str], None, None]:
-        return self._thread.iterate_chunks(self._stream.read_text(offset, live=live))
+        return self._thread.iterate_items(self._stream.read_text(offset, live=live))
 
     def read_messages(
         self, offset: str | int = "-1", *, live: bool = True
     ) -> Generator[Chunk[list[Any]], None, None]:
-        return self._thread.iterate_chunks(self._stream.read_messages(offset, live=live))
+        return self._thread.iterate_items(self._stream.read_messages(offset, live=live))
 
 
 class Client:
@@ -158,14 +186,28 @@ class Client:
         token: str | Callable[[str], str] | None = None,
         policy: RetryPolicy | None = None,
         http_client: httpx.AsyncClient | None = None,
+        ssl_context: ssl.SSLContext | None = None,
+        is_endpoint_allowed: Callable[[str], bool] | None = None,
     ) -> None:
         async_token = (lambda name: asyncio.to_thread(token, name)) if callable(token) else token
-        self._client = AsyncClient(endpoints, token=async_token, policy=policy, http_client=http_client)
+        self._client = AsyncClient(
+            endpoints,
+            token=async_token,
+            policy=policy,
+            http_client=http_client,
+            ssl_context=ssl_context,
+            is_endpoint_allowed=is_endpoint_allowed,
+        )
         self._thread = LoopThread()
 
-    def get_stream(self, name: str) -> Stream:
-        """Returns a handle, without sending a request."""
-        return Stream(self._client.get_stream(name), self._thread)
+    def get_stream(self, name: str, *, on_connection_state: ConnectionListener | None = None) -> Stream:
+        """Returns a handle, without sending a request. The background thread calls `on_connection_state`."""
+        return Stream(self._client.get_stream(name, on_connection_state=on_connection_state), self._thread)
+
+    def list_streams(
+        self, prefix: str = "", *, after: str | None = None, page_size: int = 1000
+    ) -> Generator[StreamInfo, None, None]:
+        return self._thread.iterate_items(self._client.list_streams(prefix, after=after, page_size=page_size))
 
     def close(self) -> None:
         """Closes the connections, and cancels the calls of other threads. Flush the producers first."""

@@ -1,0 +1,260 @@
+"""Sends the appends of all producers of a client, as batches over a bounded pool of connections.
+
+Appends wait in one queue for each route and token. A dispatch starts the requests for all queues, and
+dispatches are spaced so that the CPU time for requests stays bounded. An append has no task or timer of its
+own unless it fails.
+"""
+
+import asyncio
+import json
+import time
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from ._cluster import POOL_SIZE, Cluster
+from ._connection import Connection
+from ._errors import ResponseError, TailwaterError, build_response_error
+from ._protocol import InvalidResponseError, build_stream_path, parse_offset
+from ._retry import FIRST_ATTEMPT_TIMEOUT_SECONDS, RetryState, is_endpoint_failure, is_retryable
+from ._routing import Route
+from ._transport import Request, Response
+
+# The default body limit of nginx.
+MAX_REQUEST_BYTES = 1024 * 1024
+MAX_ITEM_COUNT = 1000
+# The delay of the next dispatch, for each queue in the last one, or each batch in flight to one endpoint.
+REQUEST_INTERVAL_SECONDS = 0.005
+MAX_PACED_QUEUE_COUNT = 4
+BATCH_REFUSAL_SECONDS = 60.0
+ITEM_FORMAT = b'%b,"producer-seq":%d,"length":%d}\n%b'
+MAX_ITEM_OVERHEAD_BYTES = len(ITEM_FORMAT % (b"", 2**53, 2**23, b""))
+
+
+class AppendHead:
+    """The stream and the headers that a producer's appends share."""
+
+    def __init__(self, connection: Connection, headers: dict[str, str]) -> None:
+        self.connection = connection
+        self.headers = headers
+        self.line_prefix = json.dumps({"stream": connection.name, **headers}).encode()[:-1]
+
+
+class Append:
+    """One append. `body` may grow until `is_sent`, so every attempt has the same bytes."""
+
+    __slots__ = (
+        "body",
+        "error",
+        "head",
+        "is_abandoned",
+        "is_sent",
+        "may_overtake",
+        "offset",
+        "record_outcome",
+        "response_headers",
+        "retry_state",
+        "sequence",
+    )
+
+    def __init__(
+        self, head: AppendHead, sequence: int, body: bytes, record_outcome: Callable[[], object]
+    ) -> None:
+        self.head = head
+        self.sequence = sequence
+        self.body = bytearray(body)
+        self.record_outcome = record_outcome
+        """Called after `offset` or `error` is set."""
+        self.offset: str | None = None
+        self.response_headers: Mapping[str, str]
+        self.error: Exception | None = None
+        self.retry_state: RetryState | None = None
+        self.is_sent = self.is_abandoned = self.may_overtake = False
+
+
+class Batcher:
+    def __init__(self, cluster: Cluster) -> None:
+        self.unfinished_count = 0
+        """The appends that are queued, in flight or waiting for a retry."""
+        self._cluster = cluster
+        self._queues: dict[tuple[Route, str | None], deque[Append]] = defaultdict(deque)
+        self._request_counts: Counter[str] = Counter()
+        self._batch_counts: Counter[str] = Counter()
+        self._dispatch_handle: asyncio.Handle | None = None
+        self._next_dispatch_time = 0.0
+        self._last_item_count = 0
+        self._next_batch_time = 0.0
+
+    def send_append(self, append: Append) -> None:
+        """Retries `append` until it has an outcome."""
+        self.unfinished_count += 1
+        self._enqueue_append(append)
+
+    def _enqueue_append(self, append: Append) -> None:
+        connection, state = append.head.connection, append.retry_state
+        if append.is_abandoned:
+            self._fail_append(append, TailwaterError("producer_closed", "an earlier append has failed"))
+        elif connection.needs_token:
+            self._cluster.start_task(self._fetch_token(append))
+        else:
+            routes = self._cluster.routes
+            route = connection.select_route(state) if state else routes.select_route(connection.name_hash)
+            self._queues[route, connection.token].append(append)
+            if not self._dispatch_handle:
+                self._schedule_dispatch()
+
+    async def _fetch_token(self, append: Append) -> None:
+        start_time = time.monotonic()
+        try:
+            await append.head.connection.fetch_token()
+        except (Exception, asyncio.CancelledError) as error:
+            self._retry_append(append, error, None, start_time)
+        else:
+            self._enqueue_append(append)
+
+    def _schedule_dispatch(self) -> None:
+        loop = asyncio.get_running_loop()
+        if self.unfinished_count == 1 and self._last_item_count <= 1:
+            self._dispatch_handle = loop.call_soon(self._dispatch_requests)
+        else:
+            delay = self._next_dispatch_time - time.monotonic()
+            self._dispatch_handle = loop.call_later(delay, self._dispatch_requests)
+
+    def _dispatch_requests(self) -> None:
+        self._dispatch_handle = None
+        self._last_item_count = 0
+        interval_count = max([min(len(self._queues), MAX_PACED_QUEUE_COUNT), *self._batch_counts.values()])
+        self._next_dispatch_time = time.monotonic() + interval_count * REQUEST_INTERVAL_SECONDS
+        for route, token in list(self._queues):
+            if self._request_counts[route.url] == POOL_SIZE:
+                continue
+            queue = self._queues.pop((route, token))
+            while queue and self._request_counts[route.url] < POOL_SIZE:
+                appends = self._take_appends(queue)
+                self._last_item_count += len(appends)
+                self._request_counts[route.url] += 1
+                self._batch_counts[route.url] += len(appends) > 1
+                self._cluster.start_task(self._send_request(route, token, appends))
+            if queue:
+                self._queues[route, token] = queue
+
+    def _take_appends(self, queue: deque[Append]) -> list[Append]:
+        appends: list[Append] = []
+        byte_count = 0
+        max_item_count = MAX_ITEM_COUNT if time.monotonic() >= self._next_batch_time else 1
+        for _ in range(min(len(queue), max_item_count)):
+            append = queue[0]
+            byte_count += len(append.head.line_prefix) + len(append.body) + MAX_ITEM_OVERHEAD_BYTES
+            if byte_count > MAX_REQUEST_BYTES and appends:
+                break
+            append.is_sent = True
+            appends.append(queue.popleft())
+        return appends
+
+    async def _send_request(self, route: Route, token: str | None, appends: list[Append]) -> None:
+        start_time = time.monotonic()
+        unanswered = dict(enumerate(appends))
+        is_batch = len(appends) > 1
+        timeouts = [append.retry_state.attempt_timeout for append in appends if append.retry_state]
+        timeout = max(timeouts, default=FIRST_ATTEMPT_TIMEOUT_SECONDS)
+        try:
+            request = build_batch_request(appends) if is_batch else build_single_request(appends[0])
+            async with self._cluster.open_response(route, token, request, timeout) as response:
+                if is_batch:
+                    await self._read_results(response, unanswered, route, start_time)
+                else:
+                    await response.read_body()
+                    self._acknowledge_append(appends[0], response.headers)
+        except (Exception, asyncio.CancelledError) as error:
+            if is_batch and is_batch_refusal(error):
+                self._next_batch_time = time.monotonic() + BATCH_REFUSAL_SECONDS
+                for append in unanswered.values():
+                    self._enqueue_append(append)
+            else:
+                queued_appends = self._clear_queues(route.url) if is_endpoint_failure(error) else []
+                for append in [*unanswered.values(), *queued_appends]:
+                    self._retry_append(append, error, route.url, start_time)
+        finally:
+            self._request_counts[route.url] -= 1
+            self._batch_counts[route.url] -= is_batch
+            if self._queues and not self._dispatch_handle:
+                self._schedule_dispatch()
+
+    def _clear_queues(self, url: str) -> list[Append]:
+        keys = [key for key in self._queues if key[0].url == url]
+        return [append for key in keys for append in self._queues.pop(key)]
+
+    async def _read_results(
+        self, response: Response, unanswered: dict[int, Append], route: Route, start_time: float
+    ) -> None:
+        """Applies each line as it arrives, so that a group without a leader delays only its own appends."""
+        partial_line = b""
+        async for chunk in response.chunks:
+            lines, _, partial_line = (partial_line + chunk).rpartition(b"\n")
+            try:
+                for result in json.loads(b"[%b]" % lines.replace(b"\n", b",")):
+                    append = unanswered[result["index"]]
+                    if result["status"] < 300:
+                        self._acknowledge_append(append, result)
+                    else:
+                        self._retry_append(append, build_item_error(result), route.url, start_time)
+                    del unanswered[result["index"]]
+            except (ValueError, KeyError, TypeError) as error:
+                raise InvalidResponseError("the response is not a list of batch results") from error
+        if unanswered:
+            raise InvalidResponseError(f"the batch response lacks {len(unanswered)} results")
+
+    def _acknowledge_append(self, append: Append, headers: Mapping[str, str]) -> None:
+        append.offset = parse_offset(headers)
+        append.response_headers = headers
+        append.head.connection.record_success(append.retry_state)
+        self.unfinished_count -= 1
+        append.record_outcome()
+
+    def _retry_append(self, append: Append, error: BaseException, url: str | None, start_time: float) -> None:
+        if not isinstance(error, Exception):
+            error = TailwaterError("producer_closed", "a request was cancelled")
+        state = append.retry_state or RetryState(self._cluster.policy.retry_timeout, start_time, url)
+        append.retry_state = state
+        try:
+            delay = append.head.connection.plan_retry(error, state)
+        except Exception as permanent_error:
+            self._fail_append(append, permanent_error)
+            return
+        if delay:
+            asyncio.get_running_loop().call_later(delay, self._enqueue_append, append)
+        else:
+            self._enqueue_append(append)
+
+    def _fail_append(self, append: Append, error: Exception) -> None:
+        append.error = error
+        append.head.connection.abandon_retries(append.retry_state)
+        self.unfinished_count -= 1
+        append.record_outcome()
+
+
+def build_single_request(append: Append) -> Request:
+    headers = {**append.head.headers, "producer-seq": str(append.sequence)}
+    return Request("POST", build_stream_path(append.head.connection.name), headers, bytes(append.body))
+
+
+def build_batch_request(appends: list[Append]) -> Request:
+    items = [
+        ITEM_FORMAT % (append.head.line_prefix, append.sequence, len(append.body), append.body)
+        for append in appends
+    ]
+    return Request("POST", "/v1/batch", {"content-type": "application/octet-stream"}, b"".join(items))
+
+
+def build_item_error(result: dict[str, Any]) -> ResponseError:
+    headers = {
+        name: str(value) for name, value in result.items() if name not in ("index", "status", "problem")
+    }
+    return build_response_error(result["status"], headers, result["problem"])
+
+
+def is_batch_refusal(error: BaseException) -> bool:
+    """A proxy may refuse the path or the size of a batch, and still accept its appends singly."""
+    return (
+        isinstance(error, ResponseError) and not is_retryable(error) and not error.code.startswith("token_")
+    )

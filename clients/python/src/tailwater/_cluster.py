@@ -1,0 +1,128 @@
+"""The state that a client's streams share: the transport, the route table and the tasks that update it."""
+
+import asyncio
+import json
+import logging
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Coroutine
+from contextlib import asynccontextmanager, suppress
+from typing import Any
+
+from ._errors import ResponseError, TailwaterError, read_response_error
+from ._retry import (
+    FIRST_ATTEMPT_TIMEOUT_SECONDS,
+    MIN_UPLOAD_BYTES_PER_SECOND,
+    RetryPolicy,
+    is_endpoint_failure,
+    is_retryable,
+)
+from ._routing import Route, RouteTable
+from ._transport import Request, Response, Transport
+
+# For each endpoint. Appends have one pool of this size, and other requests except reads have another.
+POOL_SIZE = 32
+REFRESH_INTERVAL_SECONDS = 1.0
+UNAVAILABLE_ROUTES_INTERVAL_SECONDS = 30.0
+
+logger = logging.getLogger("tailwater")
+
+
+class Cluster:
+    def __init__(self, transport: Transport, routes: RouteTable, policy: RetryPolicy) -> None:
+        self.routes = routes
+        self.policy = policy
+        self.request_pools: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(POOL_SIZE))
+        self._transport = transport
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._is_closed = False
+        self._is_refreshing = False
+        self._next_routes_time = 0.0
+        self._routes_headers: dict[str, str] = {}
+
+    @asynccontextmanager
+    async def open_response(
+        self,
+        route: Route,
+        token: str | None,
+        request: Request,
+        attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT_SECONDS,
+        idle_timeout: float = 0,
+    ) -> AsyncIterator[Response]:
+        """Makes one attempt. Yields a 2xx response, and raises otherwise.
+
+        `attempt_timeout` limits the wait for the head, and for each chunk unless `idle_timeout` is greater.
+        """
+        if self._is_closed:
+            raise TailwaterError("client_closed", "the client is closed")
+        target, headers = request.target, request.headers
+        if route.query:
+            target += ("&" if "?" in target else "?") + route.query
+        if token:
+            headers = {**headers, "authorization": f"Bearer {token}"}
+        request = Request(request.method, target, headers, request.body)
+        upload_time = len(request.body) / MIN_UPLOAD_BYTES_PER_SECOND
+        upload_timeout = upload_time and upload_time * attempt_timeout / FIRST_ATTEMPT_TIMEOUT_SECONDS
+        head_timeout = min(attempt_timeout, self.policy.idle_timeout) + upload_timeout
+        try:
+            async with self._transport.open_response(
+                route.url, request, head_timeout, max(head_timeout, idle_timeout)
+            ) as response:
+                if not 200 <= response.status < 300:
+                    raise await read_response_error(response)
+                self.routes.failed_urls.discard(route.url)
+                if not self._is_refreshing and not self._is_closed:
+                    self._is_refreshing = True
+                    self.start_task(self._refresh_routes(route.url, token))
+                yield response
+        except Exception as error:
+            if is_endpoint_failure(error):
+                self.routes.failed_urls.add(route.url)
+            raise
+
+    def start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Starts a task that `close` cancels."""
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
+
+    async def close(self) -> None:
+        self._is_closed = True
+        # A task that is cancelled before its first step would not run its exception handlers.
+        await asyncio.sleep(0)
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await self._transport.close()
+
+    async def _refresh_routes(self, url: str, token: str | None) -> None:
+        """Follows a successful response from `url`, so an idle client sends nothing."""
+        await asyncio.gather(
+            asyncio.sleep(REFRESH_INTERVAL_SECONDS),
+            self._fetch_routes(url, token),
+            *map(self._probe_endpoint, self.routes.failed_urls),
+        )
+        self._is_refreshing = False
+
+    async def _probe_endpoint(self, url: str) -> None:
+        with suppress(Exception):
+            async with self.open_response(Route(url), None, Request("GET", "/readyz", {})) as response:
+                await response.read_body()
+
+    async def _fetch_routes(self, url: str, token: str | None) -> None:
+        if time.monotonic() < self._next_routes_time:
+            return
+        request = Request("GET", "/v1/routes", self._routes_headers)
+        try:
+            async with self.open_response(Route(url), token, request) as response:
+                self.routes.update_leaders(json.loads(await response.read_body()))
+                entity_tag = response.headers.get("etag")
+                self._routes_headers = {"if-none-match": entity_tag} if entity_tag else {}
+        except Exception as error:
+            if is_retryable(error) or (isinstance(error, ResponseError) and error.status == 304):
+                return
+            logger.debug("the route map is unavailable: %r", error)
+            self.routes.clear_leaders()
+            self._routes_headers = {}
+            self._next_routes_time = time.monotonic() + UNAVAILABLE_ROUTES_INTERVAL_SECONDS

@@ -1,0 +1,94 @@
+"""Which failures are retried, and after which delay."""
+
+import email.utils
+import random
+import time
+from collections.abc import Mapping
+from dataclasses import dataclass, field
+
+from ._errors import ResponseError
+from ._protocol import InvalidResponseError
+from ._transport import NetworkError
+
+RETRYABLE_STATUSES = (408, 429, 502, 503, 504)
+PERMANENT_PROXY_STATUSES = (501, 505)
+MIN_BACKOFF_SECONDS = 0.05
+MAX_BACKOFF_SECONDS = 1.0
+# Above the 1 s for which a node holds an append that is out of sequence, or waits for a leader election.
+FIRST_ATTEMPT_TIMEOUT_SECONDS = 2.0
+MIN_UPLOAD_BYTES_PER_SECOND = 128 * 1024
+
+
+class TokenProviderError(Exception):
+    """A retryable failure of the application's token provider."""
+
+
+ATTEMPT_ERRORS = (NetworkError, ResponseError, InvalidResponseError, TokenProviderError)
+
+
+@dataclass(frozen=True)
+class RetryPolicy:
+    retry_timeout: float = 60
+    """Seconds after which a failing request is no longer retried."""
+    idle_timeout: float = 30
+    """The most seconds without progress after which a connection is replaced."""
+
+
+@dataclass(eq=False, slots=True)
+class RetryState:
+    """Consecutive failures of one operation."""
+
+    timeout: float
+    start_time: float = field(default_factory=time.monotonic)
+    endpoint_url: str | None = None
+    """The endpoint of the last attempt."""
+    attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT_SECONDS
+    """Doubles each time that it expires, so that a slow network or cluster still makes progress."""
+    failure_count: int = 0
+    retry_after: float = 0
+    backoff: float = MIN_BACKOFF_SECONDS
+    has_refreshed_token: bool = False
+
+    def take_delay(self, error: Exception, endpoint_count: int) -> float:
+        """There is no delay until every endpoint has failed, or one reports an overload."""
+        self.failure_count += 1
+        if isinstance(error.__cause__, TimeoutError):
+            self.attempt_timeout *= 2
+        is_overload = False
+        if isinstance(error, ResponseError):
+            self.retry_after = max(self.retry_after, parse_retry_after(error.headers))
+            is_overload = error.code == "overloaded"
+        if self.failure_count % endpoint_count and not is_overload:
+            return 0
+        delay = self.retry_after * random.uniform(1, 1.5) + self.backoff * random.uniform(0.5, 1)
+        self.retry_after, self.backoff = 0, min(MAX_BACKOFF_SECONDS, self.backoff * 2)
+        return delay
+
+
+def is_retryable(error: Exception) -> bool:
+    if isinstance(error, ResponseError):
+        return error.status in RETRYABLE_STATUSES or is_proxy_failure(error)
+    return isinstance(error, ATTEMPT_ERRORS)
+
+
+def is_proxy_failure(error: ResponseError) -> bool:
+    """A node's own 500 has an error code, and is permanent."""
+    return error.code == "http_error" and error.status >= 500 and error.status not in PERMANENT_PROXY_STATUSES
+
+
+def is_endpoint_failure(error: BaseException) -> bool:
+    """Whether requests for other streams would fail at the same endpoint too."""
+    if isinstance(error, ResponseError):
+        return error.code in ("not_ready", "shutting_down") or is_proxy_failure(error)
+    return isinstance(error, NetworkError | InvalidResponseError)
+
+
+def parse_retry_after(headers: Mapping[str, str]) -> float:
+    """Returns seconds."""
+    if (milliseconds := headers.get("retry-after-ms", "")).isdecimal():
+        return float(milliseconds) / 1000
+    value = headers.get("retry-after", "")
+    if value.isdecimal():
+        return float(value)
+    date = email.utils.parsedate_tz(value)
+    return email.utils.mktime_tz(date) - time.time() if date else 0

@@ -1,0 +1,81 @@
+"""Selects the endpoint of each attempt. Any node serves any stream, so a stale route only costs a hop."""
+
+import random
+from collections.abc import Callable, Sequence
+from typing import Any, NamedTuple
+from urllib.parse import urlencode
+
+import httpx
+import xxhash
+
+# After this many failed attempts, retries also go to endpoints that count as unhealthy. The
+# healthy ones may be in a minority partition, while the others have recovered.
+MAX_HEALTHY_ATTEMPT_COUNT = 3
+
+
+class Route(NamedTuple):
+    url: str
+    query: str = ""
+    """`route=KEY`, which lets a load balancer select the leader."""
+
+
+def hash_stream_name(name: str) -> int:
+    """The stream's group is this value modulo the number of groups."""
+    return xxhash.xxh3_64_intdigest(name.removesuffix("/").encode())
+
+
+def normalize_url(url: str) -> str:
+    return str(httpx.URL(url)).rstrip("/")
+
+
+class RouteTable:
+    """The endpoints of a client, their health, and the leaders of the groups."""
+
+    def __init__(self, endpoints: Sequence[str], is_endpoint_allowed: Callable[[str], bool] | None) -> None:
+        if not endpoints or any(httpx.URL(url).scheme not in ("http", "https") for url in endpoints):
+            raise ValueError(f"endpoints must be a non-empty list of HTTP URLs, not {endpoints!r}")
+        self.urls = list(dict.fromkeys(map(normalize_url, endpoints)))
+        self.failed_urls: set[str] = set()
+        """Avoided until they answer again."""
+        self._is_endpoint_allowed = is_endpoint_allowed or (lambda _: False)
+        self._current_url = random.choice(self.urls)
+        self._unready_urls: set[str] = set()
+        # For each group, the leader's URL if it is allowed, and its route query.
+        self._leaders: list[tuple[str | None, str]] = [(None, "")]
+
+    def select_route(self, name_hash: int, previous_url: str | None = None, failure_count: int = 0) -> Route:
+        """A first attempt goes to the leader, and a retry to the endpoint after `previous_url`."""
+        if previous_url:
+            return Route(self._find_next_url(previous_url, failure_count < MAX_HEALTHY_ATTEMPT_COUNT))
+        leader_url, query = self._leaders[name_hash % len(self._leaders)]
+        if leader_url and leader_url not in self.failed_urls:
+            return Route(leader_url)
+        if not self._is_healthy(self._current_url):
+            self._current_url = self._find_next_url(self._current_url)
+        return Route(self._current_url, query)
+
+    def update_leaders(self, route_map: Any) -> None:
+        """Applies the body of `GET /v1/routes`."""
+        leaders: dict[int, tuple[str | None, str]] = {}
+        self._unready_urls = set()
+        for node in route_map["nodes"]:
+            url = normalize_url(node["url"] or "")
+            if not node["ready"]:
+                self._unready_urls.add(url)
+            elif url in self.urls or (url and self._is_endpoint_allowed(url)):
+                leaders[node["id"]] = (url, "")
+            else:
+                leaders[node["id"]] = (None, urlencode({"route": node["route"]}))
+        self._leaders = [leaders.get(node_id, (None, "")) for node_id in route_map["leaders"] or [0]]
+        self.failed_urls &= {*self.urls, *(url for url, _ in leaders.values())}
+
+    def clear_leaders(self) -> None:
+        self.update_leaders({"nodes": [], "leaders": []})
+
+    def _is_healthy(self, url: str) -> bool:
+        return url not in self.failed_urls and url not in self._unready_urls
+
+    def _find_next_url(self, url: str, prefers_healthy: bool = True) -> str:
+        index = self.urls.index(url) + 1 if url in self.urls else self.urls.index(self._current_url)
+        candidates = self.urls[index:] + self.urls[:index]
+        return next(filter(self._is_healthy, candidates), candidates[0]) if prefers_healthy else candidates[0]

@@ -1,0 +1,127 @@
+"""One HTTP exchange, over aiohttp or over the application's httpx client."""
+
+import asyncio
+import io
+import math
+import ssl
+import urllib.request
+from collections.abc import AsyncIterator, Mapping
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+
+import aiohttp
+import httpx
+from yarl import URL
+
+
+class NetworkError(Exception):
+    """A retryable failure or timeout of a connection."""
+
+
+@dataclass(slots=True)
+class Request:
+    method: str
+    target: str
+    """The percent-encoded path and query."""
+    headers: Mapping[str, str]
+    body: bytes = b""
+
+
+@dataclass(slots=True)
+class Response:
+    status: int
+    headers: Mapping[str, str]
+    """Names are case-insensitive."""
+    chunks: AsyncIterator[bytes]
+
+    async def read_body(self) -> bytes:
+        return b"".join([chunk async for chunk in self.chunks])
+
+
+class AiohttpTransport:
+    """The default transport. journal/python-client.md compares the libraries."""
+
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self._ssl_context = ssl_context or httpx.create_ssl_context()
+        self._proxies = urllib.request.getproxies()
+        self._session: aiohttp.ClientSession | None = None
+
+    @asynccontextmanager
+    async def open_response(
+        self, base_url: str, request: Request, head_timeout: float, idle_timeout: float
+    ) -> AsyncIterator[Response]:
+        """`head_timeout` limits the time until the response's head, and `idle_timeout` each later read."""
+        # A session needs the running loop. Each reader holds a connection, so the connector has no limit.
+        self._session = self._session or aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl_context)
+        )
+        url = URL(base_url + request.target, encoded=True)
+        try:
+            async with asyncio.timeout(head_timeout):
+                response = await self._session.request(
+                    request.method,
+                    url,
+                    headers=request.headers,
+                    data=build_payload(request.body),
+                    proxy=self._select_proxy(url) if self._proxies else None,
+                    timeout=aiohttp.ClientTimeout(
+                        sock_read=None if math.isinf(idle_timeout) else idle_timeout
+                    ),
+                    # A fork without Content-Type inherits its source's.
+                    skip_auto_headers=("Content-Type",),
+                    # A followed redirect can turn an append into a successful GET.
+                    allow_redirects=False,
+                )
+            async with response:
+                yield Response(response.status, response.headers, response.content.iter_any())
+        except (aiohttp.ClientError, OSError) as error:
+            # The `repr` of an aiohttp error can include the request's Authorization header.
+            raise NetworkError(f"{url.host}:{url.port}: {type(error).__name__} {error}") from error
+
+    def _select_proxy(self, url: URL) -> str | None:
+        """aiohttp's `trust_env` would use a thread for each request."""
+        if urllib.request.proxy_bypass(f"{url.host}:{url.port}"):
+            return None
+        return self._proxies.get(url.scheme) or self._proxies.get("all")
+
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()
+
+
+def build_payload(body: bytes) -> bytes | io.BytesIO | None:
+    """aiohttp warns about `bytes` above 1 MiB."""
+    return io.BytesIO(body) if len(body) > 1024 * 1024 else body or None
+
+
+class HttpxTransport:
+    """The transport of a client that was given an `http_client`."""
+
+    def __init__(self, http_client: httpx.AsyncClient) -> None:
+        self._http_client = http_client
+
+    @asynccontextmanager
+    async def open_response(
+        self, base_url: str, request: Request, head_timeout: float, idle_timeout: float
+    ) -> AsyncIterator[Response]:
+        url = httpx.URL(base_url + request.target)
+        httpx_request = self._http_client.build_request(
+            request.method, url, headers=request.headers, content=request.body, timeout=idle_timeout
+        )
+        try:
+            async with asyncio.timeout(head_timeout):
+                response = await self._http_client.send(httpx_request, stream=True, follow_redirects=False)
+            try:
+                yield Response(response.status_code, response.headers, response.aiter_bytes())
+            finally:
+                await response.aclose()
+        except httpx.LocalProtocolError:
+            raise
+        except (httpx.RequestError, OSError) as error:
+            raise NetworkError(f"{url.netloc.decode()}: {error!r}") from error
+
+    async def close(self) -> None:
+        await self._http_client.aclose()
+
+
+Transport = AiohttpTransport | HttpxTransport

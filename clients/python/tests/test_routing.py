@@ -1,0 +1,80 @@
+import asyncio
+
+import httpx
+import pytest
+
+from tailwater import AsyncClient
+
+pytestmark = pytest.mark.anyio
+
+NAMES = [f"chat/{index}" for index in range(30)]
+
+
+class MockCluster:
+    """Three nodes and a load balancer, without sockets. Node N leads group N - 1."""
+
+    def __init__(self):
+        self.unready_ids, self.failed_hosts, self.requests = set(), set(), []
+        self.has_routes = True
+
+    def create_client(self, hosts, **options):
+        http_client = httpx.AsyncClient(transport=httpx.MockTransport(self._handle_request))
+        return AsyncClient(
+            [f"https://{host}/" for host in hosts], token="secret", http_client=http_client, **options
+        )
+
+    def _handle_request(self, request):
+        self.requests.append(request)
+        if request.url.host in self.failed_hosts:
+            raise httpx.ConnectError("connection refused")
+        if request.url.path != "/v1/routes":
+            return httpx.Response(200, headers={"Stream-Next-Offset": "1_1"})
+        nodes = [
+            {
+                "id": node_id,
+                "url": f"https://n{node_id}.test",
+                "ready": node_id not in self.unready_ids,
+                "route": f"n{node_id}",
+            }
+            for node_id in (1, 2, 3)
+        ]
+        return httpx.Response(
+            200 if self.has_routes else 401, json={"group_count": 3, "nodes": nodes, "leaders": [1, 2, 3]}
+        )
+
+    async def wait_for_destinations(self, client, expected):
+        """Appends until the hosts and route keys in use equal `expected`."""
+        while True:
+            first_index = len(self.requests)
+            for name in NAMES:
+                await client.get_stream(name).create_producer().append("a")
+            urls = [request.url for request in self.requests[first_index:] if request.method == "POST"]
+            if {f"{url.host} {url.params.get('route', '')}".strip() for url in urls} == expected:
+                return
+            await asyncio.sleep(0.05)
+
+
+async def test_avoid_unready_or_failed_leader_until_it_recovers():
+    cluster, hosts = MockCluster(), {"n1.test", "n2.test", "n3.test"}
+    async with cluster.create_client(hosts) as client:
+        await cluster.wait_for_destinations(client, hosts)
+        cluster.unready_ids = {1}
+        await cluster.wait_for_destinations(client, hosts - {"n1.test"})
+        cluster.unready_ids, cluster.failed_hosts = set(), {"n2.test"}
+        await cluster.wait_for_destinations(client, hosts - {"n2.test"})
+        cluster.failed_hosts = set()
+        await cluster.wait_for_destinations(client, hosts)
+
+
+async def test_send_requests_only_to_allowed_hosts():
+    cluster = MockCluster()
+    async with cluster.create_client(["balancer.test"]) as client:
+        await cluster.wait_for_destinations(client, {f"balancer.test n{node_id}" for node_id in (1, 2, 3)})
+    assert {request.url.host for request in cluster.requests} == {"balancer.test"}
+    async with cluster.create_client(
+        ["balancer.test"], is_endpoint_allowed=lambda url: url == "https://n1.test"
+    ) as client:
+        await cluster.wait_for_destinations(client, {"n1.test", "balancer.test n2", "balancer.test n3"})
+        cluster.has_routes = False
+        await cluster.wait_for_destinations(client, {"balancer.test"})
+    assert {request.url.host for request in cluster.requests} == {"balancer.test", "n1.test"}
