@@ -96,3 +96,20 @@ written with `If-None-Match`. This was found by reading, and has no test of its 
 The simulator's `forced-recovery` scenario runs the whole command under load and random faults. Seeds 0 to 2,999 pass. With
 `--keep-uncommitted`, 3 of 300 seeds find an offset with two values. Two early failures were the simulator's own: it took the
 survivor's refusal of an old leader's append for an acknowledgement without a rejoin.
+
+## Unconfirmed operations
+
+Dropping what is not known to be committed was worse than it looked. A rebooted survivor knows only its last checkpoint's commit
+index, and one run on real processes dropped 504 of 576 acknowledged appends that it held, while the plan spoke only of "changes that
+the survivor lacks". The options were reasoned about:
+
+| Option | Result |
+|---|---|
+| Keep a follower's entries, since it and its leader are a majority of three | Wrong. A leader replicates in parallel with its own sync. It can crash, lose the entry, and commit another with the third voter |
+| Apply them to new streams under a reserved prefix | Those names hash to other groups, which may be unavailable, so it needs a durable copy first anyway |
+| A file on the survivor's disk | That disk is the cluster's last copy, and the operator would have to visit every survivor |
+| Objects in the bucket, written before the log is cut | Chosen. The command already needs the bucket |
+
+The node that runs the command pulls pages from the survivors and uploads them, because a control call lasts 2 s at most and an
+upload may not. A deposed leader can append between the upload and the cut, so it refuses unless its log ends where the saved part
+ends, and the command saves again. The objects hold JSON, not log entries, so that they outlive changes to the command encoding.

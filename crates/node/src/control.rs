@@ -89,6 +89,8 @@ pub(crate) enum ControlRequest {
     ProbeStore,
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
+    /// Answered with an `Option<UncommittedPage>`.
+    ReadUncommitted(crate::forced_recovery::UncommittedRequest),
 }
 
 impl Node {
@@ -108,6 +110,9 @@ impl Node {
             }
             ControlRequest::ProbeStore => codec::encode(&self.probe_store_for_peer().await),
             ControlRequest::Recover(request) => codec::encode(&self.handle_recovery_request(request).await),
+            ControlRequest::ReadUncommitted(request) => {
+                codec::encode(&self.handle_uncommitted_request(request).await)
+            }
             ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
             ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),
             ControlRequest::GetMapUpdate { cluster_id, base_version } => {

@@ -32,7 +32,7 @@ pub(crate) async fn run_maintenance(
         compact_rows(node, shared),
         crate::erasure::erase_superseded_files(node, shared),
         crate::repair::watch_disk(node, shared),
-        node.retry_fencing().map(Ok),
+        node.finish_earlier_recoveries().map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

@@ -1,14 +1,59 @@
 //! A shard's part in forced recovery: reports, the forced membership, and the fencing of old voters.
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tailwater_raft::{EpochCheck, get_epoch};
+use tailwater_raft::{EpochCheck, get_entry_bytes, get_epoch};
 use tailwater_streams::{Command, LogRecord};
 use tailwater_types::{
-    GroupId, LogIndex, LogPosition, Membership, NodeId, RaftBody, RaftMessage, SegmentId, Trust, codec,
+    Entry, GroupId, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, SegmentId,
+    StreamCommand, Term, Trust, codec,
 };
 
 use crate::group::{Context, Group};
 use crate::{RecoveredGroup, Shard};
+
+/// An [`UncommittedPage`] ends with the entry that takes it to this size.
+const PAGE_BYTES: usize = 1 << 20;
+
+/// Counts the client operations in a log that are not known to be committed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperationCounts {
+    /// The operations.
+    pub operation_count: usize,
+    /// The streams that they name.
+    pub stream_count: usize,
+    /// The stream bytes that they hold.
+    pub byte_count: usize,
+}
+
+impl std::iter::Sum for OperationCounts {
+    fn sum<I: Iterator<Item = Self>>(counts: I) -> Self {
+        counts.fold(Self::default(), |total, counts| Self {
+            operation_count: total.operation_count + counts.operation_count,
+            stream_count: total.stream_count + counts.stream_count,
+            byte_count: total.byte_count + counts.byte_count,
+        })
+    }
+}
+
+/// The client operations in consecutive entries that are not known to be committed.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UncommittedPage {
+    /// In log order.
+    pub operations: Vec<(LogPosition, StreamCommand)>,
+    /// The last entry that the page covers.
+    pub end: LogPosition,
+    /// The term of the whole log's last entry.
+    pub last_log_term: Term,
+}
+
+fn decode_stream_command(entry: &Entry) -> Option<StreamCommand> {
+    let Payload::Command(record) = &entry.payload else { return None };
+    match codec::decode::<LogRecord>(record).ok()?.command {
+        Command::Stream(command) => Some(command),
+        _ => None,
+    }
+}
 
 /// What forced recovery needs to know about one replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +66,8 @@ pub struct ReplicaReport {
     pub last: LogPosition,
     /// The last index that it knows to be committed.
     pub commit_index: LogIndex,
+    /// What its log holds after `commit_index`.
+    pub uncommitted: OperationCounts,
     /// The replica's trust.
     pub trust: Trust,
     /// The membership in effect.
@@ -34,6 +81,17 @@ pub struct ReplicaReport {
 }
 
 impl Group {
+    fn count_uncommitted_operations(&self) -> OperationCounts {
+        let (mut counts, mut names) = (OperationCounts::default(), FxHashSet::default());
+        let entries = self.replica.get_log().iter_from(self.replica.get_commit_index() + 1);
+        for command in entries.filter_map(decode_stream_command) {
+            counts.operation_count += 1;
+            counts.byte_count += command.operation.get_byte_count();
+            counts.stream_count += usize::from(names.insert(command.name));
+        }
+        counts
+    }
+
     /// Returns whether the replica may handle `message`. A message of a later epoch fences or erases it.
     pub(crate) fn admit_epoch(&mut self, from: NodeId, message: &RaftMessage, context: &mut Context) -> bool {
         match self.replica.check_epoch(message) {
@@ -63,6 +121,7 @@ impl Shard {
             epoch: get_epoch(group.replica.get_term()),
             last: group.replica.get_log().get_last(),
             commit_index: group.replica.get_commit_index(),
+            uncommitted: group.count_uncommitted_operations(),
             trust: group.replica.get_hard_state().trust,
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
@@ -73,10 +132,29 @@ impl Shard {
         self.groups.iter().map(build_report).collect()
     }
 
+    /// Returns the first page of the log of `id` after both `after_index` and its commit index.
+    pub fn read_uncommitted_page(&mut self, id: GroupId, after_index: LogIndex) -> Option<UncommittedPage> {
+        let replica = &self.groups.get_mut(id)?.replica;
+        let last = replica.get_log().get_last();
+        let first_index = after_index.clamp(replica.get_commit_index(), last.index) + 1;
+        let mut page = UncommittedPage { operations: Vec::new(), end: last, last_log_term: last.term };
+        let mut byte_count = 0;
+        for (index, entry) in (first_index..).zip(replica.get_log().iter_from(first_index)) {
+            page.end = LogPosition { term: entry.term, index };
+            page.operations.extend(decode_stream_command(entry).map(|command| (page.end, command)));
+            byte_count += get_entry_bytes(entry);
+            if byte_count >= PAGE_BYTES {
+                break;
+            }
+        }
+        Some(page)
+    }
+
     /// Makes this node the only voter of `id` and starts `epoch`, in one WAL batch.
     ///
     /// Does nothing unless the replica's log still reaches `expected_last` and the group has no leader here.
-    /// See [`tailwater_raft::Replica::force_recovery`] for `committed_index`.
+    /// Given `committed_index`, later entries are dropped. The log must then end at `expected_last`, because
+    /// the caller has saved it only that far.
     pub fn force_recovery(
         &mut self,
         id: GroupId,
@@ -92,6 +170,7 @@ impl Shard {
         if group.replacement.is_some()
             || replica.is_established_leader()
             || replica.get_log().get_last() < expected_last
+            || (committed_index.is_some() && replica.get_log().get_last() != expected_last)
             || get_epoch(replica.get_term()) >= epoch
         {
             return;

@@ -40,7 +40,7 @@ mod writes;
 
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
-pub use forced::ReplicaReport;
+pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
 pub use queries::QueryTicket;
 pub use recovery::{

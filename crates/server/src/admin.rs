@@ -58,6 +58,9 @@ pub(crate) async fn handle_admin_request(
             restore_cluster(&server, &request.body).await
         }
         "/v1/cluster/recover" => crate::recover::handle_recover_request(&server.node, &request).await,
+        path if is_read && let Some(suffix) = path.strip_prefix("/v1/cluster/recover/unconfirmed") => {
+            crate::recover::export_unconfirmed(&server.node, suffix).await?
+        }
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,

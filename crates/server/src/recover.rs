@@ -31,9 +31,24 @@ pub(crate) async fn handle_recover_request(node: &Node, request: &AdminRequest) 
             return build_problem(405, "method_not_allowed", detail);
         }
     };
-    result.unwrap_or_else(|error| match error {
+    result.unwrap_or_else(describe_error)
+}
+
+/// Answers `GET /v1/cluster/recover/unconfirmed<suffix>`. Returns `None` if there is no such object.
+pub(crate) async fn export_unconfirmed(node: &Node, suffix: &str) -> Option<AdminResponse> {
+    let result = match suffix {
+        "" => node.list_unconfirmed_objects().await.map(|names| build_json(&json!({ "objects": names }))),
+        _ => (node.read_unconfirmed_object(suffix.strip_prefix('/')?).await.transpose()?).map(|lines| {
+            AdminResponse { status: 200, content_type: "application/x-ndjson", body: lines.into() }
+        }),
+    };
+    Some(result.unwrap_or_else(describe_error))
+}
+
+fn describe_error(error: RecoveryError) -> AdminResponse {
+    match error {
         RecoveryError::PlanChanged(_) => build_problem(409, "plan_changed", error),
         RecoveryError::EpochsExhausted => build_problem(409, "epochs_exhausted", error),
         _ => build_problem(503, "recovery_unavailable", error),
-    })
+    }
 }

@@ -113,6 +113,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             client.change_members("undrain", &nodes)?;
             format_status(&client.get_status()?)
         }
+        Operation::Recover(args) if args.export => return client.export_unconfirmed(),
         Operation::Recover(args) => client.recover_groups(args)?,
         Operation::Remove(args) => format_status(&client.evacuate_nodes("remove", &args, None)?),
     };
@@ -180,7 +181,7 @@ impl ClusterClient {
 
 fn read_body(result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<String> {
     let mut response = result?;
-    let (status, body) = (response.status(), response.body_mut().read_to_string()?);
+    let (status, body) = (response.status(), response.body_mut().with_config().read_to_string()?);
     if !status.is_success() {
         let problem: Value = serde_json::from_str(&body).unwrap_or_default();
         bail!("{} ({status})", problem["detail"].as_str().unwrap_or("unexpected response"));

@@ -1,5 +1,6 @@
 //! `tailwater cluster recover`.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::Value;
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
@@ -93,4 +94,34 @@ fn recover_rolled_back_single_node() {
     recover_all_groups(&cluster, 6, &[]);
     assert_streams_closed(&mut streams, 0);
     assert_eq!(send_once("GET", &cluster.get_stream_url(0, "lost"), &[], &[]).status, 404);
+}
+
+#[test]
+fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
+    // Every quorum now includes node 0.
+    cluster.kill_node(1);
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    let appends = [vec![b'a'; 300], vec![b'b'; 300], vec![b'c'; 8 << 20]];
+    appends.iter().for_each(|data| stream.append_bytes(0, data));
+    cluster.kill_node(0);
+    cluster.kill_node(2);
+    cluster.restart_node(0);
+
+    recover_all_groups(&cluster, 6, &[]);
+    let endpoint = ["--endpoint", cluster.get_node_url(0)];
+    let run_command =
+        |arguments: &[&str]| run_tailwater(&[arguments, &endpoint].concat(), &[]).expect_success();
+    let mut bytes = match send_once("HEAD", &cluster.get_stream_url(0, "chat"), &[], &[]).status {
+        404 => Vec::new(),
+        _ => run_command(&["read", "chat"]),
+    };
+    for line in String::from_utf8(run_command(&["cluster", "recover", "--export"])).unwrap().lines() {
+        let line: Value = serde_json::from_str(line).unwrap();
+        assert_eq!(line["stream"], "chat");
+        bytes.extend(BASE64_STANDARD.decode(line["data"].as_str().unwrap()).unwrap());
+    }
+    assert!(bytes == appends.concat(), "the stream and the export hold {} bytes", bytes.len());
+    let unknown_url = format!("{}/v1/cluster/recover/unconfirmed/unknown", cluster.get_node_url(0));
+    assert_eq!(send_once("GET", &unknown_url, &[], &[]).status, 404);
 }

@@ -1,11 +1,12 @@
 //! `cluster recover`: the explicit recovery of groups that have permanently lost their quorum.
 //!
-//! The steps are: reserve an epoch in the bucket, force one survivor for each group, wait for its
-//! leadership, and record the groups in the bucket. Each step is atomic, and another run plans from
-//! whatever an interrupted one has left. The placement coordinator then adds voters again.
+//! The steps are: reserve an epoch in the bucket, save the unconfirmed operations there, force one
+//! survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
+//! plans from whatever an interrupted one has left. The placement coordinator then adds voters again.
 
 mod plan;
 mod record;
+mod unconfirmed;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
+pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::Node;
 use crate::control::ControlRequest;
 
@@ -34,8 +36,11 @@ pub enum RecoveryError {
     /// The cluster has changed since the plan was shown. Nothing was done.
     #[error("the cluster has changed since plan {0:?} was made; review the new plan")]
     PlanChanged(String),
-    /// The record of recoveries cannot be read or written. Retry.
-    #[error("cannot use `recoveries/` in the object store: {0}")]
+    /// The unconfirmed operations of a replica could not be saved. Retry.
+    #[error("node {0} did not return its log of group {1} unchanged; run the recovery again")]
+    LogUnavailable(NodeId, GroupId),
+    /// The bucket cannot be read or written. Retry.
+    #[error("cannot use `recoveries/` or `unconfirmed/` in the object store: {0}")]
     ObjectStore(String),
     /// Some groups were not recovered. Retry.
     #[error("{0} groups still have no leader; run the recovery again")]
@@ -70,6 +75,10 @@ pub(crate) enum RecoveryResponse {
 }
 
 impl Node {
+    fn get_cluster_id(&self) -> Result<ClusterId, RecoveryError> {
+        Ok(self.get_descriptor().ok_or(RecoveryError::NodeStarting(self.config.node_id))?.cluster_id)
+    }
+
     /// Returns what [`Self::force_recovery`] would do. Changes nothing.
     pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
         let reports = self.exchange_reports(0, &[]).await?;
@@ -78,7 +87,7 @@ impl Node {
 
     /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
     ///
-    /// `keeps_uncommitted` saves the last appends, whose commit the survivor has not learned of. It is off by
+    /// `keeps_uncommitted` applies the unconfirmed operations instead of saving them in the bucket. It is off by
     /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
     /// See journal/forced-recovery.md.
     pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {
@@ -98,7 +107,7 @@ impl Node {
                 (last_epoch < MAX_EPOCH).then(|| last_epoch + 1).ok_or(RecoveryError::EpochsExhausted)?;
             self.save_recovery_record(&mut record).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
-            reports = self.force_groups(record.last_epoch, &plan.groups).await?;
+            reports = self.force_groups(record.last_epoch, &mut plan.groups, &reports).await?;
         }
         // This also covers the groups that an interrupted run has forced.
         let saved_record = record.clone();
@@ -125,13 +134,26 @@ impl Node {
     }
 
     /// Returns the reports once all `groups` have a leader in `epoch`, or after a timeout.
-    async fn force_groups(&self, epoch: u32, groups: &[GroupRecovery]) -> Result<Reports, RecoveryError> {
+    async fn force_groups(
+        &self,
+        epoch: u32,
+        groups: &mut [GroupRecovery],
+        reports: &Reports,
+    ) -> Result<Reports, RecoveryError> {
+        self.save_unconfirmed_operations(groups.iter_mut().collect(), reports).await?;
         let deadline = Instant::now() + ELECTION_TIMEOUT;
         loop {
             let reports = self.exchange_reports(epoch, groups).await?;
             if count_pending_groups(groups, epoch, &reports) == 0 || Instant::now() >= deadline {
                 return Ok(reports);
             }
+            // A leader that has lost its quorum may have extended its log, and then refuses.
+            let has_grown = |planned: &&mut GroupRecovery| {
+                let survivor =
+                    reports.get(&planned.survivor).and_then(|replicas| replicas.get(&planned.group));
+                survivor.is_some_and(|replica| replica.epoch < epoch && replica.last > planned.last_entry)
+            };
+            self.save_unconfirmed_operations(groups.iter_mut().filter(has_grown).collect(), &reports).await?;
             sleep(POLL_INTERVAL).await;
         }
     }
@@ -139,7 +161,7 @@ impl Node {
     /// Sends every node its share of `groups`, and returns the reports of those that answer.
     async fn exchange_reports(&self, epoch: u32, groups: &[GroupRecovery]) -> Result<Reports, RecoveryError> {
         let own_node = self.config.node_id;
-        let cluster_id = self.get_descriptor().ok_or(RecoveryError::NodeStarting(own_node))?.cluster_id;
+        let cluster_id = self.get_cluster_id()?;
         let call_node = |node_id: NodeId| async move {
             let own_groups = groups.iter().filter(|group| group.survivor == node_id);
             let forced_groups = own_groups.cloned().collect();

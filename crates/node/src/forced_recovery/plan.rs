@@ -5,8 +5,10 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterMap;
-use tailwater_raft::{can_elect_unanimously, get_members, has_quorum, is_voter, may_be_overwritten};
-use tailwater_replication::ReplicaReport;
+use tailwater_raft::{
+    can_elect_unanimously, get_epoch, get_members, has_quorum, is_voter, may_be_overwritten,
+};
+use tailwater_replication::{OperationCounts, ReplicaReport};
 use tailwater_types::{GroupId, LogIndex, LogPosition, NodeId, Trust};
 
 /// The replicas of each reachable node.
@@ -32,13 +34,35 @@ pub struct GroupRecovery {
     pub survivor: NodeId,
     /// The survivor's last entry. With index zero no replica survives, and the group starts empty.
     pub last_entry: LogPosition,
-    /// Present if later entries are dropped, because the missing voters may have committed other ones.
+    /// Present if later entries leave the log, because the missing voters may have committed other ones.
     pub committed_index: Option<LogIndex>,
+    /// The operations that leave the logs and are saved in the bucket. They may have been acknowledged.
+    /// With several reachable replicas, this is an upper bound.
+    pub unconfirmed: OperationCounts,
     /// The voters that are unreachable or have lost data.
     pub missing_voters: Vec<NodeId>,
 }
 
+impl GroupRecovery {
+    /// Returns the survivor, and each other replica whose log may not be a prefix of the survivor's.
+    pub(super) fn list_distinct_logs<'a>(&self, reports: &'a Reports) -> Vec<(NodeId, &'a ReplicaReport)> {
+        let may_diverge = |replica: &ReplicaReport| {
+            replica.last.term != self.last_entry.term
+                && get_epoch(replica.last.term) == get_epoch(self.last_entry.term)
+                && Some(replica.last.index) > self.committed_index
+        };
+        let replicas =
+            reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&self.group)?)));
+        replicas.filter(|(node, replica)| *node == self.survivor || may_diverge(replica)).collect()
+    }
+}
+
 impl RecoveryPlan {
+    /// Returns the sum of the groups' [`GroupRecovery::unconfirmed`].
+    pub fn count_unconfirmed(&self) -> OperationCounts {
+        self.groups.iter().map(|group| group.unconfirmed).sum()
+    }
+
     /// `own_node` must be in `reports`. It takes the groups whose nodes are all unreachable.
     pub(super) fn compute(map: &ClusterMap, reports: &Reports, own_node: NodeId) -> Self {
         let unreachable_nodes: Vec<_> =
@@ -75,6 +99,7 @@ fn plan_group(
             survivor,
             last_entry: LogPosition::default(),
             committed_index: None,
+            unconfirmed: OperationCounts::default(),
             missing_voters,
         });
     };
@@ -96,5 +121,18 @@ fn plan_group(
     let commit_indexes =
         replicas.filter(|replica| replica.epoch == best.epoch).map(|replica| replica.commit_index);
     let committed_index = commit_indexes.max().filter(|_| may_be_overwritten(membership, get_trust));
-    Some(GroupRecovery { group, survivor, last_entry: best.last, committed_index, missing_voters })
+    let unconfirmed = OperationCounts::default();
+    let mut planned = GroupRecovery {
+        group,
+        survivor,
+        last_entry: best.last,
+        committed_index,
+        unconfirmed,
+        missing_voters,
+    };
+    if committed_index.is_some() {
+        planned.unconfirmed =
+            planned.list_distinct_logs(reports).iter().map(|(_, replica)| replica.uncommitted).sum();
+    }
+    Some(planned)
 }

@@ -21,7 +21,7 @@ use super::RecoveryError;
 use crate::Node;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, corruption_message: "it is damaged" };
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Startup waits this long for the object store, and then continues without it.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -42,11 +42,17 @@ fn build_record_prefix(cluster_id: ClusterId) -> Path {
     Path::from(format!("{cluster_id}/recoveries"))
 }
 
-impl Node {
-    fn get_cluster_id(&self) -> ClusterId {
-        self.get_descriptor().expect("the node has a cluster").cluster_id
-    }
+/// Runs `request` with a timeout.
+pub(super) async fn call_store<T>(
+    request: impl Future<Output = object_store::Result<T>>,
+) -> Result<T, RecoveryError> {
+    timeout(REQUEST_TIMEOUT, request)
+        .await
+        .map_err(RecoveryError::from_store)?
+        .map_err(RecoveryError::from_store)
+}
 
+impl Node {
     /// Returns the last epoch of `cluster_id`, even if nothing was uploaded in it.
     pub(crate) async fn find_last_epoch(&self, cluster_id: ClusterId) -> Result<u32, RecoveryError> {
         Ok(self.load_record_of(cluster_id).await?.last_epoch)
@@ -61,7 +67,7 @@ impl Node {
     }
 
     pub(super) async fn load_recovery_record(&self) -> Result<RecoveryRecord, RecoveryError> {
-        self.load_record_of(self.get_cluster_id()).await
+        self.load_record_of(self.get_cluster_id()?).await
     }
 
     async fn load_record_of(&self, cluster_id: ClusterId) -> Result<RecoveryRecord, RecoveryError> {
@@ -73,8 +79,7 @@ impl Node {
             };
             store.get(&path).await?.bytes().await.map(|bytes| Some((path, bytes)))
         };
-        let result = timeout(REQUEST_TIMEOUT, fetch).await.map_err(RecoveryError::from_store)?;
-        match result.map_err(RecoveryError::from_store)? {
+        match call_store(fetch).await? {
             Some((path, bytes)) => FORMAT
                 .decode(&bytes)
                 .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}"))),
@@ -88,17 +93,13 @@ impl Node {
         record: &mut RecoveryRecord,
     ) -> Result<(), RecoveryError> {
         record.version_count += 1;
-        let path = build_record_prefix(self.get_cluster_id()).join(format!("{:010}", record.version_count));
+        let path = build_record_prefix(self.get_cluster_id()?).join(format!("{:010}", record.version_count));
         let put = self.environment.object_store.put_opts(
             &path,
             FORMAT.encode(record).into(),
             PutMode::Create.into(),
         );
-        timeout(REQUEST_TIMEOUT, put)
-            .await
-            .map_err(RecoveryError::from_store)?
-            .map_err(RecoveryError::from_store)?;
-        Ok(())
+        call_store(put).await.map(drop)
     }
 
     /// Fences the replicas that a forced recovery has left behind. Call it between [`Node::recover`] and
@@ -107,12 +108,17 @@ impl Node {
         timeout(STARTUP_TIMEOUT, self.apply_recovery_record()).await.ok();
     }
 
-    pub(crate) async fn retry_fencing(&self) {
+    /// Finishes the startup work that earlier recoveries require, however long the object store is down.
+    pub(crate) async fn finish_earlier_recoveries(&self) {
         while self.are_fences_applied.get().is_none() {
             if let Err(error) = self.apply_recovery_record().await {
                 tracing::warn!(%error, "cannot check for a forced recovery");
                 sleep(RETRY_INTERVAL).await;
             }
+        }
+        while let Err(error) = self.delete_accepted_operations().await {
+            tracing::warn!(%error, "cannot delete the unconfirmed operations of tiering.accepted_epoch");
+            sleep(RETRY_INTERVAL).await;
         }
     }
 

@@ -1,8 +1,13 @@
 //! `cluster recover` after the loss of a quorum.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::FutureExt;
 use tailwater_node::RecoveryError;
 use tailwater_types::*;
 use tokio::time::sleep;
@@ -229,6 +234,113 @@ fn keep_uncommitted_entries_of_lone_survivor_only_on_request() {
             assert_eq!(has_stale_bytes, keeps_uncommitted);
         });
     }
+}
+
+/// Returns the exported appends to each stream, in order.
+async fn export_appends(process: &Process) -> BTreeMap<String, Vec<Vec<u8>>> {
+    let (mut appends, mut entries) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    for name in process.node.list_unconfirmed_objects().await.unwrap() {
+        for line in process.node.read_unconfirmed_object(&name).await.unwrap().unwrap().lines() {
+            let line: serde_json::Value = serde_json::from_str(line).unwrap();
+            assert_eq!(line["operation"], "append");
+            if entries.insert(line["entry"].to_string()) {
+                let data = BASE64_STANDARD.decode(line["data"].as_str().unwrap()).unwrap();
+                appends.entry(line["stream"].as_str().unwrap().to_owned()).or_default().push(data);
+            }
+        }
+    }
+    appends
+}
+
+#[test]
+fn keep_or_export_every_append_that_rebooted_survivor_holds() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        // Every quorum now includes node 1.
+        processes.pop();
+        sleep(Duration::from_secs(6)).await;
+        let router = processes[0].wait_for_router().await;
+        let appends = ["first", "second", "third"];
+        for (data, index) in appends.iter().flat_map(|data| (0..STREAM_COUNT).map(move |index| (data, index)))
+        {
+            let result = router.submit_write(build_name(index), build_append(*data)).await;
+            assert!(matches!(result, Ok(Outcome::Appended(_))));
+        }
+        processes.clear();
+        machines[0].disk.lose_power(1);
+        machines[0].marker.clear_position();
+        let survivor = launcher.start_node(1, &machines[0]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+
+        let announced = survivor.node.plan_recovery().await.unwrap().count_unconfirmed();
+        recover_groups(&launcher, &survivor).await;
+        let exported = export_appends(&survivor).await;
+        assert!(!exported.is_empty());
+        assert_eq!(announced.stream_count, exported.len());
+        assert_eq!(announced.operation_count, exported.values().flatten().count());
+        assert_eq!(announced.byte_count, exported.values().flatten().flatten().count());
+        for index in 0..STREAM_COUNT {
+            let name = build_name(index);
+            let acknowledged = format!("{name}{}", appends.concat());
+            let kept_length = get_stream_info(&survivor, index).await.tail_offset as usize;
+            let exported_bytes = exported.get(name.as_str()).map_or(Vec::new(), |appends| appends.concat());
+            assert_eq!(exported_bytes, acknowledged.as_bytes()[kept_length..]);
+        }
+
+        drop(survivor);
+        for accepted_epoch in [0, 1] {
+            launcher.lifecycle.accepted_epoch = accepted_epoch;
+            let survivor = launcher.start_node(1, &machines[0]).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(export_appends(&survivor).await.is_empty(), accepted_epoch == 1);
+        }
+    });
+}
+
+#[test]
+fn export_large_log_of_remote_survivor_that_grows_during_recovery() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(1)).await;
+        let statuses = processes[2].node.list_group_statuses().await;
+        let is_led = |name: &StreamName| {
+            statuses
+                .iter()
+                .any(|status| status.group == name.get_group(8) && status.leader == Some(NodeId(3)))
+        };
+        let name = (0..STREAM_COUNT).map(build_name).find(is_led).unwrap();
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (3, 1)]));
+        processes.drain(..2);
+        let empty_node = launcher.start_node(1, &Machine::default()).unwrap();
+        empty_node.wait_for_router().await;
+        let router = processes[0].wait_for_router().await;
+        let start_append = |data| {
+            let (router, name) = (router.clone(), name.clone());
+            tokio::task::spawn_local(async move { router.submit_write(name, build_append(data)).await });
+        };
+        let large_data: &str = "x".repeat(1 << 20).leak();
+        start_append(large_data);
+        sleep(Duration::from_millis(10)).await;
+
+        let plan = empty_node.node.plan_recovery().await.unwrap();
+        assert_eq!(plan.count_unconfirmed().operation_count, 1);
+        let mut recovery = pin!(empty_node.node.force_recovery(&plan.plan_id, false));
+        let mut is_append_pending = true;
+        // The append starts once the log is saved, while the request to force it is in flight.
+        let recover_with_append = poll_fn(|context| {
+            let result = recovery.poll_unpin(context);
+            let names = empty_node.node.list_unconfirmed_objects().now_or_never().unwrap().unwrap();
+            if !names.is_empty() && std::mem::take(&mut is_append_pending) {
+                start_append("late");
+            }
+            result
+        });
+        recover_with_append.await.unwrap();
+        let exported = export_appends(&empty_node).await;
+        assert_eq!(exported[name.as_str()].iter().map(Vec::len).collect::<Vec<_>>(), [large_data.len(), 4]);
+    });
 }
 
 #[test]

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, NodeId, WorkerIndex, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::frame::{FrameReader, FrameWriter, build_protocol_error};
+use super::frame::{FrameReader, FrameWriter, MAX_FRAME_BYTES, build_protocol_error};
 use super::stream::{PeerSecurity, PeerStream};
 
 const MAGIC: [u8; 4] = *b"TWPR";
@@ -16,7 +16,8 @@ const MAGIC: [u8; 4] = *b"TWPR";
 const TLS_ALERT_PREFIX: [u8; 2] = [21, 3];
 /// Covers the handshake, the frames and every message type.
 const WIRE_VERSION: u32 = 2;
-const MAX_HANDSHAKE_BYTES: usize = 1 << 20;
+/// A response may be larger, because it can hold a log entry.
+pub(super) const MAX_HELLO_BYTES: usize = 1 << 20;
 
 /// Identifies the two ends of a message connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,7 +52,10 @@ pub(super) async fn write_handshake(stream: &mut PeerStream, value: &impl Serial
 }
 
 /// Reads the other side's handshake. Nothing follows it until this side has acted on it.
-pub(super) async fn read_handshake<T: DeserializeOwned>(stream: &mut PeerStream) -> io::Result<T> {
+pub(super) async fn read_handshake<T: DeserializeOwned>(
+    stream: &mut PeerStream,
+    max_bytes: usize,
+) -> io::Result<T> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic.starts_with(&TLS_ALERT_PREFIX) {
@@ -68,7 +72,7 @@ pub(super) async fn read_handshake<T: DeserializeOwned>(stream: &mut PeerStream)
             "unsupported wire version {version}; expected {WIRE_VERSION}"
         )));
     }
-    let mut reader = FrameReader::new(MAX_HANDSHAKE_BYTES);
+    let mut reader = FrameReader::new(max_bytes);
     loop {
         match reader.take_frame()? {
             Some(payload) => return codec::decode(&payload).map_err(build_protocol_error),
@@ -85,7 +89,7 @@ pub(super) async fn connect_to_peer(
 ) -> io::Result<(PeerStream, Bytes)> {
     let mut stream = security.connect_stream(address).await?;
     write_handshake(&mut stream, hello).await?;
-    let response: HelloResponse = read_handshake(&mut stream).await?;
+    let response: HelloResponse = read_handshake(&mut stream, MAX_FRAME_BYTES).await?;
     let body = response.map_err(|cause| build_protocol_error(format!("refused by peer: {cause:?}")))?;
     Ok((stream, body))
 }

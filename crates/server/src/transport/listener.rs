@@ -13,7 +13,9 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::frame::build_protocol_error;
-use super::handshake::{Hello, HelloResponse, LinkHeader, connect_to_peer, read_handshake, write_handshake};
+use super::handshake::{
+    Hello, HelloResponse, LinkHeader, MAX_HELLO_BYTES, connect_to_peer, read_handshake, write_handshake,
+};
 use super::{InboundConnection, PeerSecurity, TransportMetrics};
 
 /// Limit on the life of a connection that has not been handed to a worker.
@@ -53,7 +55,7 @@ pub(crate) async fn serve_peer_connection<Response: Future<Output = HelloRespons
     let remote_address = socket.peer_addr().ok();
     let handshake = async move {
         let mut stream = security.accept_stream(socket).await?;
-        let cause = match read_handshake(&mut stream).await {
+        let cause = match read_handshake(&mut stream, MAX_HELLO_BYTES).await {
             Ok(Hello::Control(request)) => {
                 return write_handshake(&mut stream, &handle_control(request).await).await;
             }

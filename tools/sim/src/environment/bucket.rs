@@ -166,9 +166,9 @@ impl ObjectStore for BucketClient {
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
         // Every node writes the catalog object, with the same content.
         let is_catalog = path.filename() == Some("cluster.json");
-        // Concurrent recoveries compete for the next version of their record.
+        // Concurrent recoveries compete for the next version of their record, and save the same entries.
         let is_conditional_record = options.mode == object_store::PutMode::Create
-            && path.parts().nth(1).is_some_and(|part| part.as_ref() == "recoveries");
+            && path.parts().nth(1).is_some_and(|part| ["recoveries", "unconfirmed"].contains(&part.as_ref()));
         verify!(
             "object key reuse",
             is_new || is_catalog || is_conditional_record,

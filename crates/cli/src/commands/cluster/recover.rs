@@ -1,7 +1,8 @@
 //! `cluster recover`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{IsTerminal, Write};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
@@ -11,6 +12,8 @@ use tailwater_types::NodeId;
 use super::{ClusterClient, read_body};
 
 const CONFIRMATION: &str = "recover";
+/// A recovery may upload the uncheckpointed part of every log.
+const RECOVERY_TIMEOUT: Duration = Duration::from_mins(30);
 
 /// How the plan is confirmed.
 #[derive(clap::Args)]
@@ -18,9 +21,12 @@ pub(super) struct RecoverArgs {
     /// Carry out the plan with this ID, which an earlier run has shown, without asking
     #[arg(long, value_name = "PLAN_ID")]
     confirm: Option<String>,
-    /// Also keep the survivors' entries that may never have been committed. An offset can then get other bytes
+    /// Apply the unconfirmed operations instead of saving them in the bucket. An offset can then get other bytes
     #[arg(long)]
     keep_uncommitted: bool,
+    /// Print the unconfirmed operations that earlier recoveries have saved, as JSON lines, and change nothing
+    #[arg(long, conflicts_with_all = ["confirm", "keep_uncommitted"])]
+    pub(super) export: bool,
 }
 
 impl ClusterClient {
@@ -31,11 +37,17 @@ impl ClusterClient {
         let plan: RecoveryPlan =
             serde_json::from_str(&body).with_context(|| format!("{url} did not return a plan"))?;
         if !plan.groups.is_empty() {
-            writeln!(std::io::stdout(), "{}", format_plan(&plan))?;
+            writeln!(std::io::stdout(), "{}", format_plan(&plan, args.keep_uncommitted))?;
             confirm_plan(&plan.plan_id, args.confirm.as_deref())?;
         }
         // An empty plan still finishes an interrupted recovery.
-        let request = self.agent.post(&url).content_type("application/json");
+        let request = self
+            .agent
+            .post(&url)
+            .config()
+            .timeout_global(Some(RECOVERY_TIMEOUT))
+            .build()
+            .content_type("application/json");
         let body =
             read_body(request.send(
                 json!({ "plan_id": plan.plan_id, "keep_uncommitted": args.keep_uncommitted }).to_string(),
@@ -44,10 +56,33 @@ impl ClusterClient {
         Ok(match plan.groups.len() {
             0 => "Every group can elect a leader. There is nothing to recover.".into(),
             group_count => format!(
-                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.",
-                result["epoch"]
+                "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.{}",
+                result["epoch"],
+                if args.keep_uncommitted {
+                    ""
+                } else {
+                    "\n`tailwater cluster recover --export` prints the unconfirmed operations and their streams."
+                }
             ),
         })
+    }
+
+    /// Prints each saved operation once, although the objects of one group can overlap.
+    pub(super) fn export_unconfirmed(&self) -> anyhow::Result<()> {
+        let get_body = |suffix: &str| {
+            let url = format!("{}/recover/unconfirmed{suffix}", self.base_url);
+            read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))
+        };
+        let mut listing: Value = serde_json::from_str(&get_body("")?)?;
+        let (mut printed_entries, mut output) = (HashSet::new(), std::io::stdout().lock());
+        for name in serde_json::from_value::<Vec<String>>(listing["objects"].take())? {
+            for line in get_body(&format!("/{name}"))?.lines() {
+                if printed_entries.insert(serde_json::from_str::<Value>(line)?["entry"].to_string()) {
+                    writeln!(output, "{line}")?;
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -72,12 +107,17 @@ fn format_nodes(nodes: &[NodeId]) -> String {
     if names.is_empty() { "none".into() } else { names.join(",") }
 }
 
-fn format_plan(plan: &RecoveryPlan) -> String {
+fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
     let mut group_counts = BTreeMap::<_, usize>::new();
     for group in &plan.groups {
         let mut missing_voters = group.missing_voters.clone();
         missing_voters.sort_unstable();
-        *group_counts.entry((group.survivor, missing_voters, group.last_entry.index == 0)).or_default() += 1;
+        let loss = match (group.last_entry.index, group.unconfirmed.operation_count) {
+            (0, _) => "ALL STREAMS: no replica survives",
+            (_, 1..) if !keeps_uncommitted => "changes that the survivor lacks, and unconfirmed operations",
+            _ => "changes that the survivor lacks",
+        };
+        *group_counts.entry((group.survivor, missing_voters, loss)).or_default() += 1;
     }
     let format_row = |[groups, survivor, missing, loss]: [&str; 4]| {
         format!("{groups:>6}  {survivor:<8}  {missing:<14}  {loss}")
@@ -87,15 +127,28 @@ fn format_plan(plan: &RecoveryPlan) -> String {
         format!("Unreachable nodes: {}\n", format_nodes(&plan.unreachable_nodes)),
         format_row(["GROUPS", "SURVIVOR", "MISSING VOTERS", "MAY BE LOST"]),
     ];
-    for ((survivor, missing_voters, is_empty), group_count) in group_counts {
-        let loss =
-            if is_empty { "ALL STREAMS: no replica survives" } else { "changes that the survivor lacks" };
+    for ((survivor, missing_voters, loss), group_count) in group_counts {
         lines.push(format_row([
             &group_count.to_string(),
             &survivor.to_string(),
             &format_nodes(&missing_voters),
             loss,
         ]));
+    }
+    let unconfirmed = plan.count_unconfirmed();
+    if unconfirmed.operation_count > 0 {
+        lines.push(format!(
+            "\nThe survivors hold {} unconfirmed operations on {} streams, with {} bytes. Each may have been\n\
+             acknowledged, or replaced by another operation on the missing voters.",
+            unconfirmed.operation_count, unconfirmed.stream_count, unconfirmed.byte_count
+        ));
+        lines.push(match keeps_uncommitted {
+            true => "They will be APPLIED, so an offset that clients have read can get other bytes.".into(),
+            false => {
+                "They will NOT be applied. They are saved in the bucket first, and --export prints them."
+                    .into()
+            }
+        });
     }
     lines.push(
         "\nAcknowledged appends, creations and deletions in these groups may be lost permanently, and all of\n\

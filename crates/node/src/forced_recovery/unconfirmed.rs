@@ -1,0 +1,219 @@
+//! The objects in `<cluster ID>/unconfirmed/`: the client operations that a recovery takes out of a log.
+//!
+//! The missing voters may have committed such an operation, or another one at its index. Applying it could
+//! give an offset other bytes, and dropping it could destroy the last copy of acknowledged ones. So it is
+//! saved here first, and a survivor refuses the recovery if its log has changed since.
+//!
+//! An object's name identifies its log entries, and so its content. A repeated run finds it present.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tailwater_replication::UncommittedPage;
+use tailwater_storage::FileFormat;
+use tailwater_types::{
+    Append, CloseReason, ClusterId, Create, ForkStep, GroupId, LogIndex, LogPosition, MediaType, Mutation,
+    NodeId, Operation, StreamCommand,
+};
+
+use super::plan::Reports;
+use super::record::call_store;
+use super::{GroupRecovery, RecoveryError};
+use crate::Node;
+use crate::control::ControlRequest;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TWUC", version: 1, corruption_message: "it is damaged" };
+const MAX_CONCURRENT_GROUPS: usize = 16;
+
+/// Answered with an `Option<UncommittedPage>`, which only that node of that cluster fills.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct UncommittedRequest {
+    cluster_id: ClusterId,
+    node_id: NodeId,
+    group: GroupId,
+    after_index: LogIndex,
+}
+
+/// Returns the line that `cluster recover --export` prints for `command`.
+fn format_operation(group: GroupId, position: LogPosition, command: &StreamCommand) -> String {
+    let format_close = |close: &Option<CloseReason>| close.map(|reason| format!("{reason:?}").to_lowercase());
+    let format_create = |create: &Create| {
+        json!({
+            "operation": "create",
+            "content_type": create.content_type,
+            "data": BASE64_STANDARD.encode(&create.data),
+            "close": format_close(&create.close),
+        })
+    };
+    let format_append = |append: &Append| {
+        json!({
+            "operation": "append",
+            "content_type": append.media_type.as_ref().map(MediaType::as_str),
+            "data": BASE64_STANDARD.encode(&append.data),
+            "close": format_close(&append.close),
+            "producer": append.producer,
+        })
+    };
+    let mut line = match &command.operation {
+        Operation::Create(create) => format_create(create),
+        Operation::Append(append) => format_append(append),
+        Operation::Conditional(_, mutation) => {
+            let mut line = match &**mutation {
+                Mutation::Create(create) => format_create(create),
+                Mutation::Append(append) => format_append(append),
+                Mutation::Delete => json!({ "operation": "delete" }),
+            };
+            line["conditional"] = true.into();
+            line
+        }
+        Operation::Delete => json!({ "operation": "delete" }),
+        Operation::Trim(offset) => json!({ "operation": "trim", "offset": offset.to_string() }),
+        Operation::Fork(step) => match &**step {
+            ForkStep::Copy { data, .. } | ForkStep::Complete { data, .. } => {
+                json!({ "operation": "fork", "data": BASE64_STANDARD.encode(data) })
+            }
+            ForkStep::Remove(_) => json!({ "operation": "delete" }),
+            _ => json!({ "operation": "fork" }),
+        },
+        Operation::CheckTimer => json!({ "operation": "timeout" }),
+    };
+    line["stream"] = command.name.as_str().into();
+    line["entry"] = format!("{group}-{}-{}", position.term, position.index).into();
+    line["request"] = command.session.map(|tag| format!("{:x}-{}", tag.session_id, tag.sequence)).into();
+    line.as_object_mut().expect("the line is an object").retain(|_, value| !value.is_null());
+    format!("{line}\n")
+}
+
+impl Node {
+    fn build_unconfirmed_prefix(&self) -> Result<Path, RecoveryError> {
+        Ok(Path::from(format!("{}/unconfirmed", self.get_cluster_id()?)))
+    }
+
+    /// Saves what forcing `groups` would drop, and moves each `last_entry` to the end of what is saved.
+    pub(super) async fn save_unconfirmed_operations(
+        &self,
+        groups: Vec<&mut GroupRecovery>,
+        reports: &Reports,
+    ) -> Result<(), RecoveryError> {
+        let saves: Vec<_> = groups.into_iter().map(|planned| self.save_group(planned, reports)).collect();
+        stream::iter(saves).buffer_unordered(MAX_CONCURRENT_GROUPS).try_collect().await
+    }
+
+    async fn save_group(&self, planned: &mut GroupRecovery, reports: &Reports) -> Result<(), RecoveryError> {
+        let Some(committed_index) = planned.committed_index else { return Ok(()) };
+        for (node, replica) in planned.list_distinct_logs(reports) {
+            let last_saved = match replica.uncommitted.operation_count {
+                0 => replica.last,
+                _ => self.save_log_suffix(node, planned.group, committed_index, replica.last).await?,
+            };
+            if node == planned.survivor {
+                planned.last_entry = planned.last_entry.max(last_saved);
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves the log of `node_id` from `after_index` through at least `last`. Returns the last saved entry.
+    async fn save_log_suffix(
+        &self,
+        node_id: NodeId,
+        group: GroupId,
+        mut after_index: LogIndex,
+        last: LogPosition,
+    ) -> Result<LogPosition, RecoveryError> {
+        loop {
+            let request =
+                UncommittedRequest { cluster_id: self.get_cluster_id()?, node_id, group, after_index };
+            // With another last term, a leader may have replaced the entries of earlier pages.
+            let page =
+                self.fetch_uncommitted_page(request).await.filter(|page| page.last_log_term == last.term);
+            let page = page.ok_or(RecoveryError::LogUnavailable(node_id, group))?;
+            if !page.operations.is_empty() {
+                let lines: String = (page.operations.iter())
+                    .map(|(position, command)| format_operation(group, *position, command))
+                    .collect();
+                let LogPosition { term, index } = page.end;
+                let name = format!("{:010}-{after_index:016x}-{index:016x}-{term:016x}", group.0);
+                let path = self.build_unconfirmed_prefix()?.join(name);
+                let store = &self.environment.object_store;
+                call_store(async {
+                    match store.put_opts(&path, FORMAT.encode(&lines).into(), PutMode::Create.into()).await {
+                        Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                        result => result.map(drop),
+                    }
+                })
+                .await?;
+            }
+            if page.end.index >= last.index || page.end.index <= after_index {
+                return Ok(page.end);
+            }
+            after_index = page.end.index;
+        }
+    }
+
+    async fn fetch_uncommitted_page(&self, request: UncommittedRequest) -> Option<UncommittedPage> {
+        if request.node_id == self.config.node_id {
+            return self.handle_uncommitted_request(request).await;
+        }
+        let address = self.addresses.find_address(request.node_id)?;
+        self.call_node(&address, &ControlRequest::ReadUncommitted(request)).await.ok()?
+    }
+
+    pub(crate) async fn handle_uncommitted_request(
+        &self,
+        request: UncommittedRequest,
+    ) -> Option<UncommittedPage> {
+        let UncommittedRequest { cluster_id, node_id, group, after_index } = request;
+        self.shared.get()?;
+        if node_id != self.config.node_id || self.get_cluster_id().ok()? != cluster_id {
+            return None;
+        }
+        self.call_worker(self.get_worker(group), move |context| {
+            context.shard.read_uncommitted_page(group, after_index)
+        })
+        .await
+    }
+
+    /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.
+    pub async fn list_unconfirmed_objects(&self) -> Result<Vec<String>, RecoveryError> {
+        let listing = self.environment.object_store.list(Some(&self.build_unconfirmed_prefix()?));
+        let objects: Vec<_> = call_store(listing.try_collect()).await?;
+        let mut names: Vec<_> =
+            objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Returns the operations in the object `name`, as one JSON object for each line.
+    pub async fn read_unconfirmed_object(&self, name: &str) -> Result<Option<String>, RecoveryError> {
+        let path = self.build_unconfirmed_prefix()?.join(name);
+        let content = call_store(async {
+            match self.environment.object_store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result?.bytes().await.map(Some),
+            }
+        });
+        (content.await?.map(|content| FORMAT.decode(&content)).transpose())
+            .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}")))
+    }
+
+    /// Deletes all saved operations if `tiering.accepted_epoch` covers the last recovery.
+    pub(super) async fn delete_accepted_operations(&self) -> Result<(), RecoveryError> {
+        let accepted_epoch = self.config.lifecycle.accepted_epoch;
+        if accepted_epoch == 0 {
+            return Ok(());
+        }
+        // A recovery reserves its epoch before it saves anything, so the record must be read second.
+        let names = self.list_unconfirmed_objects().await?;
+        if (1..=accepted_epoch).contains(&self.load_recovery_record().await?.last_epoch) {
+            for name in names {
+                let path = self.build_unconfirmed_prefix()?.join(name);
+                call_store(self.environment.object_store.delete(&path)).await?;
+            }
+        }
+        Ok(())
+    }
+}
