@@ -35,7 +35,7 @@ pub enum OffsetFormat {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Workload {
-    /// Responses of 20-500 appends, 30-100 ms apart, each to a new stream
+    /// Responses of 20-500 appends, 25-100 ms apart, in conversations of several turns
     Chat,
     /// Appends to --streams streams, chosen by Zipf's law
     Zipf,
@@ -52,6 +52,16 @@ pub enum ReaderKind {
     None,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Routing {
+    /// A random endpoint that accepts connections
+    Random,
+    /// A random endpoint that passes /readyz, which is polled each second as by a load balancer
+    Ready,
+    /// The stream's leader according to /v1/routes, if it is an --endpoint; otherwise like ready
+    Leader,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Shard {
     pub index: u16,
@@ -62,10 +72,16 @@ pub struct Shard {
 #[derive(Args, Clone, Debug)]
 #[command(next_help_heading = "Connection")]
 pub struct ClientOptions {
-    /// Server URLs, separated by commas or repeated; each request goes to a random one
+    /// Server URLs, separated by commas or repeated
     #[arg(long = "endpoint", env = "TAILWATER_ENDPOINT", value_name = "URL", value_delimiter = ',',
           default_value = "http://127.0.0.1:4437", value_parser = parse_endpoint)]
     pub(crate) endpoints: Vec<Endpoint>,
+    /// Where each request is sent
+    #[arg(long, default_value = "random")]
+    pub(crate) routing: Routing,
+    /// Send reads and writes over the same connections, as an edge proxy does
+    #[arg(long)]
+    pub(crate) share_connections: bool,
     /// HTTP version; without TLS, HTTP/2 uses prior knowledge
     #[arg(long, default_value = "2")]
     pub(crate) http: HttpVersion,
@@ -148,7 +164,16 @@ pub struct WorkloadOptions {
     /// Fraction of chat responses whose reader disconnects once and resumes 0.1-1 s later
     #[arg(long, default_value_t = 0.1, value_parser = parse_ratio)]
     pub(crate) drop_ratio: f64,
-    /// Fraction of chat responses whose last append closes the stream; the others are abandoned
+    /// Mean number of responses on a chat stream, which are at least 1-10 s apart
+    #[arg(long, default_value = "3")]
+    pub(crate) turns: NonZeroU32,
+    /// Fraction of chat responses that begin in a burst of 100 ms, once in 5 s
+    #[arg(long, default_value_t = 0.2, value_parser = parse_ratio)]
+    pub(crate) burst_ratio: f64,
+    /// With --routing leader, each thread names its new streams so that this many endpoints lead them
+    #[arg(long, value_name = "COUNT")]
+    pub(crate) leaders_per_thread: Option<NonZeroU16>,
+    /// Fraction of chat streams that their last append closes; the others are abandoned
     #[arg(long, default_value_t = 0.0, value_parser = parse_ratio)]
     pub(crate) close_ratio: f64,
     /// Streams to create before the run, for zipf, spread and history reads, or just to exist
@@ -214,6 +239,12 @@ pub struct WorkloadOptions {
 }
 
 impl ClientOptions {
+    /// Returns the index of the endpoint with the address of `url`.
+    pub(crate) fn find_endpoint(&self, url: &str) -> Option<u16> {
+        let address = parse_endpoint(url).ok()?.address;
+        self.endpoints.iter().position(|endpoint| endpoint.address == address).map(|index| index as u16)
+    }
+
     pub(crate) fn build_client_config(&self) -> Result<ClientConfig, BenchError> {
         let header_bytes: usize = self.headers.iter().map(|(name, value)| name.len() + value.len()).sum();
         require_condition(
@@ -242,6 +273,7 @@ impl ClientOptions {
             endpoints: self.endpoints.clone(),
             is_http2: self.http == HttpVersion::Http2,
             streams_per_connection: self.streams_per_connection.get(),
+            shares_connections: self.share_connections,
             common_headers: default_headers
                 .into_iter()
                 .chain(authorization)
@@ -259,7 +291,7 @@ impl WorkloadOptions {
         clap::FromArgMatches::from_arg_matches(&matches).expect("default options are valid")
     }
 
-    pub(crate) fn validate(&self, endpoint_count: usize) -> Result<(), BenchError> {
+    pub(crate) fn validate(&self, client: &ClientOptions) -> Result<(), BenchError> {
         let needs_streams =
             self.history_rate > 0 || matches!(self.workload, Workload::Zipf | Workload::Spread);
         let needs_readers =
@@ -294,10 +326,14 @@ impl WorkloadOptions {
             self.initial_bytes.0 <= MAX_APPEND_BYTES,
             "--initial-bytes must be at most 64 MiB",
         )?;
+        require_condition(
+            self.leaders_per_thread.is_none() || client.routing == Routing::Leader,
+            "--leaders-per-thread needs --routing leader",
+        )?;
         require_condition((0.0..=4.0).contains(&self.zipf_exponent), "--zipf-exponent must be 0 to 4")?;
         require_condition(self.shard.count == 1 || self.start_at.is_some(), "--shard needs --start-at")?;
         require_condition(
-            self.viral_endpoint.is_none_or(|index| index < endpoint_count),
+            self.viral_endpoint.is_none_or(|index| index < client.endpoints.len()),
             "--viral-endpoint must be less than the number of endpoints",
         )
     }

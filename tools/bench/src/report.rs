@@ -47,6 +47,8 @@ pub struct TimelineSecond {
     pub error_count: u64,
     pub acknowledgement: LatencyHistogram,
     pub delivery: LatencyHistogram,
+    #[serde(default)]
+    pub scheduling_lag: LatencyHistogram,
 }
 
 /// Evidence of whether the generator was the limit.
@@ -57,6 +59,9 @@ pub struct GeneratorReport {
     /// User and system time of all threads in the measured interval.
     pub cpu_seconds: f64,
     pub busiest_thread_cpu_seconds: f64,
+    /// In the measured interval.
+    #[serde(default)]
+    pub socket_write_count: u64,
     /// From an append's scheduled time until the generator processed it.
     pub scheduling_lag: LatencyHistogram,
 }
@@ -82,6 +87,14 @@ pub struct Report {
     pub verified_bytes: u64,
     pub read_back_stream_count: u64,
     pub redirect_count: u64,
+    /// Attempts that were sent to the leader in the route map.
+    #[serde(default)]
+    pub routed_write_count: u64,
+    #[serde(default)]
+    pub unrouted_write_count: u64,
+    /// Reconnections to a new leader, or away from an unavailable endpoint.
+    #[serde(default)]
+    pub moved_tail_count: u64,
     /// Failed attempts by kind, including those that succeeded on retry.
     pub errors: BTreeMap<String, u64>,
     /// Appends and stream creations that were rejected or never acknowledged.
@@ -125,6 +138,9 @@ impl Report {
         self.verified_bytes += other.verified_bytes;
         self.read_back_stream_count += other.read_back_stream_count;
         self.redirect_count += other.redirect_count;
+        self.routed_write_count += other.routed_write_count;
+        self.unrouted_write_count += other.unrouted_write_count;
+        self.moved_tail_count += other.moved_tail_count;
         for (kind, count) in other.errors {
             *self.errors.entry(kind).or_default() += count;
         }
@@ -135,6 +151,7 @@ impl Report {
         let generator = &mut self.generator;
         generator.thread_count += other.generator.thread_count;
         generator.peak_connection_count += other.generator.peak_connection_count;
+        generator.socket_write_count += other.generator.socket_write_count;
         generator.cpu_seconds += other.generator.cpu_seconds;
         generator.busiest_thread_cpu_seconds =
             generator.busiest_thread_cpu_seconds.max(other.generator.busiest_thread_cpu_seconds);
@@ -145,6 +162,7 @@ impl Report {
             row.error_count += other_row.error_count;
             row.acknowledgement.merge(&other_row.acknowledgement);
             row.delivery.merge(&other_row.delivery);
+            row.scheduling_lag.merge(&other_row.scheduling_lag);
         }
     }
 

@@ -24,12 +24,12 @@ impl Report {
     fn write_timeline(&self, output: &mut Formatter) -> Result {
         writeln!(output, "{:>49}{:>36}", "acknowledgement (ms)", "delivery (ms)")?;
         let columns = "    count      p50      p99      max";
-        writeln!(output, "second scheduled{columns}{columns}   errors")?;
+        writeln!(output, "second scheduled{columns}{columns}   errors  lag p99")?;
         for (second, row) in self.timeline.iter().enumerate() {
             write!(output, "{second:>6}{:>10}", row.scheduled_appends)?;
             write_histogram(&row.acknowledgement, &[50.0, 99.0, 100.0], output)?;
             write_histogram(&row.delivery, &[50.0, 99.0, 100.0], output)?;
-            writeln!(output, "{:>9}", row.error_count)?;
+            writeln!(output, "{:>9}{:>9.2}", row.error_count, row.scheduling_lag.get_percentile_ms(99.0))?;
         }
         writeln!(output)
     }
@@ -96,7 +96,10 @@ impl Report {
         match generator.scheduling_lag.get_count() {
             0 => writeln!(output),
             append_count => {
-                writeln!(output, ", {:.1} µs per append", generator.cpu_seconds * 1e6 / append_count as f64)
+                let [cpu_us, write_count] =
+                    [generator.cpu_seconds * 1e6, generator.socket_write_count as f64]
+                        .map(|total| total / append_count as f64);
+                writeln!(output, ", {cpu_us:.1} µs and {write_count:.2} socket writes per append")
             }
         }
     }
@@ -107,6 +110,13 @@ impl Report {
                 output,
                 "setup      {} streams in {:.1} s",
                 self.setup_stream_count, self.setup_seconds
+            )?;
+        }
+        if self.routed_write_count > 0 {
+            writeln!(
+                output,
+                "routing    {} writes to leaders, {} to other nodes, {} tails moved",
+                self.routed_write_count, self.unrouted_write_count, self.moved_tail_count
             )?;
         }
         if self.redirect_count > 0 {

@@ -10,8 +10,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// The policies other than `RetryAfter` exist to test a server against retry storms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub(crate) enum RetryPolicy {
-    /// After 1 to 1.5 times the response's Retry-After, with the producer's pipeline restarted from one append;
-    /// without that header, like backoff
+    /// After 1 to 1.5 times Retry-After-Ms or Retry-After, with the producer's pipeline restarted from one
+    /// append; without those headers, like backoff
     RetryAfter,
     /// After an exponential backoff of 5-250 ms with jitter, ignoring Retry-After
     Backoff,
@@ -21,15 +21,10 @@ pub(crate) enum RetryPolicy {
 
 impl RetryPolicy {
     /// `failure_count` is the number of the request's earlier failures.
-    pub fn draw_delay(
-        self,
-        failure_count: u8,
-        retry_after_seconds: Option<u16>,
-        rng: &mut impl Rng,
-    ) -> Duration {
-        match (self, retry_after_seconds) {
-            (Self::RetryAfter, Some(seconds @ 1..)) => {
-                Duration::from_secs(seconds.into()).mul_f64(rng.random_range(1.0..1.5))
+    pub fn draw_delay(self, failure_count: u8, retry_after_ms: Option<u32>, rng: &mut impl Rng) -> Duration {
+        match (self, retry_after_ms) {
+            (Self::RetryAfter, Some(delay_ms @ 1..)) => {
+                Duration::from_millis(delay_ms.into()).mul_f64(rng.random_range(1.0..1.5))
             }
             (Self::Immediate, Some(_)) => Duration::ZERO,
             _ => {
@@ -49,16 +44,16 @@ mod tests {
     #[test]
     fn draw_delays_within_each_policys_range() {
         let mut rng = rand::rngs::SmallRng::seed_from_u64(1);
-        for (policy, retry_after_seconds, expected_ms) in [
-            (RetryPolicy::RetryAfter, Some(2), 2000..=3000),
+        for (policy, retry_after_ms, expected_ms) in [
+            (RetryPolicy::RetryAfter, Some(2000), 2000..=3000),
             (RetryPolicy::RetryAfter, Some(0), 125..=250),
             (RetryPolicy::RetryAfter, None, 125..=250),
-            (RetryPolicy::Backoff, Some(2), 125..=250),
-            (RetryPolicy::Immediate, Some(2), 0..=0),
+            (RetryPolicy::Backoff, Some(2000), 125..=250),
+            (RetryPolicy::Immediate, Some(2000), 0..=0),
             (RetryPolicy::Immediate, None, 125..=250),
         ] {
             for _ in 0..100 {
-                let delay = policy.draw_delay(u8::MAX, retry_after_seconds, &mut rng);
+                let delay = policy.draw_delay(u8::MAX, retry_after_ms, &mut rng);
                 assert!(expected_ms.contains(&delay.as_millis()), "{policy:?}: {delay:?}");
             }
         }

@@ -135,7 +135,7 @@ impl Run {
 
 /// Offers the workload to the servers and verifies their responses.
 pub fn run_workload(client: &ClientOptions, workload: &WorkloadOptions) -> Result<Report, BenchError> {
-    workload.validate(client.endpoints.len())?;
+    workload.validate(client)?;
     let (existing_population, other_entries) = load_population(workload)?;
     if let Some(path) = &workload.save_record {
         // An unwritable path must not be discovered only after a long run.

@@ -29,6 +29,13 @@ impl StreamKey {
         mix_seed(u64::from(self.run_id) << 8 | self.kind as u64, self.number)
     }
 
+    /// Returns the hash that determines the stream's group.
+    pub fn hash_name(self) -> u64 {
+        let mut name = Vec::with_capacity(40);
+        self.write_name(&mut name);
+        xxhash_rust::xxh3::xxh3_64(&name)
+    }
+
     /// Writes `<kind>-<random UUID>`, which compresses and sorts like the names of real conversations.
     pub fn write_name(self, output: &mut Vec<u8>) {
         let halves = [self.get_seed(), mix_seed(self.get_seed(), self.number)].map(u64::to_be_bytes);

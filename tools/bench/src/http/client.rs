@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
@@ -23,6 +23,8 @@ pub struct ClientConfig {
     pub is_http2: bool,
     pub tls: Arc<rustls::ClientConfig>,
     pub streams_per_connection: usize,
+    /// Whether reads and writes use the same pool.
+    pub shares_connections: bool,
     /// Sent with every request. Names are in lower case.
     pub common_headers: Vec<(String, String)>,
 }
@@ -34,8 +36,8 @@ pub struct RequestHandle {
     stream_id: u32,
 }
 
-/// The connections to one endpoint for either writes or reads. They are separate because producers and
-/// readers are separate programs in a real deployment.
+/// The connections to one endpoint for either writes or reads. They are separate by default, because
+/// producers and readers are separate programs in a real deployment.
 struct Pool {
     /// With HTTP/2, every connection. With HTTP/1.1, the idle ones.
     connection_indexes: Vec<usize>,
@@ -48,11 +50,14 @@ pub struct Client {
     readiness: Events,
     connections: Slab<Connection>,
     pools: Vec<Pool>,
+    /// For each endpoint, the time of the first request since its last input.
+    unanswered_since: Vec<Option<Instant>>,
     flush_queue: Vec<usize>,
     read_buffer: Vec<u8>,
     batch: EventBatch,
     /// The greatest number of connections that were open at once.
     pub peak_connection_count: usize,
+    pub socket_write_count: u64,
 }
 
 impl Client {
@@ -68,13 +73,17 @@ impl Client {
             read_buffer: vec![0; READ_BUFFER_BYTES],
             batch: EventBatch::default(),
             peak_connection_count: 0,
+            socket_write_count: 0,
+            unanswered_since: vec![None; config.endpoints.len()],
             config,
         })
     }
 
     /// Queues `request`. A failure to connect is reported as an event, like any other failure.
     pub fn send_request(&mut self, endpoint_index: usize, request: &Request) -> Option<RequestHandle> {
-        let pool_index = endpoint_index * 2 + usize::from(request.is_write());
+        self.unanswered_since[endpoint_index].get_or_insert_with(Instant::now);
+        let pool_index =
+            endpoint_index * 2 + usize::from(request.is_write() || self.config.shares_connections);
         let index = self
             .find_connection(pool_index)
             .map_or_else(|| self.open_connection(endpoint_index, pool_index), Ok);
@@ -101,6 +110,11 @@ impl Client {
         Some(RequestHandle { connection_index: index as u32, stream_id })
     }
 
+    /// Returns how long an endpoint has sent nothing since it was sent a request.
+    pub fn get_silence(&self, endpoint_index: usize) -> Duration {
+        self.unanswered_since[endpoint_index].map_or(Duration::ZERO, |time| time.elapsed())
+    }
+
     /// Abandons a request, unless it has ended. Events that were already produced are still reported.
     pub fn cancel_request(&mut self, handle: RequestHandle, request_id: RequestId) {
         let index = handle.connection_index as usize;
@@ -119,6 +133,7 @@ impl Client {
 
     /// Writes the queued output, with one system call per connection.
     pub fn flush_connections(&mut self) {
+        self.socket_write_count += self.flush_queue.len() as u64;
         while let Some(index) = self.flush_queue.pop() {
             if let Some(connection) = self.connections.get_mut(index)
                 && std::mem::take(&mut connection.is_flush_queued)
@@ -177,6 +192,7 @@ impl Client {
         let Some(connection) = self.connections.get_mut(index) else { return Ok(()) };
         let was_busy = matches!(&connection.session, Session::Http1(session) if session.request_id.is_some());
         connection.read_input(&mut self.read_buffer, is_closed, &mut self.batch)?;
+        self.unanswered_since[connection.endpoint_index] = None;
         let pool = &mut self.pools[connection.pool_index];
         match &connection.session {
             Session::Http2(session) => {

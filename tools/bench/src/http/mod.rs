@@ -65,7 +65,9 @@ pub struct ResponseHead {
     pub next_offset: HeaderValue,
     pub cursor: HeaderValue,
     pub location: HeaderValue,
-    pub retry_after_seconds: Option<u16>,
+    pub entity_tag: HeaderValue,
+    /// From `Retry-After-Ms`, or else from `Retry-After`.
+    pub retry_after_ms: Option<u32>,
     pub is_up_to_date: bool,
     pub is_closed: bool,
     pub is_base64: bool,
@@ -74,13 +76,17 @@ pub struct ResponseHead {
 
 impl ResponseHead {
     /// Records one header. `name` is in lower case.
-    fn set_header(&mut self, name: &[u8], value: &[u8]) {
+    pub fn set_header(&mut self, name: &[u8], value: &[u8]) {
         match name {
             b":status" => self.status = parse_decimal(value).unwrap_or(0),
             b"stream-next-offset" => self.next_offset = HeaderValue::from_slice(value),
             b"stream-cursor" => self.cursor = HeaderValue::from_slice(value),
             b"location" => self.location = HeaderValue::from_slice(value),
-            b"retry-after" => self.retry_after_seconds = parse_decimal(value),
+            b"etag" => self.entity_tag = HeaderValue::from_slice(value),
+            b"retry-after" if self.retry_after_ms.is_none() => {
+                self.retry_after_ms = parse_decimal::<u16>(value).map(|seconds| u32::from(seconds) * 1000)
+            }
+            b"retry-after-ms" => self.retry_after_ms = parse_decimal(value).or(self.retry_after_ms),
             b"stream-up-to-date" => self.is_up_to_date = value.eq_ignore_ascii_case(b"true"),
             b"stream-closed" => self.is_closed = value.eq_ignore_ascii_case(b"true"),
             b"stream-sse-data-encoding" => self.is_base64 = value.eq_ignore_ascii_case(b"base64"),

@@ -9,13 +9,27 @@ use crate::http::{Event, HeaderValue, ReceiveMode, Request, ResponseHead, Transp
 /// A batch is sent before its interval ends if it reaches this size.
 const TARGET_BATCH_BYTES: usize = 1 << 20;
 
-/// The batch that is being filled.
-#[derive(Default)]
-pub struct OpenBatch {
-    pub body: Vec<u8>,
+#[derive(Clone, Default)]
+struct OpenBatch {
+    body: Vec<u8>,
     writes: Vec<Attempt>,
-    /// The time of the timer that sends the batch.
-    send_time: u64,
+}
+
+/// The batches that are being filled, one for each endpoint. One timer sends them all.
+pub struct OpenBatches {
+    batches: Vec<OpenBatch>,
+    /// The endpoint of the interval's first append, which appends without a known leader share.
+    pub first_endpoint: Option<u16>,
+}
+
+impl OpenBatches {
+    pub fn new(endpoint_count: usize) -> Self {
+        Self { batches: vec![OpenBatch::default(); endpoint_count], first_endpoint: None }
+    }
+
+    pub fn get_body(&mut self, endpoint_index: u16) -> &mut Vec<u8> {
+        &mut self.batches[usize::from(endpoint_index)].body
+    }
 }
 
 pub struct SentBatch {
@@ -31,6 +45,7 @@ struct ResultLine<'a> {
     stream_next_offset: Option<&'a str>,
     producer_expected_seq: Option<&'a str>,
     retry_after: Option<&'a str>,
+    retry_after_ms: Option<&'a str>,
 }
 
 /// Appends one item. No name or value needs escaping.
@@ -47,36 +62,39 @@ pub fn write_item(name: &[u8], headers: &[(&str, &[u8])], data: &[u8], output: &
 }
 
 impl Worker<'_> {
-    /// Registers the write whose item has just been added to the open batch's body.
-    pub(super) fn add_to_batch(&mut self, write: Attempt) {
-        self.open_batch.writes.push(write);
-        if self.open_batch.writes.len() == MAX_BATCH_ITEM_COUNT
-            || self.open_batch.body.len() >= TARGET_BATCH_BYTES
-        {
-            self.send_batch();
-        } else if self.open_batch.writes.len() == 1 {
-            self.open_batch.send_time = self.now + self.run.workload.batch_interval.map_or(0, to_micros);
-            self.set_timer(self.open_batch.send_time, Timer::SendBatch);
+    /// Registers the write whose item has just been added to the body of an endpoint's batch.
+    pub(super) fn add_to_batch(&mut self, endpoint_index: u16, write: Attempt) {
+        let batch = &mut self.open_batches.batches[usize::from(endpoint_index)];
+        batch.writes.push(write);
+        if batch.writes.len() == MAX_BATCH_ITEM_COUNT || batch.body.len() >= TARGET_BATCH_BYTES {
+            self.send_batch(endpoint_index.into());
+        } else if self.open_batches.first_endpoint.is_none() {
+            self.open_batches.first_endpoint = Some(endpoint_index);
+            self.set_timer(
+                self.now + self.run.workload.batch_interval.map_or(0, to_micros),
+                Timer::SendBatches,
+            );
         }
     }
 
-    pub(super) fn send_due_batch(&mut self, time: u64) {
-        if time == self.open_batch.send_time && !self.open_batch.writes.is_empty() {
-            self.send_batch();
+    pub(super) fn send_open_batches(&mut self) {
+        self.open_batches.first_endpoint = None;
+        for endpoint_index in 0..self.endpoints.len() {
+            if !self.open_batches.batches[endpoint_index].writes.is_empty() {
+                self.send_batch(endpoint_index);
+            }
         }
     }
 
-    fn send_batch(&mut self) {
-        let writes = std::mem::take(&mut self.open_batch.writes);
-        let endpoint_index = self.choose_endpoint(None, None);
-        writes.iter().for_each(|&write| self.set_write_endpoint(write, endpoint_index));
-        let index = self.sent_batches.insert(SentBatch { writes, incomplete_line: Vec::new() });
-        let id = self.create_attempt(RequestKind::Batch, index).encode();
-        let (path, body) = (b"/v1/batch", &self.open_batch.body);
+    fn send_batch(&mut self, endpoint_index: usize) {
+        let id = self.create_attempt(RequestKind::Batch, self.sent_batches.vacant_key()).encode();
+        let OpenBatch { body, writes } = &mut self.open_batches.batches[endpoint_index];
+        self.sent_batches.insert(SentBatch { writes: std::mem::take(writes), incomplete_line: Vec::new() });
+        let path = b"/v1/batch";
         let request =
             Request { id, method: "POST", path, headers: &[], body, receive_mode: ReceiveMode::Bulk };
-        self.client.send_request(endpoint_index.into(), &request);
-        self.open_batch.body.clear();
+        self.client.send_request(endpoint_index, &request);
+        body.clear();
     }
 
     /// A batch is never cancelled, so it ends with `End` or `Failed`. Events for writes that have
@@ -85,11 +103,11 @@ impl Worker<'_> {
         let index = batch.index as usize;
         match event {
             Event::Head(head) if head.status == 200 => {}
-            Event::Head(ResponseHead { status, retry_after_seconds, .. }) => {
+            Event::Head(ResponseHead { status, retry_after_ms, .. }) => {
                 for write in std::mem::take(&mut self.sent_batches[index].writes) {
                     self.handle_write_event(
                         write,
-                        Event::Head(ResponseHead { status, retry_after_seconds, ..Default::default() }),
+                        Event::Head(ResponseHead { status, retry_after_ms, ..Default::default() }),
                     );
                 }
             }
@@ -116,15 +134,16 @@ impl Worker<'_> {
             if let Ok(result) = serde_json::from_slice::<ResultLine<'_>>(line)
                 && let Some(&write) = self.sent_batches[index].writes.get(result.index)
             {
-                let head = ResponseHead {
+                let mut head = ResponseHead {
                     status: result.status,
                     next_offset: HeaderValue::from_slice(
                         result.stream_next_offset.unwrap_or_default().as_bytes(),
                     ),
-                    retry_after_seconds: result.retry_after.and_then(|seconds| seconds.parse().ok()),
                     is_sequence_gap: result.producer_expected_seq.is_some(),
                     ..ResponseHead::default()
                 };
+                result.retry_after.inspect(|value| head.set_header(b"retry-after", value.as_bytes()));
+                result.retry_after_ms.inspect(|value| head.set_header(b"retry-after-ms", value.as_bytes()));
                 self.handle_write_event(write, Event::Head(head));
             }
             bytes = &bytes[end + 1..];

@@ -2,37 +2,56 @@
 
 use rand::Rng;
 
-use super::{Attempt, MILLISECOND, RequestKind, Worker};
+use super::{Attempt, MILLISECOND, RequestKind, SECOND, Worker, to_micros};
 use crate::http::{Event, ReceiveMode, Request, ResponseHead, TransportError};
+use crate::options::Routing;
 use crate::stream_key::{StreamKey, StreamKind};
 
-const PROBE_INTERVAL: u64 = 200 * MILLISECOND;
+const SUSPENDED_PROBE_INTERVAL: u64 = 200 * MILLISECOND;
+/// The interval and the timeout of a load balancer's health check.
+const READINESS_INTERVAL: u64 = SECOND;
+/// With `--routing leader`, an endpoint is probed after this time without input, and suspended after twice
+/// as much.
+const SILENCE_TIMEOUT: u64 = 50 * MILLISECOND;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum EndpointState {
-    Available,
-    Suspended { probe_time: u64 },
-    Probing { attempt: Attempt, deadline: u64 },
+#[derive(Clone, Copy)]
+struct Probe {
+    attempt: Attempt,
+    send_time: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct EndpointState {
+    is_suspended: bool,
+    is_listed_as_unready: bool,
+    probe: Option<Probe>,
+    next_probe_time: u64,
 }
 
 impl Worker<'_> {
+    pub(super) fn is_available(&self, index: u16) -> bool {
+        let state = &self.endpoints[usize::from(index)];
+        !state.is_suspended && !state.is_listed_as_unready
+    }
+
+    /// Returns the endpoint of a stream's leader, if it is known and available.
+    pub(super) fn find_leader(&self, name_hash: u64) -> Option<u16> {
+        self.routes.get_leader_endpoint(name_hash).filter(|&index| self.is_available(index))
+    }
+
     /// Chooses uniformly among the available endpoints. A retry passes its `failed_index`.
     pub(super) fn choose_endpoint(&mut self, preferred_index: Option<u16>, failed_index: Option<u16>) -> u16 {
-        let is_eligible = |index: &u16| {
-            Some(*index) != failed_index && self.endpoints[usize::from(*index)] == EndpointState::Available
-        };
         let all_indexes = 0..self.endpoints.len() as u16;
-        let random_index = self.rng.random_range(all_indexes.clone());
+        let (random_index, draw) = (self.rng.random_range(all_indexes.clone()), self.rng.random::<u32>());
+        let is_eligible = |index: &u16| Some(*index) != failed_index && self.is_available(*index);
         if let Some(index) = preferred_index.filter(is_eligible).or(Some(random_index).filter(is_eligible)) {
             return index;
         }
-        let eligible_count = all_indexes.clone().filter(is_eligible).count();
-        let position = self.rng.random_range(0..eligible_count.max(1));
-        let is_available = |index: &u16| self.endpoints[usize::from(*index)] == EndpointState::Available;
+        let position = draw as usize % all_indexes.clone().filter(is_eligible).count().max(1);
         all_indexes
             .filter(is_eligible)
             .nth(position)
-            .or(failed_index.filter(is_available))
+            .or(failed_index.filter(|&index| self.is_available(index)))
             .unwrap_or(random_index)
     }
 
@@ -63,43 +82,80 @@ impl Worker<'_> {
 
     pub(super) fn suspend_endpoint(&mut self, index: u16) {
         let state = &mut self.endpoints[usize::from(index)];
-        if *state == EndpointState::Available {
-            *state = EndpointState::Suspended { probe_time: self.now };
+        if !std::mem::replace(&mut state.is_suspended, true) {
+            state.next_probe_time = self.now;
+            self.routes.mark_stale();
+        }
+    }
+
+    pub(super) fn set_listed_readiness(&mut self, index: u16, is_ready: bool) {
+        let was_available = self.is_available(index);
+        self.endpoints[usize::from(index)].is_listed_as_unready = !is_ready;
+        if was_available && !is_ready {
+            self.fail_over_writes(index);
+        }
+    }
+
+    /// Suspends an endpoint whose probe has failed.
+    fn eject_endpoint(&mut self, index: u16) {
+        let was_available = self.is_available(index);
+        self.suspend_endpoint(index);
+        if was_available && self.run.client.routing == Routing::Leader {
+            self.fail_over_writes(index);
         }
     }
 
     pub(super) fn probe_endpoints(&mut self) {
+        let routing = self.run.client.routing;
+        let polls_readiness = routing != Routing::Random && !self.routes.has_map();
         for index in 0..self.endpoints.len() {
-            match self.endpoints[index] {
-                EndpointState::Suspended { probe_time } if probe_time <= self.now => self.send_probe(index),
-                EndpointState::Probing { deadline, .. } if deadline <= self.now => {
-                    self.client.disconnect_endpoint(index)
+            let state = self.endpoints[index];
+            let is_silent =
+                routing == Routing::Leader && to_micros(self.client.get_silence(index)) >= SILENCE_TIMEOUT;
+            let is_due = (state.is_suspended || polls_readiness) && state.next_probe_time <= self.now;
+            match state.probe.map(|probe| self.now - probe.send_time) {
+                None if is_due || is_silent && !state.is_suspended => self.send_probe(index),
+                Some(age) if age >= self.get_request_timeout() => self.client.disconnect_endpoint(index),
+                Some(age) if age >= if is_silent { SILENCE_TIMEOUT } else { READINESS_INTERVAL } => {
+                    self.eject_endpoint(index as u16)
                 }
                 _ => {}
             }
         }
     }
 
-    /// Reads a stream that does not exist, which works on any server.
+    /// With `--routing random`, it reads a stream that does not exist, which works on any server.
     fn send_probe(&mut self, index: usize) {
         let attempt = self.create_attempt(RequestKind::Probe, index);
-        self.endpoints[index] =
-            EndpointState::Probing { attempt, deadline: self.now + self.get_request_timeout() };
+        self.endpoints[index].probe = Some(Probe { attempt, send_time: self.now });
         let number = u64::MAX - u64::from(attempt.serial);
         self.write_stream_path(StreamKey { run_id: self.run.run_id, kind: StreamKind::Idle, number });
-        let (id, path) = (attempt.encode(), &self.path_buffer);
+        let path =
+            if self.run.client.routing == Routing::Random { &self.path_buffer[..] } else { b"/readyz" };
+        let id = attempt.encode();
         let request =
             Request { id, method: "GET", path, headers: &[], body: &[], receive_mode: ReceiveMode::Normal };
         self.client.send_request(index, &request);
     }
 
-    pub(super) fn handle_probe_event(&mut self, probe: Attempt, event: Event) {
-        let state = &mut self.endpoints[probe.index as usize];
-        if matches!(*state, EndpointState::Probing { attempt, .. } if attempt == probe) {
-            *state = match event {
-                Event::Head(head) if head.status < 500 => EndpointState::Available,
-                _ => EndpointState::Suspended { probe_time: self.now + PROBE_INTERVAL },
-            };
+    pub(super) fn handle_probe_event(&mut self, attempt: Attempt, event: Event) {
+        let index = attempt.index as usize;
+        if self.endpoints[index].probe.take_if(|probe| probe.attempt == attempt).is_none() {
+            return;
         }
+        let interval = if matches!(event, Event::Head(head) if head.status < 500) {
+            self.endpoints[index].is_suspended = false;
+            READINESS_INTERVAL
+        } else {
+            self.eject_endpoint(index as u16);
+            if self.run.client.routing == Routing::Ready {
+                READINESS_INTERVAL
+            } else {
+                SUSPENDED_PROBE_INTERVAL
+            }
+        };
+        // The jitter desynchronizes the workers.
+        self.endpoints[index].next_probe_time =
+            self.now + self.rng.random_range(interval * 3 / 4..=interval * 5 / 4);
     }
 }

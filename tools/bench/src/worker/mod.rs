@@ -1,10 +1,12 @@
 //! One thread's event loop. All times are microseconds on the clock of [`Run::get_time`].
 
 mod batch;
+mod chat;
 mod endpoints;
 mod phases;
 mod population;
 mod reader;
+mod routes;
 mod schedule;
 mod stream;
 mod verification;
@@ -19,10 +21,11 @@ use std::time::Duration;
 use rand::prelude::*;
 use slab::Slab;
 
-use self::batch::{OpenBatch, SentBatch};
+use self::batch::{OpenBatches, SentBatch};
 use self::endpoints::EndpointState;
 use self::population::Population;
 use self::reader::Reader;
+use self::routes::Routes;
 use self::stream::Stream;
 use self::writer::Write;
 use crate::content::mix_seed;
@@ -45,6 +48,7 @@ enum RequestKind {
     Read,
     Probe,
     Batch,
+    Routes,
 }
 
 /// One attempt of a request. `index` selects a write, a reader, an endpoint or a batch, and `serial` tells
@@ -58,18 +62,19 @@ struct Attempt {
 
 impl Attempt {
     fn encode(self) -> RequestId {
-        u64::from(self.serial) << 32 | u64::from(self.index) << 2 | self.kind as u64
+        u64::from(self.serial) << 32 | u64::from(self.index) << 3 | self.kind as u64
     }
 
     fn decode(id: RequestId) -> Self {
-        let kind =
-            [RequestKind::Write, RequestKind::Read, RequestKind::Probe, RequestKind::Batch][id as usize & 3];
-        Self { kind, index: id as u32 >> 2, serial: (id >> 32) as u32 }
+        use RequestKind::*;
+        let kind = [Write, Read, Probe, Batch, Routes][id as usize & 7];
+        Self { kind, index: id as u32 >> 3, serial: (id >> 32) as u32 }
     }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
+    ChatResponse,
     ChatAppend {
         stream_index: u32,
     },
@@ -79,7 +84,7 @@ enum Timer {
         stream_index: u32,
     },
     HistoryRead,
-    SendBatch,
+    SendBatches,
     DisconnectReaders,
     RetryWrite(Attempt),
     RetryRead(Attempt),
@@ -104,13 +109,16 @@ pub struct Worker<'a> {
     timers: BinaryHeap<Reverse<(u64, Timer)>>,
     last_serial: u32,
     endpoints: Vec<EndpointState>,
+    routes: Routes,
     streams: Slab<Stream>,
+    /// Chat streams between two turns: the earliest time of the next turn, and the stream's index.
+    waiting_conversations: BinaryHeap<Reverse<(u64, usize)>>,
     writes: Slab<Write>,
     /// Ordered by deadline, because all writes have the same timeout.
     write_deadlines: VecDeque<(u64, Attempt)>,
     /// Retries that are due but outside their stream's window, by stream index and sequence number.
     deferred_retries: BTreeMap<(usize, u32), Attempt>,
-    open_batch: OpenBatch,
+    open_batches: OpenBatches,
     sent_batches: Slab<SentBatch>,
     readers: Slab<Reader>,
     /// Readers that have not received their first response, or that read to the end and then stop.
@@ -150,12 +158,14 @@ impl<'a> Worker<'a> {
             next_maintenance_time: 0,
             timers: BinaryHeap::new(),
             last_serial: 0,
-            endpoints: vec![EndpointState::Available; run.client.endpoints.len()],
+            endpoints: vec![EndpointState::default(); run.client.endpoints.len()],
+            routes: Routes::default(),
             streams: Slab::new(),
+            waiting_conversations: BinaryHeap::new(),
             writes: Slab::new(),
             write_deadlines: VecDeque::new(),
             deferred_retries: BTreeMap::new(),
-            open_batch: OpenBatch::default(),
+            open_batches: OpenBatches::new(run.client.endpoints.len()),
             sent_batches: Slab::new(),
             readers: Slab::new(),
             pending_reader_count: 0,
@@ -198,6 +208,7 @@ impl<'a> Worker<'a> {
                 RequestKind::Write => self.handle_write_event(attempt, event),
                 RequestKind::Read => self.handle_read_event(attempt, event, &batch.data),
                 RequestKind::Batch => self.handle_batch_event(attempt, event, &batch.data),
+                RequestKind::Routes => self.handle_routes_event(attempt, event, &batch.data),
                 RequestKind::Probe => self.handle_probe_event(attempt, event),
             }
         }
@@ -209,6 +220,7 @@ impl<'a> Worker<'a> {
             self.expire_writes();
             self.reconnect_stalled_readers();
             self.probe_endpoints();
+            self.poll_routes();
         }
         Ok(())
     }
@@ -221,13 +233,14 @@ impl<'a> Worker<'a> {
             };
             self.timers.pop();
             match timer {
+                Timer::ChatResponse => self.start_chat_response(time),
                 Timer::ChatAppend { stream_index } => self.schedule_chat_append(stream_index as usize, time),
                 Timer::RandomAppend => self.schedule_random_append(time),
                 Timer::ViralAppend { stream_index } => {
                     self.schedule_viral_append(stream_index as usize, time)
                 }
                 Timer::HistoryRead => self.schedule_history_read(time),
-                Timer::SendBatch => self.send_due_batch(time),
+                Timer::SendBatches => self.send_open_batches(),
                 Timer::DisconnectReaders => self.disconnect_readers(time),
                 Timer::RetryWrite(attempt) => self.resend_write(attempt),
                 Timer::RetryRead(attempt) => self.resend_read(attempt),
@@ -245,9 +258,9 @@ impl<'a> Worker<'a> {
         Attempt { kind, index: index as u32, serial: self.last_serial }
     }
 
-    fn get_retry_time(&mut self, failure_count: u8, retry_after_seconds: Option<u16>) -> u64 {
+    fn get_retry_time(&mut self, failure_count: u8, retry_after_ms: Option<u32>) -> u64 {
         let policy = self.run.client.retry_policy;
-        self.now + to_micros(policy.draw_delay(failure_count, retry_after_seconds, &mut self.rng))
+        self.now + to_micros(policy.draw_delay(failure_count, retry_after_ms, &mut self.rng))
     }
 
     fn get_request_timeout(&self) -> u64 {

@@ -9,7 +9,7 @@ use super::reader::{Purpose, ReadState};
 use super::stream::{Stream, get_traffic_report};
 use super::{MILLISECOND, Worker, to_micros};
 use crate::BenchError;
-use crate::options::Workload;
+use crate::options::{Routing, Workload};
 use crate::record::RecordEntry;
 use crate::stream_key::{StreamKey, StreamKind};
 
@@ -83,6 +83,10 @@ impl Worker<'_> {
 
     fn set_up(&mut self) -> Result<(), BenchError> {
         let workload = &self.run.workload;
+        if self.run.client.routing == Routing::Leader {
+            let deadline = self.now + self.get_request_timeout();
+            self.run_until(|worker| worker.routes.has_response || worker.now >= deadline)?;
+        }
         self.set_up_population()?;
         self.run_setup_step(self.get_share(workload.idle_tails), |worker, _| {
             let key = worker.allocate_key(StreamKind::Idle);
@@ -95,7 +99,7 @@ impl Worker<'_> {
             self.set_up_shared_stream()?;
         }
         self.run_setup_step(self.get_chat_response_count(), |worker, _| {
-            worker.create_chat_stream(worker.now, true);
+            worker.create_chat_stream_in_progress();
         })
     }
 
@@ -154,10 +158,12 @@ impl Worker<'_> {
             measurement_start_time..measurement_start_time + to_micros(self.run.workload.duration);
         self.start_schedule();
         self.run_until(|worker| worker.now >= worker.measured_interval.start)?;
-        let start_cpu_seconds = get_thread_cpu_seconds();
+        let (start_cpu_seconds, start_write_count) =
+            (get_thread_cpu_seconds(), self.client.socket_write_count);
         self.run_until(|worker| worker.now >= worker.measured_interval.end)?;
         self.report.generator.cpu_seconds = get_thread_cpu_seconds() - start_cpu_seconds;
         self.report.generator.busiest_thread_cpu_seconds = self.report.generator.cpu_seconds;
+        self.report.generator.socket_write_count = self.client.socket_write_count - start_write_count;
         let connected_tails = self.readers.iter().filter(|(_, reader)| {
             !matches!(reader.purpose, Purpose::CatchUp { .. })
                 && !matches!(reader.state, ReadState::Offline | ReadState::AwaitingRetry)

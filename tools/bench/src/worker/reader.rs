@@ -1,19 +1,23 @@
 //! The requests of tails and catch-up reads: connecting, retrying, disconnecting and resuming.
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
+use rand::Rng;
 
-use super::stream::get_traffic_report;
+use super::stream::{Stream, get_traffic_report};
 use super::verification::ReadCursor;
 use super::writer::MAX_IMMEDIATE_REDIRECTS;
 use super::{Attempt, MAINTENANCE_INTERVAL, RequestKind, SECOND, Timer, Worker};
 use crate::http::{Event, ReceiveMode, Request, RequestHandle, ResponseHead};
-use crate::options::{ReaderKind, Workload};
+use crate::options::{ReaderKind, Routing, Workload};
 use crate::record::RecordEntry;
 use crate::sse::SseParser;
 use crate::stream_key::{StreamKey, StreamKind};
 
 const QUERY_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
 const STALL_CHECK_INTERVAL: u64 = SECOND / 2;
+/// The probability that a stall check moves an idle tail off an unavailable endpoint, which spreads the
+/// reconnections over about ten seconds.
+const IDLE_FAILOVER_PROBABILITY: f64 = 0.05;
 
 #[derive(Clone, Copy)]
 pub enum Purpose {
@@ -180,9 +184,44 @@ impl Worker<'_> {
                 }
                 _ => None,
             };
+        // The readers of the viral stream spread over all endpoints.
+        let is_routed = self.routes.has_map() && reader.cursor.key.kind != StreamKind::Viral;
+        let leader_index = is_routed.then(|| self.find_leader(reader.cursor.key.hash_name())).flatten();
         self.readers[index].redirect_count = 0;
-        let endpoint_index = self.choose_endpoint(preferred_endpoint, failed_endpoint);
+        let endpoint_index =
+            leader_index.unwrap_or_else(|| self.choose_endpoint(preferred_endpoint, failed_endpoint));
         self.send_read_to(index, endpoint_index);
+    }
+
+    /// Moves the tail of a stream that is being written to its leader, or off an unavailable endpoint.
+    pub(super) fn reroute_reader(&mut self, stream_index: usize) {
+        let Stream { name_hash, reader_index: Some(index), .. } = self.streams[stream_index] else { return };
+        match self.find_leader(name_hash) {
+            Some(leader_index) => self.move_reader(index as usize, leader_index),
+            None => self.fail_over_reader(index as usize, 1.0),
+        }
+    }
+
+    fn fail_over_reader(&mut self, index: usize, probability: f64) {
+        if self.run.client.routing == Routing::Leader
+            && !self.is_available(self.readers[index].endpoint_index)
+            && self.rng.random_bool(probability)
+        {
+            let endpoint_index = self.choose_endpoint(None, None);
+            self.move_reader(index, endpoint_index);
+        }
+    }
+
+    /// Reconnects a connected reader, provided that `better_index` is another, available endpoint.
+    fn move_reader(&mut self, index: usize, better_index: u16) {
+        let reader = &self.readers[index];
+        if reader.endpoint_index != better_index
+            && self.is_available(better_index)
+            && !matches!(reader.state, ReadState::Offline | ReadState::AwaitingRetry)
+        {
+            self.report.moved_tail_count += 1;
+            self.send_read(index, None);
+        }
     }
 
     fn send_read_to(&mut self, index: usize, endpoint_index: u16) {
@@ -209,11 +248,11 @@ impl Worker<'_> {
         reader.handle = self.client.send_request(endpoint_index.into(), &request);
     }
 
-    fn schedule_read_retry(&mut self, index: usize, retry_after_seconds: Option<u16>) {
+    fn schedule_read_retry(&mut self, index: usize, retry_after_ms: Option<u32>) {
         let attempt = self.end_attempt(index, ReadState::AwaitingRetry);
         let failure_count = self.readers[index].failure_count;
         self.readers[index].failure_count = failure_count.saturating_add(1);
-        let retry_time = self.get_retry_time(failure_count, retry_after_seconds);
+        let retry_time = self.get_retry_time(failure_count, retry_after_ms);
         self.set_timer(retry_time, Timer::RetryRead(attempt));
     }
 
@@ -309,7 +348,7 @@ impl Worker<'_> {
         if matches!(head.status, 404 | 410) {
             return Err(format!("status {} for a stream whose creation was acknowledged", head.status));
         }
-        self.schedule_read_retry(index, head.retry_after_seconds);
+        self.schedule_read_retry(index, head.retry_after_ms);
         Ok(())
     }
 
@@ -369,6 +408,7 @@ impl Worker<'_> {
                 self.count_error("read", "timeout");
                 self.schedule_read_retry(index, None);
             }
+            self.fail_over_reader(index, if is_waiting { 1.0 } else { IDLE_FAILOVER_PROBABILITY });
         }
     }
 

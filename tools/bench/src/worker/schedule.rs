@@ -1,22 +1,19 @@
 //! When appends, history reads and disconnects happen. Each time is derived from the previous scheduled time,
 //! never from the clock or from a response, which makes the load open-loop.
 
-use std::ops::RangeInclusive;
-
 use rand::prelude::*;
 
 use super::reader::{Purpose, ReadState};
-use super::stream::{ChatPlan, Stream};
-use super::{MILLISECOND, SECOND, Timer, Worker, to_micros};
+use super::stream::Stream;
+use super::{SECOND, Timer, Worker, to_micros};
 use crate::content::{ContentFormat, MESSAGE_OVERHEAD_BYTES, draw_exponential, mix_seed};
 use crate::options::Workload;
 use crate::record::RecordEntry;
 use crate::run::Run;
 use crate::stream_key::{StreamKey, StreamKind};
 
-const RESPONSE_APPENDS: RangeInclusive<u16> = 20..=500;
-const APPEND_GAP: RangeInclusive<u64> = 30 * MILLISECOND..=100 * MILLISECOND;
-const OFFLINE_DURATION: RangeInclusive<u64> = 100 * MILLISECOND..=SECOND;
+/// Bounds the search for `--leaders-per-thread`, whose endpoints may lead no group.
+const NAME_CANDIDATES_PER_ENDPOINT: usize = 32;
 const MASS_OFFLINE_DURATION: u64 = SECOND / 2;
 
 impl Worker<'_> {
@@ -27,39 +24,14 @@ impl Worker<'_> {
         shard_total.saturating_sub(self.thread_index as u64).div_ceil(thread_count)
     }
 
-    /// Returns how many chat responses this worker generates at once.
-    pub(super) fn get_chat_response_count(&self) -> u64 {
-        let mean_gap = (APPEND_GAP.start() + APPEND_GAP.end()) / 2;
-        let total = (u64::from(self.run.workload.rate) * mean_gap).div_ceil(SECOND);
-        if self.run.workload.workload == Workload::Chat { self.get_share(total) } else { 0 }
-    }
-
     pub(super) fn allocate_key(&mut self, kind: StreamKind) -> StreamKey {
-        self.next_stream_number += 1;
-        StreamKey { run_id: self.run.run_id, kind, number: self.next_stream_number }
-    }
-
-    /// Creates a chat stream. One that `is_in_progress` has the remaining length of a response that is
-    /// observed at a random moment, so that the run begins in its steady state.
-    pub(super) fn create_chat_stream(&mut self, time: u64, is_in_progress: bool) -> usize {
-        let remaining_appends = loop {
-            let length = self.rng.random_range(RESPONSE_APPENDS);
-            let remaining =
-                if is_in_progress { self.rng.random_range(1..=*RESPONSE_APPENDS.end()) } else { length };
-            if remaining <= length {
-                break remaining;
-            }
-        };
-        let workload = &self.run.workload;
-        let disconnect_at =
-            self.rng.random_bool(workload.drop_ratio).then(|| self.rng.random_range(0..remaining_appends));
-        let chat = ChatPlan {
-            remaining_appends,
-            disconnect_at,
-            closes_stream: self.rng.random_bool(workload.close_ratio),
-        };
-        let key = self.allocate_key(StreamKind::Chat);
-        self.create_stream(Stream { chat, ..Stream::new(key, 0, 0) }, time)
+        let build_key = |number| StreamKey { run_id: self.run.run_id, kind, number };
+        let first_number = self.next_stream_number + 1;
+        let candidate_count = NAME_CANDIDATES_PER_ENDPOINT * self.endpoints.len();
+        let mut candidates = (first_number..).take(candidate_count).map(build_key);
+        let key = candidates.find(|&key| self.has_assigned_leader(key)).unwrap_or(build_key(first_number));
+        self.next_stream_number = key.number;
+        key
     }
 
     /// Sets the first timer of everything that the workload does.
@@ -68,8 +40,7 @@ impl Worker<'_> {
         for index in self.streams.iter().map(|(index, _)| index).collect::<Vec<_>>() {
             let (stream, stream_index) = (&self.streams[index], index as u32);
             if stream.key.kind == StreamKind::Chat {
-                let gap = self.rng.random_range(APPEND_GAP);
-                let first_time = start_time + self.rng.random_range(0..gap);
+                let first_time = start_time + self.rng.random_range(0..u64::from(stream.chat.interval));
                 self.set_load_timer(first_time, Timer::ChatAppend { stream_index });
             } else if stream.is_mirror {
                 self.start_viral_stream(index);
@@ -84,30 +55,10 @@ impl Worker<'_> {
         }
     }
 
-    fn set_load_timer(&mut self, time: u64, timer: Timer) {
+    pub(super) fn set_load_timer(&mut self, time: u64, timer: Timer) {
         if time < self.measured_interval.end {
             self.set_timer(time, timer);
         }
-    }
-
-    /// When a response ends, another begins on a new stream, which keeps the rate constant.
-    pub(super) fn schedule_chat_append(&mut self, stream_index: usize, time: u64) {
-        let stream = &mut self.streams[stream_index];
-        stream.chat.remaining_appends -= 1;
-        stream.is_transient = stream.chat.remaining_appends == 0;
-        let (chat, reader_index) = (stream.chat, stream.reader_index);
-        if let Some(reader_index) =
-            reader_index.filter(|_| chat.disconnect_at == Some(chat.remaining_appends))
-        {
-            let resume_time = time + self.rng.random_range(OFFLINE_DURATION);
-            self.disconnect_until(reader_index as usize, resume_time);
-        }
-        let length = draw_append_length(self.run, &mut self.rng);
-        self.enqueue_append(stream_index, time, length);
-        let next_index =
-            if chat.remaining_appends == 0 { self.create_chat_stream(time, false) } else { stream_index };
-        let next_time = time + self.rng.random_range(APPEND_GAP);
-        self.set_load_timer(next_time, Timer::ChatAppend { stream_index: next_index as u32 });
     }
 
     fn set_random_append_timer(&mut self) {
@@ -214,7 +165,7 @@ impl Worker<'_> {
 }
 
 /// A tenth of the mean, plus an exponentially distributed remainder.
-fn draw_append_length(run: &Run, rng: &mut SmallRng) -> u32 {
+pub fn draw_append_length(run: &Run, rng: &mut SmallRng) -> u32 {
     let workload = &run.workload;
     let min_length = if run.corpus.format == ContentFormat::Json { MESSAGE_OVERHEAD_BYTES } else { 1 };
     let scale = if workload.fixed_size { 1.0 } else { 0.1 + 0.9 * draw_exponential(rng) };

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::chat::ChatPlan;
 use crate::content::{RECORD_HEADER_BYTES, mix_seed};
 use crate::http::HeaderValue;
 use crate::record::RecordEntry;
@@ -18,20 +19,12 @@ pub struct Append {
     pub offset_fingerprint: Option<std::num::NonZeroU64>,
 }
 
-/// The remainder of a chat response.
-#[derive(Clone, Copy, Default)]
-pub struct ChatPlan {
-    pub remaining_appends: u16,
-    /// The reader disconnects when `remaining_appends` reaches this value.
-    pub disconnect_at: Option<u16>,
-    pub closes_stream: bool,
-}
-
 /// Appends are identified by their producer sequence number.
 ///
 /// Invariant: `first_sequence <= acknowledged_count <= sent_count <= get_scheduled_count()`.
 pub struct Stream {
     pub key: StreamKey,
+    pub name_hash: u64,
     /// Set if the stream has other producers too.
     pub writer_index: Option<u16>,
     /// The appends from `first_sequence` on. Earlier ones are acknowledged and delivered.
@@ -64,6 +57,7 @@ impl Stream {
     pub fn new(key: StreamKey, length: u64, next_sequence: u32) -> Self {
         Self {
             key,
+            name_hash: key.hash_name(),
             writer_index: None,
             appends: VecDeque::new(),
             first_sequence: next_sequence,

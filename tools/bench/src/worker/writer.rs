@@ -35,6 +35,7 @@ pub struct Write {
     endpoint_index: u16,
     failure_count: u8,
     redirect_count: u8,
+    is_in_flight: bool,
 }
 
 impl Worker<'_> {
@@ -50,13 +51,15 @@ impl Worker<'_> {
         let stream = &mut self.streams[stream_index];
         stream.push_append(scheduled_time, length);
         get_traffic_report(&mut self.report, stream.key).scheduled_appends += 1;
+        let lag = self.now - scheduled_time;
         if stream.key.kind != StreamKind::Viral
             && let Some(row) = self.get_timeline_second(scheduled_time)
         {
             row.scheduled_appends += 1;
+            row.scheduling_lag.record_latency(lag);
         }
         if self.measured_interval.contains(&scheduled_time) {
-            self.report.generator.scheduling_lag.record_latency(self.now - scheduled_time);
+            self.report.generator.scheduling_lag.record_latency(lag);
         }
         self.send_queued_appends(stream_index);
     }
@@ -89,9 +92,19 @@ impl Worker<'_> {
         }
     }
 
+    fn choose_write_endpoint(&mut self, stream_index: usize, failed_index: Option<u16>) -> u16 {
+        let Stream { name_hash, redirect_endpoint, .. } = self.streams[stream_index];
+        let leader_index = self.find_leader(name_hash);
+        self.report.routed_write_count += u64::from(leader_index.is_some());
+        self.report.unrouted_write_count += u64::from(leader_index.is_none());
+        let preferred_index =
+            redirect_endpoint.filter(|_| failed_index.is_none()).or(self.open_batches.first_endpoint);
+        leader_index.unwrap_or_else(|| self.choose_endpoint(preferred_index, failed_index))
+    }
+
     fn start_write(&mut self, stream_index: usize, operation: Operation) {
         let attempt = self.create_attempt(RequestKind::Write, self.writes.vacant_key());
-        let endpoint_index = self.choose_endpoint(self.streams[stream_index].redirect_endpoint, None);
+        let endpoint_index = self.choose_write_endpoint(stream_index, None);
         let write = Write {
             stream_index,
             operation,
@@ -100,6 +113,7 @@ impl Worker<'_> {
             endpoint_index,
             failure_count: 0,
             redirect_count: 0,
+            is_in_flight: false,
         };
         let write_index = self.writes.insert(write);
         self.send_write(write_index);
@@ -107,6 +121,8 @@ impl Worker<'_> {
 
     fn send_write(&mut self, write_index: usize) {
         let Write { stream_index, operation, attempt, endpoint_index, .. } = self.writes[write_index];
+        self.writes[write_index].is_in_flight = true;
+        self.reroute_reader(stream_index);
         self.write_stream_path(self.streams[stream_index].key);
         let stream = &self.streams[stream_index];
         let (seed, corpus, body) = (stream.get_content_seed(), &self.run.corpus, &mut self.body_buffer);
@@ -146,18 +162,35 @@ impl Worker<'_> {
         self.write_deadlines.push_back((self.now + self.get_request_timeout(), attempt));
         if method == "POST" && self.run.workload.batch_interval.is_some() {
             let name = &path[self.run.client.path_prefix.trim_end_matches('/').len() + 1..];
-            write_item(name, headers, &self.body_buffer, &mut self.open_batch.body);
-            return self.add_to_batch(attempt);
+            write_item(name, headers, &self.body_buffer, self.open_batches.get_body(endpoint_index));
+            return self.add_to_batch(endpoint_index, attempt);
         }
         let body = &self.body_buffer;
         let request = Request { id, method, path, headers, body, receive_mode: ReceiveMode::Normal };
         self.writes[write_index].handle = self.client.send_request(endpoint_index.into(), &request);
     }
 
-    pub(super) fn set_write_endpoint(&mut self, attempt: Attempt, endpoint_index: u16) {
-        if self.find_write(attempt).is_some() {
-            self.writes[attempt.index as usize].endpoint_index = endpoint_index;
+    /// Retries the writes that are in flight to an unavailable endpoint, if another one is available.
+    pub(super) fn fail_over_writes(&mut self, endpoint_index: u16) {
+        if !(0..self.endpoints.len() as u16).any(|index| self.is_available(index)) {
+            return;
         }
+        let writes = self
+            .writes
+            .iter()
+            .filter(|(_, write)| write.is_in_flight && write.endpoint_index == endpoint_index);
+        for write_index in writes.map(|(index, _)| index).collect::<Vec<_>>() {
+            self.cancel_and_retry_write(write_index, "failover");
+        }
+    }
+
+    fn cancel_and_retry_write(&mut self, write_index: usize, cause: &str) {
+        let Write { operation, attempt, handle, .. } = self.writes[write_index];
+        if let Some(handle) = handle {
+            self.client.cancel_request(handle, attempt.encode());
+        }
+        self.count_error(operation.get_name(), cause);
+        self.schedule_write_retry(write_index, None);
     }
 
     fn find_write(&self, attempt: Attempt) -> Option<&Write> {
@@ -198,14 +231,14 @@ impl Worker<'_> {
         let Write { stream_index, operation, .. } = self.writes[write_index];
         self.count_error(operation.get_name(), format_args!("http_{}", head.status));
         let stream = &mut self.streams[stream_index];
-        if head.retry_after_seconds.is_some() && self.run.client.retry_policy == RetryPolicy::RetryAfter {
+        if head.retry_after_ms.is_some() && self.run.client.retry_policy == RetryPolicy::RetryAfter {
             stream.window_reduction = self.run.workload.get_max_in_flight() - 1;
         }
         // A pipelined append may overtake its predecessor.
         let is_reordered =
             head.is_sequence_gap && self.run.workload.get_max_in_flight() > 1 && !stream.is_failed;
-        if is_reordered || matches!(head.status, 408 | 429 | 500 | 502..=504) {
-            return self.schedule_write_retry(write_index, head.retry_after_seconds);
+        if is_reordered || matches!(head.status, 408 | 429 | 500 | 502..=504 | 520..=522 | 524) {
+            return self.schedule_write_retry(write_index, head.retry_after_ms);
         }
         stream.is_failed = true;
         if stream.is_created
@@ -220,12 +253,13 @@ impl Worker<'_> {
         self.send_deferred_retries(stream_index);
     }
 
-    fn schedule_write_retry(&mut self, write_index: usize, retry_after_seconds: Option<u16>) {
+    fn schedule_write_retry(&mut self, write_index: usize, retry_after_ms: Option<u32>) {
         let attempt = self.create_attempt(RequestKind::Write, write_index);
-        let retry_time = self.get_retry_time(self.writes[write_index].failure_count, retry_after_seconds);
+        let retry_time = self.get_retry_time(self.writes[write_index].failure_count, retry_after_ms);
         let write = &mut self.writes[write_index];
         (write.attempt, write.handle, write.redirect_count) = (attempt, None, 0);
-        write.failure_count = write.failure_count.saturating_add(1);
+        (write.failure_count, write.is_in_flight) = (write.failure_count.saturating_add(1), false);
+        self.routes.mark_stale();
         self.set_timer(retry_time, Timer::RetryWrite(attempt));
     }
 
@@ -241,22 +275,19 @@ impl Worker<'_> {
             self.deferred_retries.insert((stream_index, sequence), attempt);
             return;
         }
-        self.writes[attempt.index as usize].endpoint_index = self.choose_endpoint(None, Some(failed_index));
+        self.writes[attempt.index as usize].endpoint_index =
+            self.choose_write_endpoint(stream_index, Some(failed_index));
         self.send_write(attempt.index as usize);
     }
 
     pub(super) fn expire_writes(&mut self) {
         while let Some(&(deadline, attempt)) = self.write_deadlines.front() {
-            if let Some(&Write { operation, endpoint_index, handle, .. }) = self.find_write(attempt) {
+            if let Some(&Write { endpoint_index, .. }) = self.find_write(attempt) {
                 if deadline > self.now {
                     return;
                 }
-                if let Some(handle) = handle {
-                    self.client.cancel_request(handle, attempt.encode());
-                }
-                self.count_error(operation.get_name(), "timeout");
                 self.suspend_endpoint(endpoint_index);
-                self.schedule_write_retry(attempt.index as usize, None);
+                self.cancel_and_retry_write(attempt.index as usize, "timeout");
             }
             self.write_deadlines.pop_front();
         }

@@ -56,7 +56,7 @@ fn deliver_chat_with_each_protocol_and_reader() {
 
 #[test]
 fn retry_with_same_producer_tuple() {
-    for workload in ["chat", "zipf --streams 20", "shared --writers 5"] {
+    for workload in ["chat", "chat --batch-interval 2ms", "zipf --streams 20", "shared --writers 5"] {
         let report = assert_all_delivered(Fault::RetryableErrors, &format!("--workload {workload}"));
         assert!(report.errors["append_http_503"] > 0 && report.errors["append_http_504"] > 0);
     }
@@ -71,6 +71,52 @@ fn follow_redirects() {
 fn avoid_unresponsive_endpoint() {
     let report = assert_all_delivered(Fault::UnresponsiveEndpoint, "--request-timeout 300ms");
     assert!(report.errors["create_timeout"] > 0);
+}
+
+#[test]
+fn send_appends_batches_and_tails_to_leaders() {
+    for arguments in ["", "--batch-interval 5ms", "--http 1.1", "--share-connections"] {
+        let server = MockServer::start(Fault::None);
+        let report = run_bench(&server, &format!("--routing leader {arguments}"));
+        assert!(report.is_successful() && report.routed_write_count > 0, "{arguments}\n{report}");
+        // A mock server that is starved of CPU counts as silent, which diverts some writes and their tails.
+        let routes = server.list_request_routes();
+        let misrouted_count = routes.iter().filter(|(endpoint, leader)| endpoint != leader).count() as u64;
+        assert!(
+            misrouted_count <= 3 * report.unrouted_write_count + report.tail_count,
+            "{arguments}\n{report}"
+        );
+    }
+}
+
+#[test]
+fn name_streams_for_the_assigned_leader() {
+    let server = MockServer::start(Fault::None);
+    assert!(run_bench(&server, "--routing leader --leaders-per-thread 1 --threads 1").is_successful());
+    assert!(server.list_request_routes().iter().all(|&(_, leader)| leader == 0));
+}
+
+#[test]
+fn use_all_endpoints_without_route_map() {
+    assert_eq!(assert_all_delivered(Fault::NoRouteMap, "--routing leader").routed_write_count, 0);
+}
+
+#[test]
+fn avoid_unready_endpoint() {
+    for routing in ["ready", "leader"] {
+        let server = MockServer::start(Fault::UnreadyEndpoint);
+        assert!(run_bench(&server, &format!("--routing {routing} --duration 2s")).is_successful());
+        let routes = server.list_request_routes();
+        let unready_count = routes.iter().filter(|&&(endpoint, _)| endpoint == 1).count();
+        assert!(unready_count < routes.len() / 4, "{routing}: {unready_count} of {}", routes.len());
+    }
+}
+
+#[test]
+fn leave_silent_leader_before_request_timeout() {
+    let report =
+        assert_all_delivered(Fault::LateUnresponsiveEndpoint, "--routing leader --request-timeout 1h");
+    assert!(report.errors["append_failover"] > 0 && report.moved_tail_count > 0, "{report}");
 }
 
 #[test]

@@ -8,12 +8,13 @@ use base64::prelude::*;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use http_body_util::combinators::UnsyncBoxBody;
-use http_body_util::{BodyExt, Full, StreamBody};
+use http_body_util::{BodyExt, BodyStream, Full, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::{Method, Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use hyper_util::server::conn::auto::Builder;
 use parking_lot::Mutex;
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -30,6 +31,12 @@ pub enum Fault {
     Redirect,
     /// The second endpoint never responds.
     UnresponsiveEndpoint,
+    /// The second endpoint fails `/readyz` and is unready in the route map, but serves requests.
+    UnreadyEndpoint,
+    /// The second endpoint stops responding, and its tails stop, at the 50th append.
+    LateUnresponsiveEndpoint,
+    /// `/v1/routes` answers 404.
+    NoRouteMap,
     FlipByte,
     WrongAcknowledgedOffset,
     /// Reads end after the first 100 bytes.
@@ -49,6 +56,8 @@ struct State {
     fault: Fault,
     append_count: u64,
     urls: Vec<String>,
+    /// The receiving endpoint and the leader of each append and each tail.
+    request_routes: Vec<(usize, usize)>,
 }
 
 type MockResponse = Response<UnsyncBoxBody<Bytes, Infallible>>;
@@ -80,6 +89,10 @@ impl MockServer {
         self.state.lock().fault = fault;
     }
 
+    pub fn list_request_routes(&self) -> Vec<(usize, usize)> {
+        self.state.lock().request_routes.clone()
+    }
+
     pub fn get_stored_bytes(&self) -> u64 {
         self.state.lock().streams.values().map(|stream| stream.content.borrow().len() as u64).sum()
     }
@@ -106,8 +119,12 @@ async fn handle_request(
     let body = body.collect().await?.to_bytes();
     let get_header = |name: &str| head.headers[name].to_str().unwrap();
     let (path, fault) = (head.uri.path(), state.lock().fault);
+    wait_until_responsive(&state, endpoint_index).await;
     Ok(match (&head.method, fault, endpoint_index) {
-        (_, Fault::UnresponsiveEndpoint, 1) => std::future::pending().await,
+        (_, Fault::UnreadyEndpoint, 1) if path == "/readyz" => build_response(503, 0, Vec::new()),
+        _ if path == "/readyz" => build_response(200, 0, Vec::new()),
+        _ if path == "/v1/routes" && fault != Fault::NoRouteMap => build_route_map(&state.lock()),
+        _ if path == "/v1/batch" => append_batch(&mut state.lock(), endpoint_index, &body),
         (_, Fault::Redirect, 1) => {
             let mut response = build_response(307, 0, Vec::new());
             response
@@ -124,25 +141,81 @@ async fn handle_request(
         }
         (&Method::POST, ..) => {
             let sequence = get_header("producer-seq").parse().unwrap();
-            append_body(&mut state.lock(), path, get_header("producer-id"), sequence, &body)
+            append_body(&mut state.lock(), endpoint_index, path, get_header("producer-id"), sequence, &body)
         }
         _ => {
             let stream =
                 state.lock().streams.get(path).map(|stream| (stream.content.subscribe(), stream.is_text));
             let Some((content, is_text)) = stream else { return Ok(build_response(404, 0, Vec::new())) };
-            read_stream(content, is_text, head.uri.query().unwrap(), fault).await
+            let query = head.uri.query().unwrap();
+            if query.contains("live=") {
+                state.lock().request_routes.push((endpoint_index, get_leader_index(path)));
+            }
+            read_stream(content, is_text, query, fault).await.map(|body| {
+                let frames = BodyStream::new(body).then(move |frame| {
+                    let state = state.clone();
+                    async move {
+                        wait_until_responsive(&state, endpoint_index).await;
+                        frame
+                    }
+                });
+                StreamBody::new(frames).boxed_unsync()
+            })
         }
     })
 }
 
+async fn wait_until_responsive(state: &Mutex<State>, endpoint_index: usize) {
+    let State { fault, append_count, .. } = *state.lock();
+    let has_stopped = fault == Fault::LateUnresponsiveEndpoint && append_count >= 50;
+    if endpoint_index == 1 && (has_stopped || fault == Fault::UnresponsiveEndpoint) {
+        std::future::pending().await
+    }
+}
+
+/// There are two groups, and each endpoint leads one.
+fn get_leader_index(path: &str) -> usize {
+    xxhash_rust::xxh3::xxh3_64(path.strip_prefix("/v1/stream/").unwrap().as_bytes()) as usize % 2
+}
+
+fn build_route_map(state: &State) -> MockResponse {
+    let nodes = [
+        json!({"id": 1, "url": state.urls[0], "ready": true}),
+        json!({"id": 2, "url": state.urls[1], "ready": state.fault != Fault::UnreadyEndpoint}),
+    ];
+    build_response(200, 0, json!({"group_count": 2, "nodes": nodes, "leaders": [1, 2]}).to_string().into())
+}
+
+fn append_batch(state: &mut State, endpoint_index: usize, mut body: &[u8]) -> MockResponse {
+    let mut lines = Vec::new();
+    while let Some(line_end) = body.iter().position(|&byte| byte == b'\n') {
+        let item: Value = serde_json::from_slice(&body[..line_end]).unwrap();
+        let (data, rest) = body[line_end + 1..].split_at(item["length"].as_u64().unwrap() as usize);
+        let [name, producer_id, sequence] =
+            ["stream", "producer-id", "producer-seq"].map(|key| item[key].as_str().unwrap());
+        let path = format!("/v1/stream/{name}");
+        let response =
+            append_body(state, endpoint_index, &path, producer_id, sequence.parse().unwrap(), data);
+        let mut result = json!({"index": lines.len(), "status": response.status().as_u16()});
+        for (name, value) in response.headers() {
+            result[name.as_str()] = value.to_str().unwrap().into();
+        }
+        lines.push(format!("{result}\n"));
+        body = rest;
+    }
+    build_response(200, 0, lines.concat().into())
+}
+
 fn append_body(
     state: &mut State,
+    endpoint_index: usize,
     path: &str,
     producer_id: &str,
     sequence: usize,
     body: &[u8],
 ) -> MockResponse {
     state.append_count += 1;
+    state.request_routes.push((endpoint_index, get_leader_index(path)));
     let error_selector = if state.fault == Fault::RetryableErrors { state.append_count % 10 } else { 0 };
     let stream = state.streams.get_mut(path).unwrap();
     let receipts = stream.receipts.entry(producer_id.to_owned()).or_default();
@@ -153,7 +226,9 @@ fn append_body(
     }
     if error_selector == 3 {
         let mut response = build_response(503, 0, b"unavailable".to_vec());
-        response.headers_mut().insert("retry-after", 0.into());
+        response.headers_mut().insert("retry-after-ms", 2.into());
+        // A generator that waits this long fails its run.
+        response.headers_mut().insert("retry-after", 600.into());
         return response;
     }
     let is_new = sequence == receipts.len();

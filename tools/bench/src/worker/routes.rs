@@ -1,0 +1,150 @@
+//! The route map of `--routing leader`: polling it, and looking up the endpoint of a stream's leader.
+
+use rustc_hash::FxHashMap;
+use serde::Deserialize;
+
+use super::{Attempt, MILLISECOND, RequestKind, SECOND, Worker};
+use crate::http::{Event, HeaderValue, ReceiveMode, Request, ResponseHead};
+use crate::options::Routing;
+use crate::stream_key::StreamKey;
+
+const POLL_INTERVAL: u64 = SECOND;
+/// The interval between polls while requests fail.
+const MIN_POLL_INTERVAL: u64 = 50 * MILLISECOND;
+
+#[derive(Deserialize)]
+struct RouteMap {
+    nodes: Vec<RouteNode>,
+    leaders: Vec<u32>,
+}
+
+#[derive(Deserialize)]
+struct RouteNode {
+    id: u32,
+    url: Option<String>,
+    ready: bool,
+}
+
+struct Poll {
+    attempt: Attempt,
+    head: ResponseHead,
+    body: Vec<u8>,
+}
+
+#[derive(Default)]
+pub struct Routes {
+    /// The endpoint of each group's leader. Empty without a route map.
+    leader_endpoints: Vec<Option<u16>>,
+    /// Avoids resolving each node's host name for each poll.
+    endpoints_by_url: FxHashMap<String, Option<u16>>,
+    entity_tag: HeaderValue,
+    poll: Option<Poll>,
+    last_poll_time: u64,
+    next_poll_time: u64,
+    /// Whether a server has returned a route map, or has said that it provides none.
+    pub has_response: bool,
+}
+
+impl Routes {
+    pub fn has_map(&self) -> bool {
+        !self.leader_endpoints.is_empty()
+    }
+
+    pub fn get_leader_endpoint(&self, name_hash: u64) -> Option<u16> {
+        self.leader_endpoints[name_hash.checked_rem(self.leader_endpoints.len() as u64)? as usize]
+    }
+
+    /// Brings the next poll forward, because a request has failed.
+    pub fn mark_stale(&mut self) {
+        self.next_poll_time = self.next_poll_time.min(self.last_poll_time + MIN_POLL_INTERVAL);
+    }
+}
+
+impl Worker<'_> {
+    pub(super) fn poll_routes(&mut self) {
+        let is_waiting = self.routes.poll.as_ref().is_some_and(|poll| {
+            self.is_available(poll.attempt.index as u16)
+                && self.now < self.routes.last_poll_time + POLL_INTERVAL
+        });
+        if self.run.client.routing != Routing::Leader || is_waiting || self.now < self.routes.next_poll_time {
+            return;
+        }
+        let endpoint_index = self.choose_endpoint(None, None).into();
+        let attempt = self.create_attempt(RequestKind::Routes, endpoint_index);
+        self.routes.poll = Some(Poll { attempt, head: ResponseHead::default(), body: Vec::new() });
+        (self.routes.last_poll_time, self.routes.next_poll_time) = (self.now, self.now + POLL_INTERVAL);
+        let condition =
+            Some(("if-none-match", &self.routes.entity_tag[..])).filter(|(_, tag)| !tag.is_empty());
+        let request = Request {
+            id: attempt.encode(),
+            method: "GET",
+            path: b"/v1/routes",
+            headers: condition.as_slice(),
+            body: &[],
+            receive_mode: ReceiveMode::Bulk,
+        };
+        self.client.send_request(endpoint_index, &request);
+    }
+
+    pub(super) fn handle_routes_event(&mut self, attempt: Attempt, event: Event, data: &[u8]) {
+        let Some(mut poll) = self.routes.poll.take_if(|poll| poll.attempt == attempt) else { return };
+        match event {
+            Event::Head(head) => poll.head = head,
+            Event::Data(range) => poll.body.extend_from_slice(&data[range]),
+            Event::End => return self.finish_poll(poll),
+            Event::Failed(_) => return self.suspend_endpoint(attempt.index as u16),
+        }
+        self.routes.poll = Some(poll);
+    }
+
+    fn finish_poll(&mut self, Poll { attempt, head, body }: Poll) {
+        self.routes.has_response |= head.status < 500;
+        match head.status {
+            200 => match serde_json::from_slice(&body) {
+                Ok(map) => self.apply_route_map(&map, attempt.index as u16, head.entity_tag),
+                Err(_) => self.count_error("routes", "invalid_body"),
+            },
+            500.. => self.routes.mark_stale(),
+            _ => {}
+        }
+    }
+
+    fn apply_route_map(&mut self, map: &RouteMap, source_index: u16, entity_tag: HeaderValue) {
+        let mut node_endpoints = FxHashMap::default();
+        let mut is_ready = vec![true; self.endpoints.len()];
+        let has_ready_node = map.nodes.iter().any(|node| node.ready);
+        for node in &map.nodes {
+            let entry = self.routes.endpoints_by_url.entry(node.url.clone().unwrap_or_default());
+            if let Some(index) = *entry.or_insert_with_key(|url| self.run.client.find_endpoint(url)) {
+                node_endpoints.insert(node.id, index);
+                is_ready[usize::from(index)] = node.ready;
+            }
+        }
+        // An unready node may be partitioned, so its map is only trusted about the node itself.
+        let has_alternative =
+            (0..self.endpoints.len() as u16).any(|index| index != source_index && self.is_available(index));
+        if !is_ready[usize::from(source_index)] && has_alternative && self.routes.has_map() {
+            self.routes.entity_tag.clear();
+            self.routes.mark_stale();
+            return self.set_listed_readiness(source_index, false);
+        }
+        self.routes.entity_tag = entity_tag;
+        self.routes.leader_endpoints = map.leaders.iter().map(|id| node_endpoints.get(id).copied()).collect();
+        for (index, is_ready) in is_ready.into_iter().enumerate() {
+            self.set_listed_readiness(index as u16, is_ready || !has_ready_node);
+        }
+    }
+
+    /// Whether `key` is led by one of this worker's `--leaders-per-thread` endpoints.
+    pub(super) fn has_assigned_leader(&self, key: StreamKey) -> bool {
+        let Some(leader_count) = self.run.workload.leaders_per_thread.filter(|_| self.routes.has_map())
+        else {
+            return true;
+        };
+        let (leader_count, endpoint_count) = (u64::from(leader_count.get()), self.endpoints.len() as u64);
+        let first_index = self.worker_index * leader_count % endpoint_count;
+        (self.routes.get_leader_endpoint(key.hash_name())).is_some_and(|index| {
+            (u64::from(index) + endpoint_count - first_index) % endpoint_count < leader_count
+        })
+    }
+}
