@@ -22,6 +22,8 @@ pub enum Action {
     Admin,
     /// With the empty prefix, read `/metrics`.
     Metrics,
+    /// In any scope, learn the URLs of the nodes: the route map and `Stream-Preferred-Endpoint`.
+    Routes,
 }
 
 impl fmt::Display for Action {
@@ -120,7 +122,8 @@ pub struct Grant {
 impl Grant {
     /// Returns the grant of every request to a node that has no keys.
     pub fn build_unrestricted() -> Self {
-        let actions = vec![Action::Read, Action::Write, Action::Close, Action::Delete, Action::Admin];
+        let actions =
+            vec![Action::Read, Action::Write, Action::Close, Action::Delete, Action::Admin, Action::Routes];
         let scope = Scope { selector: Selector::Prefix(String::new()), actions };
         Self { scopes: vec![scope], expiry_time_ms: u64::MAX }
     }
@@ -139,6 +142,11 @@ impl Grant {
             action,
             |selector| matches!(selector, Selector::Prefix(own) if prefix.starts_with(own)),
         )
+    }
+
+    /// Authorizes [`Action::Routes`].
+    pub fn authorize_routes(&self) -> Result<(), Denial> {
+        self.find_scope(Action::Routes, |_| true)
     }
 
     fn find_scope(&self, action: Action, is_match: impl Fn(&Selector) -> bool) -> Result<(), Denial> {

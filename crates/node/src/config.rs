@@ -25,6 +25,8 @@ pub struct NodeConfig {
     pub zone: String,
     /// The address at which other nodes reach this one.
     pub address: String,
+    /// The URL at which clients reach this node.
+    pub client_url: String,
     /// Addresses of members, or of the bootstrap nodes. They may include this node's.
     pub seeds: Vec<String>,
     /// 1 to [`tailwater_types::limits::MAX_WORKER_COUNT`].

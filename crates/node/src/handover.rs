@@ -12,11 +12,14 @@ const HANDOVER_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const HANDOVER_STALL_TIMEOUT: Duration = Duration::from_millis(400);
 
 impl Node {
-    /// Declines leadership from now on, and waits while it moves to other nodes.
+    /// Makes the node unready from now on, and waits while its leaderships move to other nodes.
     pub async fn hand_over_leadership(&self) {
-        let has_followers = self.get_descriptor().is_some_and(|descriptor| descriptor.replica_count > 1);
-        let Some(shared) = self.shared.get().filter(|_| has_followers) else { return };
-        shared.declines_leadership.store(true, Ordering::Relaxed);
+        let Some(shared) = self.shared.get() else { return };
+        shared.is_stopping.store(true, Ordering::Relaxed);
+        self.request_report();
+        if self.get_descriptor().is_none_or(|descriptor| descriptor.replica_count == 1) {
+            return;
+        }
         let (mut lowest_count, mut progress_time) = (usize::MAX, Instant::now());
         while lowest_count > 0 && progress_time.elapsed() < HANDOVER_STALL_TIMEOUT {
             sleep(HANDOVER_POLL_INTERVAL).await;

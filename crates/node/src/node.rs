@@ -29,6 +29,7 @@ pub struct Node {
     pub(crate) mailboxes: Mailboxes,
     pub(crate) addresses: AddressBook,
     pub(crate) cluster: ClusterState,
+    pub(crate) health: Mutex<crate::health::Health>,
     /// Set once the identity file is durable.
     pub(crate) identity: OnceLock<Identity>,
     /// Held while the identity file is first written.
@@ -51,6 +52,7 @@ impl Node {
             mailboxes: Mailboxes::new(config.worker_count),
             addresses: AddressBook::default(),
             cluster: ClusterState::default(),
+            health: Mutex::default(),
             identity: OnceLock::new(),
             identity_lock: Mutex::new(()),
             joined: Notify::new(),

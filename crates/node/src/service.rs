@@ -35,7 +35,7 @@ pub(crate) struct Shared {
     pub cluster_messages: Sender<(NodeId, Bytes)>,
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
-    pub declines_leadership: AtomicBool,
+    pub is_stopping: AtomicBool,
     pub is_cut_off_from_store: AtomicBool,
 }
 
@@ -80,7 +80,7 @@ impl Shared {
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
             disk_health: Default::default(),
-            declines_leadership: AtomicBool::new(false),
+            is_stopping: AtomicBool::new(false),
             is_cut_off_from_store: AtomicBool::new(false),
             cluster_messages,
             store,

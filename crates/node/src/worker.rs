@@ -16,7 +16,7 @@ use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, T
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
+use tailwater_types::{Fitness, GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
 use crate::dispatch::SERVICE_WORKER;
@@ -134,6 +134,7 @@ impl Worker {
         for (group, placement) in node.get_map().iter_groups() {
             context.set_placement(group, placement, group.get_worker(worker_count) == index);
         }
+        context.shard.set_zones(crate::cluster::collect_zones(&node.get_map()));
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
         Self {
             node,
@@ -185,15 +186,22 @@ impl Worker {
         let is_over_budget =
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
         let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
+        let is_unfit = is_disk_full
+            || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)
+            || self.shared.is_cut_off_from_store.load(Ordering::Relaxed)
+            || self.node.is_stopping();
+        let fitness = match self.node.get_impairment() {
+            _ if is_unfit => Fitness::Unfit,
+            Some(_) => Fitness::Degraded,
+            None => Fitness::Fit,
+        };
+        self.context.router.set_tail_policy(self.node.get_tail_policy());
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
             is_disk_full,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
-            declines_leadership: is_disk_full
-                || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)
-                || self.shared.is_cut_off_from_store.load(Ordering::Relaxed)
-                || self.shared.declines_leadership.load(Ordering::Relaxed),
+            fitness,
         });
         self.context.shard.handle_tick(now, self.node.get_wall_time());
         self.context.router.set_wall_time(self.node.get_wall_time());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
-use tailwater_types::{NodeId, RunId, WorkerIndex};
+use tailwater_types::{Fitness, NodeId, RunId, WorkerIndex};
 
 /// How often the owner calls [`crate::Shard::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -16,10 +16,6 @@ pub(crate) const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500)
 /// A follower campaigns, and a leader steps down, after this long without contact in the group,
 /// even if the other nodes are up.
 pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);
-/// A WAL sync or a row load that takes this long marks the disk as stalled, and leadership moves away.
-pub(crate) const DISK_STALL_TIMEOUT: Duration = Duration::from_millis(750);
-/// After the disk has been stalled for this long, leaders that could not transfer step down.
-pub(crate) const DISK_HANG_TIMEOUT: Duration = Duration::from_millis(2000);
 
 const _: () = assert!(NODE_HEARTBEAT_INTERVAL.as_millis() * 5 <= NODE_TIMEOUT.as_millis());
 const _: () = assert!(GROUP_HEARTBEAT_INTERVAL.as_millis() * 5 <= GROUP_TIMEOUT.as_millis());
@@ -61,8 +57,8 @@ pub struct NodeCondition {
     pub is_full: bool,
     /// The disk is nearly full. Implies `is_full`.
     pub is_disk_full: bool,
-    /// The node hands over its leaderships and avoids new ones, as before a shutdown.
-    pub declines_leadership: bool,
+    /// The node hands its leaderships to fitter nodes.
+    pub fitness: Fitness,
     /// The process is close to its memory budget.
     pub is_memory_low: bool,
     /// The node's `streams.retention`, which heartbeats report.

@@ -7,13 +7,16 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, get_entry_bytes, is_voter};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
-    Entry, GroupId, LogIndex, Membership, Message, NodeId, QuorumTime, RaftMessage, Reply, Term, WorkerIndex,
+    Entry, Fitness, GroupId, LogIndex, Membership, Message, NodeId, QuorumTime, RaftMessage, Reply, Term,
+    WorkerIndex,
 };
 
 use crate::catch_up::{CatchUp, ReservationSlot};
 use crate::checkpoint::Replacement;
+use crate::disk_speed::DiskSpeed;
 use crate::leadership::Timers;
 use crate::parking::{ParkedWrites, ParkingBudget};
+use crate::peer_speed::PeerSpeeds;
 use crate::peers::PeerTable;
 use crate::queries::PendingQuery;
 use crate::reads::PendingRead;
@@ -35,8 +38,7 @@ pub(crate) struct Requester {
 pub(crate) struct Context {
     pub(crate) config: ShardConfig,
     pub(crate) condition: NodeCondition,
-    pub(crate) is_disk_stalled: bool,
-    pub(crate) is_disk_hung: bool,
+    pub(crate) disk: DiskSpeed,
     /// Whether a memory budget is exhausted, so that writes are refused.
     pub(crate) is_overloaded: bool,
     /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
@@ -53,6 +55,7 @@ pub(crate) struct Context {
     pub(crate) time: Option<(QuorumTime, Duration)>,
     pub(crate) random: SmallRng,
     pub(crate) peers: PeerTable,
+    pub(crate) peer_speeds: PeerSpeeds,
     pub(crate) machines: StateMachines,
     pub(crate) subscriber_counts: SubscriberCounts,
     /// Raft messages, until the flush that records the state that they depend on.
@@ -106,8 +109,13 @@ impl Context {
         true
     }
 
-    pub(crate) fn declines_leadership(&self) -> bool {
-        self.condition.declines_leadership || self.is_disk_stalled
+    pub(crate) fn get_fitness(&self) -> Fitness {
+        if self.disk.is_stalled() { Fitness::Unfit } else { self.condition.fitness }
+    }
+
+    /// Extends `timeout`, which covers WAL syncs on two nodes, while the disks of all nodes are slow.
+    pub(crate) fn add_disk_delay(&self, timeout: Duration) -> Duration {
+        timeout + 4 * self.disk.get_recent_delay().min(self.peers.get_min_disk_delay())
     }
 }
 
@@ -142,6 +150,8 @@ pub(crate) struct Group {
     pub(crate) replica: Replica,
     /// Invariant: `log.base.index <= applied_index <= commit_index`.
     pub(crate) applied_index: LogIndex,
+    /// The commit index in the last append from a leader.
+    pub(crate) leader_commit_index: LogIndex,
     /// The applied index in the last finished checkpoint.
     pub(crate) checkpointed_index: LogIndex,
     /// The applied index in the checkpoint before that, which a follower may still be fetching.
@@ -191,6 +201,7 @@ impl Group {
             id,
             replica,
             applied_index,
+            leader_commit_index: 0,
             checkpointed_index: applied_index,
             previous_checkpointed_index: applied_index,
             wal_batch: 0,

@@ -1,11 +1,12 @@
 //! When a replica campaigns, sends heartbeats, transfers leadership or steps down, and how each Raft
 //! message moves those deadlines.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use rand::Rng;
 use tailwater_raft::{get_members, has_quorum, is_member, is_voter};
-use tailwater_types::{NodeId, RaftBody, RaftMessage, VotePhase};
+use tailwater_types::{Fitness, LogIndex, NodeId, RaftBody, RaftMessage, VotePhase};
 
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT};
 use crate::group::{Context, Group};
@@ -21,7 +22,9 @@ const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
 const STARTUP_DELAY: Duration = Duration::from_millis(250);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Leadership returns to the preferred node only after it has been healthy this long.
-const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(3);
+const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(2);
+/// The groups return one after another over this further time.
+const LEADER_RETURN_PERIOD: Duration = Duration::from_secs(3);
 /// A transfer starts only if the target is within this many entries of the commit index.
 const MAX_TRANSFER_LAG: u64 = 1024;
 
@@ -94,6 +97,10 @@ impl Group {
         }
         let is_current = message.term >= self.replica.get_term();
         let now = context.now;
+        if let RaftBody::AppendResponse { index, rejected_index, .. } = message.body {
+            let answered_index = if rejected_index.is_some() { LogIndex::MAX } else { index };
+            context.peer_speeds.note_response(from, self.id, answered_index, now);
+        }
         match &mut message.body {
             RaftBody::Repaired => return self.handle_peer_repair(from),
             RaftBody::Corrupt { index } => return self.handle_peer_corruption(from, *index, context),
@@ -111,7 +118,7 @@ impl Group {
                 {
                     entries.clear();
                 }
-                self.is_receiving_entries = !entries.is_empty();
+                (self.is_receiving_entries, self.leader_commit_index) = (!entries.is_empty(), *commit_index);
                 self.timers = Timers { deadline: now + GROUP_TIMEOUT, ..Timers::new(now) };
             }
             RaftBody::SnapshotRequired { index } if is_current => {
@@ -124,7 +131,7 @@ impl Group {
                 self.note_lagging_follower(from, *index, context);
             }
             RaftBody::Resign if is_current => self.timers.set_deadline(now, true),
-            RaftBody::Campaign if context.declines_leadership() || context.time.is_none() => return,
+            RaftBody::Campaign if context.get_fitness() == Fitness::Unfit || context.time.is_none() => return,
             // A candidate with an older log cannot win, so this replica need not wait for its turn.
             RaftBody::VoteRequest { phase: VotePhase::PreVote, last, .. }
                 if *last < self.replica.get_log().get_last() && self.is_waiting_to_campaign(now) =>
@@ -144,7 +151,7 @@ impl Group {
         let has_new_vote = state.has_voted && (!previous_state.has_voted || state.term > previous_state.term);
         if has_new_vote && self.replica.get_leader().is_none() {
             let timeout = VOTE_TIMEOUT * (1 + self.timers.campaign_count.min(8) / 2);
-            self.timers.set_deadline(now + timeout, true);
+            self.timers.set_deadline(now + context.add_disk_delay(timeout), true);
         }
     }
 
@@ -164,7 +171,7 @@ impl Group {
             let delay = context.random.random_range(Duration::ZERO..GROUP_HEARTBEAT_INTERVAL);
             self.timers.set_deadline(context.now + delay, false);
         } else {
-            self.timers.set_deadline(context.now + VOTE_TIMEOUT, true);
+            self.timers.set_deadline(context.now + context.add_disk_delay(VOTE_TIMEOUT), true);
         }
     }
 
@@ -230,18 +237,19 @@ impl Group {
         } else {
             GROUP_TIMEOUT
         };
+        let backoff = context.add_disk_delay(backoff);
         self.timers.deadline = now + context.random.random_range(backoff..backoff * 2);
         self.query_removal(context);
         // A leader stamps entries with the time, and its votes count only once they are on disk.
-        if context.time.is_some() && !context.is_disk_stalled {
+        if context.time.is_some() && !context.disk.is_stalled() {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
             context.stats.campaign_count += 1;
             self.call_replica(context, |replica, environment| replica.start_campaign(environment));
         }
     }
 
-    /// Returns how many voters campaign before this one: the preferred leader first, then the other
-    /// live voters in an order that differs by group, which spreads a failed node's leaderships.
+    /// Returns how many voters campaign before this one: the fittest first, of these the preferred leader,
+    /// and then the others in an order that differs by group, which spreads a failed node's leaderships.
     fn get_campaign_rank(&self, context: &Context) -> u32 {
         let own_node = context.config.node_id;
         let membership = self.replica.get_log().get_membership();
@@ -250,14 +258,16 @@ impl Group {
             let hash = (u64::from(self.id.0) << 32 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             (Some(node) != preferred_leader, (hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9))
         };
-        let is_ahead = |node: &NodeId| {
-            is_voter(membership, *node)
-                && Some(*node) != self.replica.get_leader()
-                && context.peers.can_lead(*node, Duration::ZERO, context.now)
-                && get_priority(*node) < get_priority(own_node)
+        let own_fitness = context.get_fitness();
+        let is_ahead = |&node: &NodeId| {
+            let fitness = context.peers.get_fitness(node);
+            is_voter(membership, node)
+                && Some(node) != self.replica.get_leader()
+                && fitness > Fitness::Unfit
+                && (Reverse(fitness), get_priority(node)) < (Reverse(own_fitness), get_priority(own_node))
         };
         let is_last_resort =
-            context.declines_leadership() || self.is_corrupt(context.now) || !self.replica.is_verified();
+            own_fitness == Fitness::Unfit || self.is_corrupt(context.now) || !self.replica.is_verified();
         let penalty = if is_last_resort && membership.voters.len() > 1 { 3 } else { 0 };
         get_members(membership).into_iter().filter(is_ahead).count() as u32 + penalty
     }
@@ -284,7 +294,7 @@ impl Group {
             && let Some(successor) = self.choose_successor(context)
         {
             self.replica.set_transfer_target(Some(successor));
-            self.timers.transfer_deadline = Some(now + TRANSFER_TIMEOUT);
+            self.timers.transfer_deadline = Some(now + context.add_disk_delay(TRANSFER_TIMEOUT));
             context.stats.transfer_count += 1;
         }
     }
@@ -293,17 +303,18 @@ impl Group {
     /// It cannot serve a snapshot either, so the followers must elect one of themselves.
     fn must_yield_to_followers(&self, context: &Context) -> bool {
         let is_healthy_follower = |node| {
-            context.peers.can_lead(node, Duration::ZERO, context.now)
+            context.peers.get_fitness(node) > Fitness::Unfit
                 && self
                     .replica
                     .iter_followers()
                     .any(|follower| follower.node == node && !follower.is_rejoining)
         };
-        context.is_disk_hung && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
+        context.disk.is_hung() && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
     }
 
     fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
-        let declines_leadership = context.declines_leadership() || self.is_corrupt(context.now);
+        let own_fitness = if self.is_corrupt(context.now) { Fitness::Unfit } else { context.get_fitness() };
+        let declines_leadership = own_fitness < Fitness::Fit;
         let membership = self.replica.get_log().get_membership();
         // Every node must connect and report to a new coordinator, so the metadata group keeps its leader.
         let is_stream_group = self.id.0 < context.config.group_count;
@@ -311,23 +322,27 @@ impl Group {
         if !declines_leadership && preferred_leader.is_none_or(|node| node == context.config.node_id) {
             return None;
         }
-        let uptime = if declines_leadership { Duration::ZERO } else { PREFERRED_LEADER_UPTIME };
-        let candidates: tailwater_types::NodeList = (self.replica.iter_followers())
+        let mut candidates: tailwater_types::NodeList = (self.replica.iter_followers())
             .filter(|follower| follower.is_replicating && membership.voters.contains(&follower.node))
             .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
             .map(|follower| follower.node)
-            .filter(|&node| context.peers.can_lead(node, uptime, context.now))
             .filter(|&node| !self.is_peer_corrupt(node, context.now))
             .collect();
+        let best_fitness = candidates.iter().map(|&node| context.peers.get_fitness(node)).max()?;
+        candidates.retain(|node| context.peers.get_fitness(*node) == best_fitness);
         let preferred_candidate = preferred_leader.filter(|node| candidates.contains(node));
         if declines_leadership {
             let choose_any =
                 || candidates.get(context.random.random_range(0..candidates.len().max(1))).copied();
-            return preferred_candidate.or_else(choose_any);
+            return preferred_candidate.or_else(choose_any).filter(|_| best_fitness > own_fitness);
         }
         // A learner's first response appends an entry, even during a transfer. The successor would lack
         // it and lose its election, which stops the group for `VOTE_TIMEOUT`.
         let successor = preferred_candidate.filter(|_| membership.learners.is_empty())?;
+        let uptime = PREFERRED_LEADER_UPTIME + LEADER_RETURN_PERIOD * self.id.0 / context.config.group_count;
+        if !context.peers.is_fit_for(successor, uptime, context.now) {
+            return None;
+        }
         context.transfer_allowance = context.transfer_allowance.checked_sub(1)?;
         Some(successor)
     }

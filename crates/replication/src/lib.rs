@@ -11,18 +11,22 @@
 //! nothing, the owner's write, and [`Shard::finish_checkpoint`]. At startup, [`Recovery`] turns the
 //! last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
 
+mod ack_delay;
 mod apply;
 mod catch_up;
 mod checkpoint;
 mod config;
+mod disk_speed;
 mod forced;
 mod group;
 mod group_table;
+mod health;
 mod job;
 mod leadership;
 mod liveness;
 mod log_cache;
 mod parking;
+mod peer_speed;
 mod peers;
 mod queries;
 mod reads;
@@ -41,7 +45,9 @@ mod writes;
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
+pub use health::ShardHealth;
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
+pub use peer_speed::ZoneMap;
 pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tailwater_raft::{get_members, has_quorum};
-use tailwater_types::{GroupId, Heartbeat, Message, NodeId, UnixMillis};
+use tailwater_types::{Fitness, GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
-use crate::config::{DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, NODE_HEARTBEAT_INTERVAL};
+use crate::config::NODE_HEARTBEAT_INTERVAL;
 use crate::group::Context;
 use crate::peers::get_local_time;
 use crate::target::Target;
@@ -62,8 +62,8 @@ pub(crate) struct Liveness {
     /// Whether some group has no other voter, so that it must work without another node's clock.
     is_sole_voter: bool,
     pub(crate) are_peers_outdated: bool,
-    /// Whether the node declined leadership in the previous tick.
-    declined_leadership: bool,
+    /// The node's fitness in the previous tick.
+    fitness: Fitness,
     /// The targets of the groups without a local replica.
     pub(crate) pending_targets: FxHashMap<GroupId, Target>,
 }
@@ -79,9 +79,13 @@ impl Liveness {
             replication_peers: BTreeSet::new(),
             is_sole_voter: false,
             are_peers_outdated: true,
-            declined_leadership: false,
+            fitness: Fitness::Fit,
             pending_targets: FxHashMap::default(),
         }
+    }
+
+    pub(crate) fn get_replication_peers(&self) -> &BTreeSet<NodeId> {
+        &self.replication_peers
     }
 }
 
@@ -92,9 +96,11 @@ impl Context {
             worker: self.config.worker,
             worker_count: self.config.worker_count as u8,
             wall_time,
-            is_disk_stalled: self.is_disk_stalled,
+            is_disk_stalled: self.disk.is_stalled(),
             is_full: self.condition.is_full,
-            declines_leadership: self.condition.declines_leadership,
+            fitness: self.get_fitness(),
+            disk_delay_ms: self.disk.get_recent_delay().as_millis() as u32,
+            is_receiver_slow: None,
             is_receiving: true,
             needs_clock: self.time.is_none(),
             retention_ms: self.condition.retention_ms,
@@ -112,15 +118,12 @@ impl Shard {
         self.context.parking_budget.handle_tick();
         let wait_starts = [self.wal.get_oldest_submit_time(), self.liveness.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
-        self.context.is_disk_stalled = disk_wait >= DISK_STALL_TIMEOUT;
-        self.context.is_disk_hung = disk_wait >= DISK_HANG_TIMEOUT;
+        self.context.disk.handle_tick(disk_wait, self.context.peers.get_min_disk_delay());
         for node in self.context.peers.handle_tick(now, elapsed) {
             self.handle_node_failure(node);
         }
-        let declines_leadership = self.context.declines_leadership();
-        if std::mem::replace(&mut self.liveness.declined_leadership, declines_leadership)
-            != declines_leadership
-        {
+        let fitness = self.context.get_fitness();
+        if std::mem::replace(&mut self.liveness.fitness, fitness) != fitness {
             self.liveness.next_heartbeat_at = now;
             self.schedule_leader_tasks_now();
         }
@@ -171,6 +174,7 @@ impl Shard {
     }
 
     fn handle_node_failure(&mut self, node: NodeId) {
+        self.context.peer_speeds.forget_node(node);
         if self.liveness.replication_peers.contains(&node) {
             tracing::debug!(peer = %node, "peer is down");
             self.groups.visit_all(|group| group.handle_node_failure(node, &self.context));
@@ -206,9 +210,13 @@ impl Shard {
             liveness.replication_peers.remove(&context.config.node_id);
         }
         let heartbeat = context.build_heartbeat(wall_time);
+        context.peer_speeds.finish_window(context.now);
         for &node in &liveness.replication_peers {
+            let is_receiver_slow = context.peer_speeds.is_slow(node, context.config.node_id);
             let is_receiving = context.peers.is_up(node);
-            context.messages.push((node, Message::Heartbeat(Heartbeat { is_receiving, ..heartbeat })));
+            context
+                .messages
+                .push((node, Message::Heartbeat(Heartbeat { is_receiving, is_receiver_slow, ..heartbeat })));
         }
     }
 

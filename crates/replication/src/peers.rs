@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{Heartbeat, NodeId, QuorumTime, RunId, UnixMillis};
+use tailwater_types::{Fitness, Heartbeat, NodeId, QuorumTime, RunId, UnixMillis};
 
 use crate::config::{NODE_TIMEOUT, TICK_INTERVAL};
 
@@ -53,7 +53,7 @@ impl PeerTable {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         let previous_run: Option<RunId> = peer.heartbeat.map(|(previous, _)| previous.run_id);
         peer.heartbeat = Some((heartbeat, now));
-        if !is_fit_to_lead(&heartbeat) {
+        if get_usable_fitness(&heartbeat) < Fitness::Fit {
             peer.up_since = Some(now);
         }
         previous_run.is_some_and(|run_id| run_id != heartbeat.run_id)
@@ -102,14 +102,34 @@ impl PeerTable {
         self.peers.get(&node).map_or(Duration::MAX, |peer| now.saturating_sub(peer.last_contact_at))
     }
 
-    /// Returns whether `node` has been up and willing to lead for at least `duration`.
-    pub(crate) fn can_lead(&self, node: NodeId, duration: Duration, now: Duration) -> bool {
-        let Some(Peer { up_since: Some(up_since), heartbeat: Some((heartbeat, _)), .. }) =
-            self.peers.get(&node)
-        else {
-            return false;
-        };
-        is_fit_to_lead(heartbeat) && *up_since + duration <= now
+    fn find_live_heartbeat(&self, node: NodeId) -> Option<&Heartbeat> {
+        self.get_live_peer(node)?.heartbeat.as_ref().map(|(heartbeat, _)| heartbeat)
+    }
+
+    /// Returns whether messages pass to and from `node`.
+    pub(crate) fn is_reachable(&self, node: NodeId) -> bool {
+        self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_receiving)
+    }
+
+    pub(crate) fn get_fitness(&self, node: NodeId) -> Fitness {
+        self.find_live_heartbeat(node).map_or(Fitness::Unfit, get_usable_fitness)
+    }
+
+    /// Returns whether `node` has been up and fit for at least `duration`.
+    pub(crate) fn is_fit_for(&self, node: NodeId, duration: Duration, now: Duration) -> bool {
+        let up_since = self.peers.get(&node).and_then(|peer| peer.up_since);
+        self.get_fitness(node) == Fitness::Fit && up_since.is_some_and(|time| time + duration <= now)
+    }
+
+    pub(crate) fn list_slowness_votes(&self) -> Vec<(NodeId, bool)> {
+        let find_vote = |&node| Some((node, self.find_live_heartbeat(node)?.is_receiver_slow?));
+        self.peers.keys().filter_map(find_vote).collect()
+    }
+
+    /// Returns the recent delay of the fastest disk among the live peers, or zero.
+    pub(crate) fn get_min_disk_delay(&self) -> Duration {
+        let heartbeats = self.peers.keys().filter_map(|&node| self.find_live_heartbeat(node));
+        Duration::from_millis(heartbeats.map(|heartbeat| heartbeat.disk_delay_ms).min().unwrap_or(0).into())
     }
 
     pub(crate) fn get_longest_retention_ms(&self) -> u64 {
@@ -121,9 +141,7 @@ impl PeerTable {
     }
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
-        self.get_live_peer(node)
-            .and_then(|peer| peer.heartbeat)
-            .is_some_and(|(heartbeat, _)| heartbeat.is_full)
+        self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_full)
     }
 
     pub(crate) fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool {
@@ -162,8 +180,8 @@ impl PeerTable {
     }
 }
 
-fn is_fit_to_lead(heartbeat: &Heartbeat) -> bool {
-    heartbeat.is_receiving && !heartbeat.is_disk_stalled && !heartbeat.declines_leadership
+fn get_usable_fitness(heartbeat: &Heartbeat) -> Fitness {
+    if heartbeat.is_receiving { heartbeat.fitness } else { Fitness::Unfit }
 }
 
 /// Returns the time of a node that shares no group with another node.
@@ -188,7 +206,9 @@ mod tests {
                 wall_time,
                 is_disk_stalled: false,
                 is_full: false,
-                declines_leadership: false,
+                fitness: Fitness::Fit,
+                disk_delay_ms: 0,
+                is_receiver_slow: None,
                 is_receiving: true,
                 needs_clock: false,
                 retention_ms: 0,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tailwater_raft::{Replica, requires_saved_state};
+use tailwater_raft::{Replica, get_entry_bytes, is_voter, requires_saved_state};
 use tailwater_streams::{MachineConfig, RowLoad, StateMachines, WARM_UP_BATCH_LENGTH};
 use tailwater_types::{
     Bytes, GroupId, Message, NodeId, NodeList, Outbox, QuorumTime, RaftBody, RaftMessage, Reply, Request,
@@ -26,6 +26,7 @@ const MIN_APPLY_ENTRIES_PER_GROUP: usize = 8;
 const MAX_UNSYNCED_BYTES: usize = 24 << 20;
 /// Writes are refused while more rows than this are loading, so that they do not queue until they time out.
 const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
+const MAX_SAMPLED_APPEND_BYTES: usize = 64 << 10;
 
 /// Some of a node's replicas, with their state machines. See the crate documentation.
 pub struct Shard {
@@ -71,8 +72,7 @@ impl Shard {
             groups: GroupTable::new(&config),
             context: Context {
                 condition: NodeCondition::default(),
-                is_disk_stalled: false,
-                is_disk_hung: false,
+                disk: Default::default(),
                 is_overloaded: false,
                 is_backlogged: false,
                 received_entry_bytes: 0,
@@ -81,6 +81,7 @@ impl Shard {
                 time: None,
                 random: SmallRng::seed_from_u64(config.seed),
                 peers: Default::default(),
+                peer_speeds: Default::default(),
                 machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes })
                     .with_group_count(config.group_count),
                 subscriber_counts: Default::default(),
@@ -266,10 +267,28 @@ impl Shard {
                     self.wal.defer_action(AfterSync::Send { group: id, destination, message });
                     continue;
                 }
+            } else {
+                self.sample_append(id, destination, &message.body);
             }
             outbox.send(destination, Message::Raft { group: id, message });
         }
         self.context.raft_messages = raft_messages;
+    }
+
+    /// Only small, uncommitted entries to a voter show how fast its node is for live traffic.
+    fn sample_append(&mut self, id: GroupId, destination: NodeId, body: &RaftBody) {
+        if let RaftBody::Append { previous, entries, commit_index, .. } = body
+            && !entries.is_empty()
+            && previous.index >= *commit_index
+        {
+            let is_typical = || {
+                let group = self.groups.get(id).expect("groups are never dropped");
+                is_voter(group.replica.get_log().get_membership(), destination)
+                    && entries.iter().map(get_entry_bytes).sum::<usize>() <= MAX_SAMPLED_APPEND_BYTES
+            };
+            let index = previous.index + entries.len() as u64;
+            self.context.peer_speeds.note_append(destination, id, index, self.context.now, is_typical);
+        }
     }
 
     /// Applies the entries that a follower has deferred. Otherwise a checkpoint would save them twice: with the

@@ -13,7 +13,7 @@ use tailwater_types::{
 use crate::futures::{JoinFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
-use crate::{ClientClass, RouteError, RouterConfig, RouterStats, Tail};
+use crate::{ClientClass, RouteError, RouterConfig, RouterStats, Tail, TailPolicy};
 
 /// A reference to one worker's router.
 ///
@@ -114,6 +114,15 @@ impl RouterHandle {
     /// Makes all current and future tails yield [`crate::TailItem::Draining`]. Requests continue.
     pub fn begin_drain(&self) {
         self.update_router(|router| router.tails.begin_drain());
+    }
+
+    /// Sets whether tails stay open.
+    pub fn set_tail_policy(&self, policy: TailPolicy) {
+        self.update_router(|router| {
+            if std::mem::replace(&mut router.tail_policy, policy) != policy && policy == TailPolicy::EndNow {
+                router.tails.wake_all_readers();
+            }
+        });
     }
 
     /// Returns the current load.

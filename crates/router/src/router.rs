@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tailwater_types::{Message, NodeId, Outbox, Reply};
 
-use crate::RouterConfig;
 use crate::config::Millis;
+use crate::hints::Hints;
 use crate::tails::{StreamKey, Tails};
+use crate::{RouterConfig, TailPolicy};
 
 /// The router's clock advances by at most this much for each input. A pause of this process
 /// therefore neither makes peers look silent nor uses up the timeouts of requests.
@@ -30,6 +31,8 @@ pub struct RouterStats {
 
 pub(crate) struct Router {
     pub tails: Tails,
+    pub tail_policy: TailPolicy,
+    pub hints: Hints,
     pub node_waker: Option<Waker>,
     /// Whether `node_waker` has been woken since the last flush.
     pub is_flush_requested: bool,
@@ -42,6 +45,8 @@ impl Router {
     pub fn new(config: RouterConfig) -> Self {
         Self {
             tails: Tails::new(config),
+            tail_policy: TailPolicy::Keep,
+            hints: Hints::default(),
             node_waker: None,
             is_flush_requested: false,
             tick_wakers: Vec::new(),

@@ -7,17 +7,35 @@ use std::task::{Context, Poll};
 
 use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
 
+use crate::config::Millis;
 use crate::{Chunk, RouterHandle, TailItem};
+
+/// A younger tail stays open, because the official TypeScript client stops after three short responses.
+const MIN_TAIL_DURATION: Millis = 1_200;
+
+/// Whether a node keeps its readers. See [`Tail::should_reconnect`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum TailPolicy {
+    /// Tails stay open.
+    #[default]
+    Keep,
+    /// A response ends when its tail next has no data: after a delivery, or at an idle reader's heartbeat.
+    EndGradually,
+    /// Like `EndGradually`, and all tails are woken.
+    EndNow,
+}
 
 /// A reader's cursor in one incarnation of a stream. It stays open across leader changes.
 pub struct Tail {
     handle: RouterHandle,
     slot: usize,
+    opened_at: Millis,
 }
 
 impl Tail {
     pub(crate) fn new(handle: RouterHandle, slot: usize) -> Self {
-        Self { handle, slot }
+        let opened_at = handle.inspect_router(|router| router.tails.requests.now);
+        Self { handle, slot, opened_at }
     }
 
     /// Returns the newest known metadata, at least as new as a read issued after `open_tail` was called.
@@ -43,6 +61,14 @@ impl Tail {
     /// Yields the next event. It is pending at the tail of an open stream, also on the first call.
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<TailItem> {
         self.handle.update_router(|router| router.tails.poll_reader(self.slot, context))
+    }
+
+    /// Returns whether the reader should reconnect, so that a load balancer can choose another node.
+    pub fn should_reconnect(&self) -> bool {
+        self.handle.inspect_router(|router| {
+            router.tail_policy != TailPolicy::Keep
+                && router.tails.requests.now >= self.opened_at + MIN_TAIL_DURATION
+        })
     }
 
     /// Yields `data`, which the caller has read at [`Self::get_offset`], as the next chunk. After `None`, the

@@ -48,7 +48,13 @@ pub(crate) async fn handle_admin_request(
     let is_read = matches!(request.method, Method::GET | Method::HEAD);
     Some(match request.path.trim_end_matches('/') {
         "/healthz" if is_read => build_text("text/plain", "ok\n".into()),
-        "/readyz" if is_read => check_readiness(&server).await,
+        "/readyz" if is_read => {
+            let response = check_readiness(&server).await;
+            if response.status == 200 {
+                server.health_checks.record_passed_check();
+            }
+            response
+        }
         "/metrics" if is_read => build_text("text/plain; version=0.0.4", render_metrics(&server).await),
         "/v1/cluster/status" if is_read => build_json(&server.node.get_cluster_status().await),
         "/v1/cluster/init" if request.method == Method::POST => {

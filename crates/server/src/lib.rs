@@ -16,6 +16,7 @@ mod blocking;
 mod client_tls;
 mod credentials;
 mod forecast;
+mod health_checks;
 mod listeners;
 mod memory;
 mod metrics;

@@ -5,7 +5,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::select_all;
+use futures::FutureExt;
+use futures::future::{pending, select_all};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tailwater_gateway::AccessConfig;
 use tailwater_node::{Node, NodeError, WalCommitter};
@@ -18,6 +19,7 @@ use tracing_subscriber::EnvFilter;
 use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::credentials::Credentials;
 use crate::forecast::{Forecast, sample_storage_usage};
+use crate::health_checks::HealthChecks;
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
 use crate::memory::{ReleaseFreeMemory, start_memory_monitor};
 use crate::settings::LogFormat;
@@ -51,6 +53,7 @@ pub(crate) struct Server {
     pub forecast: parking_lot::Mutex<Forecast>,
     pub transport_metrics: Arc<TransportMetrics>,
     pub phase: watch::Sender<Phase>,
+    pub health_checks: HealthChecks,
     /// Set before `phase` leaves [`Phase::Starting`].
     pub workers: OnceLock<Vec<WorkerHandle>>,
     pub service_runtime: tokio::runtime::Handle,
@@ -144,6 +147,7 @@ async fn serve_until_stopped(
         node: wiring::open_node(
             &settings,
             disk.clone(),
+            http_address,
             peer_address,
             PeerSecurity(credentials.peer_tls.clone()),
         )
@@ -153,6 +157,7 @@ async fn serve_until_stopped(
         forecast: Default::default(),
         transport_metrics: Arc::default(),
         phase: watch::Sender::new(Phase::Starting),
+        health_checks: HealthChecks::default(),
         workers: OnceLock::new(),
         service_runtime: tokio::runtime::Handle::current(),
     });
@@ -166,8 +171,21 @@ async fn serve_until_stopped(
 
     let node_task = tokio::spawn(run_node(server.clone()));
     let wait_for_signal = async {
+        let leave_load_balancers = async {
+            terminate.recv().await;
+            if server.health_checks.is_polled() {
+                let delay = server.settings.shutdown_delay;
+                tracing::info!(
+                    "failing /readyz for {delay:?} before shutting down; another signal ends the wait"
+                );
+                tokio::select! {
+                    _ = terminate.recv() => {}
+                    _ = timeout(delay, server.node.hand_over_leadership().then(|()| pending::<()>())) => {}
+                }
+            }
+        };
         tokio::select! {
-            _ = terminate.recv() => {}
+            () = leave_load_balancers => {}
             _ = interrupt.recv() => {}
         }
         drain_node(&server, client_acceptor.abort_handle()).await;

@@ -90,6 +90,9 @@ pub struct Settings {
     pub(crate) worker_count: usize,
     pub(crate) memory_budget_bytes: u64,
     pub(crate) http_listen: SocketAddr,
+    /// By default, derived from the bound address of the client listener.
+    http_advertise: Option<url::Url>,
+    pub(crate) shutdown_delay: Duration,
     pub(crate) long_poll_timeout: Duration,
     /// Zero never ends an SSE response.
     pub(crate) sse_rotation_interval: Duration,
@@ -125,6 +128,19 @@ impl Settings {
                 "node.memory_budget is below {required_budget}, so {} workers may exceed it under load",
                 self.worker_count
             );
+        }
+    }
+
+    /// Returns `http.advertise`, without a trailing slash. `http_address` is the bound `http.listen`.
+    pub(crate) fn get_client_url(&self, http_address: SocketAddr) -> String {
+        if let Some(url) = &self.http_advertise {
+            return url.as_str().trim_end_matches('/').into();
+        }
+        let scheme = if self.security.http_tls_files.is_some() { "https" } else { "http" };
+        let peer_address = self.peer_advertise.clone().unwrap_or_else(|| self.peer_listen.to_string());
+        match peer_address.rsplit_once(':').filter(|_| http_address.ip().is_unspecified()) {
+            Some((host, _)) => format!("{scheme}://{host}:{}", http_address.port()),
+            None => format!("{scheme}://{http_address}"),
         }
     }
 
@@ -169,6 +185,8 @@ impl Settings {
                 .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes))),
             memory_budget_bytes,
             http_listen: values.take_value("http.listen")?.unwrap_or(loopback_address(4437)),
+            http_advertise: values.take_value("http.advertise")?,
+            shutdown_delay: values.take_duration("http.shutdown_delay", 6)?,
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
             max_batch_delay: (values.take_value::<humantime::Duration>("node.max_batch_delay")?)
                 .map_or(DEFAULT_BATCH_DELAY, Into::into),
@@ -250,6 +268,18 @@ impl Settings {
                 return reject(key, format!("{address:?} is not host:port"));
             }
         }
+        if let Some(url) = &self.http_advertise
+            && !(matches!(url.scheme(), "http" | "https")
+                && url.username().is_empty()
+                && url.password().is_none()
+                && url.query().is_none()
+                && url.fragment().is_none())
+        {
+            return reject(
+                "http.advertise",
+                "expected an http or https URL without credentials or a query".into(),
+            );
+        }
         if self.peer_listen.ip().is_unspecified() && self.peer_advertise.is_none() {
             return reject("peer.advertise", format!("required because peer.listen is {}", self.peer_listen));
         }
@@ -324,6 +354,25 @@ mod tests {
     }
 
     #[test]
+    fn derive_client_url_from_the_listeners() {
+        for (assignments, address, expected_url) in [
+            (&[][..], "127.0.0.1:80", "http://127.0.0.1:80"),
+            (&["peer.advertise=[fd00::1]:9"], "[::]:80", "http://[fd00::1]:80"),
+            (
+                &["peer.advertise=a:9", "http.tls_certificate=c", "http.tls_key=k"],
+                "0.0.0.0:80",
+                "https://a:80",
+            ),
+            (&["http.advertise=HTTPS://Edge:8443/"], "0.0.0.0:80", "https://edge:8443"),
+        ] {
+            assert_eq!(
+                load("", &[], assignments).unwrap().get_client_url(address.parse().unwrap()),
+                expected_url
+            );
+        }
+    }
+
+    #[test]
     fn name_the_cause_of_each_error() {
         for (result, expected_text) in [
             (load("[node]\nthread = 2", &[], &[]), "unknown setting \"node.thread\""),
@@ -335,6 +384,7 @@ mod tests {
             (load("", &[], &["tiering.flush_interval=soon"]), "tiering.flush_interval"),
             (load("", &[], &["cluster.seeds=http://a:1"]), "cluster.seeds"),
             (load("", &[], &["cluster.seeds=a:1,b:1"]), "object_store.url"),
+            (load("", &[], &["http.advertise=node:4437"]), "http.advertise"),
             (load("", &[], &["peer.listen=0.0.0.0:1"]), "peer.advertise"),
         ] {
             let message = result.err().expect(expected_text).to_string();

@@ -26,6 +26,7 @@ pub(crate) fn lock_data_directory(settings: &Settings) -> anyhow::Result<LocalDi
 pub(crate) fn open_node(
     settings: &Settings,
     disk: Arc<LocalDisk>,
+    http_address: SocketAddr,
     peer_address: SocketAddr,
     peer_security: PeerSecurity,
 ) -> anyhow::Result<Arc<Node>> {
@@ -33,6 +34,7 @@ pub(crate) fn open_node(
         node_id: settings.node_id,
         zone: settings.zone.clone(),
         address: settings.peer_advertise.clone().unwrap_or_else(|| peer_address.to_string()),
+        client_url: settings.get_client_url(http_address),
         seeds: settings.seeds.clone(),
         worker_count: settings.worker_count,
         memory_budget_bytes: settings.memory_budget_bytes,

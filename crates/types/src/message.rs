@@ -68,6 +68,18 @@ pub enum Reply {
     Parked,
 }
 
+/// How well a node can lead. Leadership moves only to a fitter node, or to a fit preferred leader.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Fitness {
+    /// It cannot do all of a leader's work, as during shutdown or with a stalled disk.
+    Unfit,
+    /// It is slow or catching up.
+    Degraded,
+    /// It works at normal speed.
+    #[default]
+    Fit,
+}
+
 /// A shard's periodic report to each node that it shares a group with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -83,8 +95,12 @@ pub struct Heartbeat {
     pub is_disk_stalled: bool,
     /// Whether the hot-storage budget is exhausted.
     pub is_full: bool,
-    /// Whether the sender declines leadership, as during shutdown.
-    pub declines_leadership: bool,
+    /// The sender's fitness.
+    pub fitness: Fitness,
+    /// The sender's recent wait for its disk.
+    pub disk_delay_ms: u32,
+    /// Whether the receiver acknowledges entries much later than the sender's other followers, if known.
+    pub is_receiver_slow: Option<bool>,
     /// Whether the sender gets the receiver's messages. It does not during a one-way partition.
     pub is_receiving: bool,
     /// Whether the sender knows no other clock, so that a receiver that shares no group with it must reply.

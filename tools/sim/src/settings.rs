@@ -46,6 +46,7 @@ impl Settings {
             node_id: NodeId(0),
             zone: String::new(),
             address: String::new(),
+            client_url: String::new(),
             seeds: Vec::new(),
             worker_count: 1,
             memory_budget_bytes: 256 << 20,

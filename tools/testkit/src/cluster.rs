@@ -194,6 +194,11 @@ impl TestCluster {
         running_indexes.iter().for_each(|&index| self.kill_node(index));
     }
 
+    /// Sends SIGTERM to a node, without waiting.
+    pub fn send_sigterm(&self, index: usize) {
+        self.nodes[index].send_signal(Signal::TERM);
+    }
+
     /// Sends SIGTERM to a node, and waits until it has ended.
     pub fn terminate_node(&mut self, index: usize) {
         self.nodes[index].stop(Signal::TERM);

@@ -20,7 +20,7 @@ pub struct Args {
     keys: PathBuf,
     #[command(flatten)]
     selection: Selection,
-    /// Operations, separated by commas: read, write, close, delete, admin, metrics
+    /// Operations, separated by commas: read, write, close, delete, admin, metrics, routes
     #[arg(long, required = true, value_name = "OPERATIONS", value_delimiter = ',')]
     allow: Vec<Action>,
     /// Time until the token expires

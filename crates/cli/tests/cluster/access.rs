@@ -9,7 +9,7 @@ const TEXT_TYPE: (&str, &str) = ("content-type", "text/plain");
 const CLOSE: (&str, &str) = ("stream-closed", "true");
 const APP_ORIGIN: (&str, &str) = ("origin", "https://app.example");
 const OTHER_ORIGIN: (&str, &str) = ("origin", "https://other.example");
-const ACTIONS: [&str; 6] = ["read", "write", "close", "delete", "admin", "metrics"];
+const ACTIONS: [&str; 7] = ["read", "write", "close", "delete", "admin", "metrics", "routes"];
 
 type Headers<'a> = &'a [(&'a str, &'a str)];
 
@@ -76,6 +76,7 @@ fn require_exactly_the_documented_action_for_each_request() {
         ("POST /v1/trim/chat/1?offset=1", &[], "", &["delete"]),
         ("DELETE /v1/stream/chat/1", &[], "", &["delete"]),
         ("GET /metrics", &[], "", &["admin", "metrics"]),
+        ("GET /v1/routes", &[], "", &["routes"]),
         ("GET /v1/cluster/status", &[], "", &["admin"]),
     ];
     let tokens = ACTIONS.map(|action| (action, cluster.keys.sign_token(&format!("--all --allow {action}"))));
@@ -106,6 +107,17 @@ fn require_exactly_the_documented_action_for_each_request() {
     );
     let log = cluster.cluster.read_node_log(0);
     assert!(tokens.iter().all(|(_, token)| !log.contains(token)));
+}
+
+#[test]
+fn reveal_node_urls_only_to_a_token_that_allows_routes() {
+    let cluster = TokenCluster::start();
+    for (actions, expects_url) in [("read", false), ("read,routes", true)] {
+        let token = cluster.keys.sign_token(&format!("--stream chat/1 --allow {actions}"));
+        let response = cluster.send_with_token(&token, "GET /v1/stream/chat/1", &[], "");
+        assert_eq!(response.get_header("stream-preferred-endpoint").is_some(), expects_url);
+        assert!(response.get_header("stream-route").is_some());
+    }
 }
 
 #[test]

@@ -18,6 +18,7 @@ mod main_job;
 mod monitoring;
 mod recovery;
 mod released_data;
+mod routes;
 mod stream_commands;
 mod streams;
 mod support;

@@ -122,7 +122,7 @@ impl HeaderSink for ResultSink<'_> {
     fn add_bytes(&mut self, header: Header, value: &[u8]) {
         use Header::*;
         if let NextOffset | Closed | CloseReason | ProducerEpoch | ProducerSequence | ExpectedSequence
-        | ReceivedSequence | RetryAfter = header
+        | ReceivedSequence | RetryAfter | RetryAfterMillis = header
         {
             self.0.extend_from_slice(b",\"");
             self.0.extend_from_slice(Header::NAMES[header as usize].as_bytes());

@@ -97,6 +97,20 @@ pub struct ReadQuery {
 }
 
 impl StreamRequest {
+    /// Returns the stream that the request concerns, if there is one.
+    pub fn get_name(&self) -> Option<&StreamName> {
+        match self {
+            Self::Create { name, .. } | Self::Delete(name, _) | Self::Head(name, _) => Some(name),
+            Self::Append(AppendHead { name, .. }) | Self::Read(ReadQuery { name, .. }) => Some(name),
+            Self::Extended(request) => match &**request {
+                ExtendedRequest::Fork { request, .. } => Some(&request.name),
+                ExtendedRequest::Trim { name, .. } => Some(name),
+                _ => None,
+            },
+            Self::Preflight => None,
+        }
+    }
+
     pub fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
         let conditions = &head.headers.conditions;
         let parse_precondition = || conditions.parse_precondition(head.cluster_id);

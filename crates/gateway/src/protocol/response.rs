@@ -1,8 +1,10 @@
 //! Response heads.
 
+use std::rc::Rc;
 use std::sync::LazyLock;
 
 use chrono::{DateTime, SecondsFormat};
+use tailwater_router::RouteHint;
 use tailwater_types::{ByteString, CloseReason, Expiry, OffsetToken, StreamInfo, StreamOffset};
 
 macro_rules! define_headers {
@@ -43,11 +45,14 @@ define_headers! {
     Location = "location",
     MaxAge = "access-control-max-age",
     NextOffset = "stream-next-offset",
+    PreferredEndpoint = "stream-preferred-endpoint",
     ProducerEpoch = "producer-epoch",
     ProducerSequence = "producer-seq",
     ReceivedSequence = "producer-received-seq",
     ResourcePolicy = "cross-origin-resource-policy",
     RetryAfter = "retry-after",
+    RetryAfterMillis = "retry-after-ms",
+    RouteKey = "stream-route",
     StartOffset = "stream-start-offset",
     Ttl = "stream-ttl",
     UpToDate = "stream-up-to-date",
@@ -55,6 +60,9 @@ define_headers! {
     WriterTimeout = "stream-writer-timeout",
 }
 
+/// `Retry-After-Ms` is short, because a request waits on the node before it is refused for overload. It is
+/// random, so that refused clients do not return together.
+const RETRY_DELAY_RANGE_MS: std::ops::Range<u64> = 100..300;
 const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
 
 /// Headers of the answer to `OPTIONS`. Browsers ignore them unless the origin is allowed too. The
@@ -77,7 +85,7 @@ static EXPOSED_HEADERS: LazyLock<String> = LazyLock::new(|| {
     let is_exposed = |name: &&str| {
         name.starts_with("stream-")
             || name.starts_with("producer-")
-            || ["etag", "location", "retry-after"].contains(name)
+            || ["etag", "location", "retry-after", "retry-after-ms"].contains(name)
     };
     Header::NAMES.iter().copied().filter(is_exposed).collect::<Vec<_>>().join(", ")
 });
@@ -116,6 +124,10 @@ pub struct ResponseHead {
     pub producer_sequence: Option<u64>,
     pub expected_sequence: Option<u64>,
     pub received_sequence: Option<u64>,
+    /// The node that serves the stream best.
+    pub route_hint: Option<Rc<RouteHint>>,
+    /// Whether the client may learn that node's URL.
+    pub reveals_endpoint: bool,
     /// The value of `Access-Control-Allow-Origin`.
     pub allowed_origin: Option<ByteString>,
     pub static_headers: &'static [(Header, &'static str)],
@@ -168,7 +180,10 @@ impl ResponseHead {
             401 => sink.add_static(Header::Authenticate, "Bearer"),
             405 => sink.add_static(Header::Allow, ALLOWED_METHODS),
             415 => sink.add_static(Header::AcceptEncoding, "identity"),
-            503 => sink.add_static(Header::RetryAfter, "1"),
+            503 => {
+                sink.add_static(Header::RetryAfter, "1");
+                write_number(sink, Header::RetryAfterMillis, Some(rand::random_range(RETRY_DELAY_RANGE_MS)));
+            }
             _ => {}
         }
     }
@@ -205,6 +220,12 @@ impl ResponseHead {
         write_number(sink, Header::ReceivedSequence, self.received_sequence);
         write_number(sink, Header::WriterTimeout, self.writer_timeout_seconds.map(u64::from));
         write_number(sink, Header::HeartbeatInterval, self.heartbeat_seconds.map(u64::from));
+        if let Some(hint) = &self.route_hint {
+            sink.add_bytes(Header::RouteKey, hint.key.as_bytes());
+            if self.reveals_endpoint {
+                sink.add_bytes(Header::PreferredEndpoint, hint.url.as_bytes());
+            }
+        }
         if self.is_up_to_date {
             sink.add_static(Header::UpToDate, "true");
         }

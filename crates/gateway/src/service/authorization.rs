@@ -11,22 +11,26 @@ use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{AppendHead, StreamRequest};
 
-/// Refuses `route` unless `credentials` allow it, and limits it to what they allow.
+/// Refuses `route` unless `credentials` allow it, and limits it to what they allow. Returns whether
+/// the response may name a node's URL.
 pub(super) fn authorize_route(
     guard: &AccessGuard,
     credentials: &Credentials<'_>,
     route: &mut Route,
-) -> Result<(), Problem> {
+) -> Result<bool, Problem> {
     match route {
-        Route::Stream(StreamRequest::Preflight) => Ok(()),
+        Route::Stream(StreamRequest::Preflight) => Ok(false),
         Route::Stream(request) => {
-            Ok(authorize_stream_request(&*guard.authenticate_request(credentials)?, request)?)
+            let grant = guard.authenticate_request(credentials)?;
+            authorize_stream_request(&grant, request)?;
+            Ok(grant.authorize_routes().is_ok())
         }
+        Route::Routes(_) => Ok(guard.authenticate_request(credentials)?.authorize_routes().map(|()| true)?),
         Route::Batch(grant) => {
             *grant = Some(guard.authenticate_request(credentials)?);
-            Ok(())
+            Ok(false)
         }
-        Route::Admin(request) => guard.authorize_admin_path(&request.path, credentials),
+        Route::Admin(request) => guard.authorize_admin_path(&request.path, credentials).map(|()| false),
     }
 }
 

@@ -9,9 +9,11 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClusterId};
 
 use super::authorization::{authorize_batch, authorize_route};
+use super::routes::ROUTES_PATH;
 use super::shedding::classify_client;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
+use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
 use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -41,12 +43,15 @@ pub struct ParsedRequest {
     origin_index: Option<usize>,
     client_class: ClientClass,
     is_event_source: bool,
+    /// Whether the response may name a node's URL.
+    allows_routes: bool,
 }
 
 pub(super) enum Route {
     Stream(StreamRequest),
     /// The grant authorizes each item. It is `None` until the route is authorized.
     Batch(Option<Rc<Grant>>),
+    Routes(ConditionalHeaders),
     Admin(Box<AdminRequest>),
 }
 
@@ -56,6 +61,7 @@ impl ParsedRequest {
         match self.route.as_ref().ok()? {
             Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
             Route::Batch(_) => Some(MAX_APPEND_BYTES),
+            Route::Routes(_) => None,
             Route::Admin(_) => Some(MAX_ADMIN_BODY_BYTES),
         }
     }
@@ -69,6 +75,7 @@ impl From<Problem> for ParsedRequest {
             origin_index: None,
             client_class: ClientClass::Busy,
             is_event_source: false,
+            allows_routes: false,
         }
     }
 }
@@ -89,16 +96,19 @@ impl Dispatcher {
         let guard = &self.service.guard;
         let credentials = Credentials::collect(head.authority, head.query, headers.clone());
         let mut route = parse_route(head, headers.clone(), self.service.config.cluster_id);
-        if let Ok(valid_route) = &mut route
-            && let Err(problem) = authorize_route(guard, &credentials, valid_route)
-        {
-            route = Err(problem);
+        let mut allows_routes = false;
+        if let Ok(valid_route) = &mut route {
+            match authorize_route(guard, &credentials, valid_route) {
+                Ok(is_allowed) => allows_routes = is_allowed,
+                Err(problem) => route = Err(problem),
+            }
         }
         let is_sse =
             matches!(&route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode == ReadMode::Sse);
         ParsedRequest {
             is_event_source: is_sse && is_event_source(headers),
             route,
+            allows_routes,
             origin_index: guard.find_origin(&credentials),
             client_class: ClientClass::Busy,
         }
@@ -120,14 +130,19 @@ impl Dispatcher {
         request: ParsedRequest,
         body: Result<Bytes, Problem>,
     ) -> Response {
+        let mut group = None;
         let result = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => Err(problem),
             (Ok(Route::Stream(stream_request)), Ok(body)) => {
+                group = stream_request.get_name().and_then(|name| self.service.router.find_group(name));
                 self.service.execute_request(stream_request, body, request.client_class).await
             }
             (Ok(Route::Batch(grant)), Ok(body)) => {
                 Box::pin(async { self.execute_batch(authorize_batch(grant, parse_batch(&body)?)?).await })
                     .await
+            }
+            (Ok(Route::Routes(conditions)), Ok(_)) => {
+                self.service.route_map_cache.build_response(self.service.router.get_route_map(), &conditions)
             }
             (Ok(Route::Admin(request)), Ok(body)) => {
                 Box::pin(self.execute_admin_request(request, body)).await
@@ -138,6 +153,10 @@ impl Dispatcher {
         }
         let mut response = result.unwrap_or_else(Response::from);
         self.count_errors(response.head.status);
+        if let Some(group) = group.filter(|_| response.head.status < 400) {
+            response.head.route_hint = self.service.router.find_hint(group);
+            response.head.reveals_endpoint = request.allows_routes;
+        }
         if let (true, ResponseBody::Complete(body)) = (request.is_event_source, &mut response.body) {
             convert_retryable_error(&mut response.head, body);
         }
@@ -194,6 +213,9 @@ fn parse_route<'a>(
         }
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
             return Ok(Route::Batch(None));
+        }
+        if matches!(method, "GET" | "HEAD") && path.trim_end_matches('/') == ROUTES_PATH {
+            return Ok(Route::Routes(head.headers.conditions));
         }
         if let Some(request) = ExtendedRequest::parse(method, path, query) {
             return Ok(Route::Stream(StreamRequest::Extended(Box::new(request?))));

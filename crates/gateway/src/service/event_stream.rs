@@ -90,6 +90,7 @@ impl EventStream {
                 Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
                 Phase::Streaming => match self.poll_item(context) {
                     Poll::Ready(item) => self.handle_item(item),
+                    Poll::Pending if self.tail.should_reconnect() => self.handle_item(TailItem::Draining),
                     Poll::Pending => {
                         ready!(self.timer.as_mut().poll(context));
                         self.handle_timer()

@@ -10,6 +10,7 @@ pub mod fan_out;
 mod live;
 mod page_stream;
 mod read_ahead;
+mod routes;
 pub mod shedding;
 mod write;
 
@@ -40,6 +41,7 @@ pub struct StreamService {
     tail_budget: Budget,
     listing_permits: tokio::sync::Semaphore,
     refusal_pacer: shedding::RefusalPacer,
+    route_map_cache: routes::RouteMapCache,
 }
 
 impl StreamService {
@@ -52,6 +54,7 @@ impl StreamService {
             tail_budget: Budget::new(&metrics, |metrics| &metrics.open_tails, config.max_tail_count),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             refusal_pacer: Default::default(),
+            route_map_cache: Default::default(),
             guard: AccessGuard::new(&config.access),
             config,
             metrics,

@@ -20,7 +20,7 @@ pub(super) fn get_interval(map: &ClusterMap) -> Duration {
     get_report_interval(map.iter_members().count())
 }
 
-fn get_silence_timeout(map: &ClusterMap) -> Duration {
+pub(super) fn get_silence_timeout(map: &ClusterMap) -> Duration {
     LOST_COORDINATOR_INTERVAL_COUNT * get_interval(map)
 }
 
@@ -28,7 +28,10 @@ impl Node {
     pub(super) async fn receive_cluster_messages(&self, mut inbox: Receiver<(NodeId, Bytes)>) {
         while let Some((source, payload)) = inbox.recv().await {
             match codec::decode(&payload) {
-                Ok(ClusterMessage::Report { report, map_checksum }) => {
+                Ok(ClusterMessage::Report { report, map_checksum, endpoint, route_version }) => {
+                    if self.cluster.coordination.lock().is_some() {
+                        self.collect_routes(source, &report, endpoint, route_version);
+                    }
                     self.answer_report(source, report, map_checksum)
                 }
                 Ok(ClusterMessage::Update(update)) => {
@@ -39,6 +42,7 @@ impl Node {
                         self.send_map_updates([(source, source_version)]);
                     }
                 }
+                Ok(ClusterMessage::Routes(changes)) => self.apply_route_changes(source, changes),
                 Err(error) => tracing::warn!(%source, %error, "ignoring a control message"),
             }
         }
@@ -93,7 +97,7 @@ impl Node {
             self.confirm_map();
         }
         if is_new || (is_from_coordinator && has_gap) {
-            self.cluster.report_requested.notify_one();
+            self.request_report();
         }
     }
 
@@ -107,9 +111,10 @@ impl Node {
                 let voters = map.get_group(map.get_metadata_group()).list_nodes();
                 self.cluster.hint.lock().take_untried_node().unwrap_or(voters[attempt % voters.len()])
             });
+            let (endpoint, route_version) = self.update_own_endpoint(report.usage.is_ready);
             self.send_cluster_message(
                 destination,
-                &ClusterMessage::Report { report, map_checksum: cached.checksum },
+                &ClusterMessage::Report { report, map_checksum: cached.checksum, endpoint, route_version },
             );
 
             // The jitter spreads the reports that one announcement has synchronized.

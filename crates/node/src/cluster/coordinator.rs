@@ -101,12 +101,14 @@ impl Node {
             requests: Vec::new(),
         });
         self.send_map_updates(map.iter_members().map(|(node, _)| (node, map.version)));
-        self.cluster.report_requested.notify_one();
+        self.begin_route_term(term);
+        self.request_report();
         loop {
             sleep(get_interval(&self.get_map()) / PLANS_PER_REPORT_INTERVAL).await;
             if self.find_metadata_leadership().await.is_none_or(|(current_term, _)| current_term != term) {
                 break;
             }
+            self.announce_routes();
             self.run_planner(term).await;
         }
         *self.cluster.coordination.lock() = None;

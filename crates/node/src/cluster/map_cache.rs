@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, ClusterMap, GroupPlacement};
+use tailwater_replication::ZoneMap;
 use tailwater_storage::FileFormat;
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, GroupId, Priority};
@@ -37,6 +38,10 @@ impl CachedMap {
     pub fn decode(encoding: &[u8]) -> Result<Self, String> {
         FORMAT.decode(encoding).map(Self::new)
     }
+}
+
+pub(crate) fn collect_zones(map: &ClusterMap) -> ZoneMap {
+    Arc::new(map.iter_members().map(|(node, member)| (node, member.zone.clone())).collect())
 }
 
 impl ShardContext {
@@ -95,10 +100,11 @@ impl Node {
         let changed_groups =
             map.iter_groups().filter(|(group, placement)| previous_map.get_group(*group) != *placement);
         let changed_groups: Arc<[GroupId]> = changed_groups.map(|(group, _)| group).collect();
-        let worker_count = self.config.worker_count;
+        let (worker_count, zones) = (self.config.worker_count, collect_zones(&map));
         for worker in 0..worker_count {
-            let (map, changed_groups) = (map.clone(), changed_groups.clone());
+            let (map, changed_groups, zones) = (map.clone(), changed_groups.clone(), zones.clone());
             self.notify_worker(worker, move |context| {
+                context.shard.set_zones(zones);
                 for &group in changed_groups.iter() {
                     let owns_group = usize::from(group.get_worker(worker_count)) == worker;
                     context.set_placement(group, map.get_group(group), owns_group);

@@ -9,6 +9,8 @@ mod hint;
 mod map_cache;
 mod members;
 mod report;
+mod route_table;
+mod routes;
 mod status;
 
 use std::collections::BTreeMap;
@@ -22,8 +24,9 @@ use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
 
 use self::hint::{Coordinator, CoordinatorHint};
-pub(crate) use self::map_cache::CachedMap;
+pub(crate) use self::map_cache::{CachedMap, collect_zones};
 pub(crate) use self::report::RejoinProgress;
+use self::route_table::{Endpoint, RouteTable, RouteVersion};
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};
 use crate::dispatch::SERVICE_WORKER;
 use crate::mailbox::Event;
@@ -36,9 +39,11 @@ pub(crate) const INBOX_LENGTH: usize = 2048;
 #[derive(Debug, Serialize, Deserialize)]
 enum ClusterMessage {
     /// Any node answers it with an `Update`.
-    Report { report: NodeReport, map_checksum: u32 },
+    Report { report: NodeReport, map_checksum: u32, endpoint: Endpoint, route_version: RouteVersion },
     /// An answer, or the coordinator's announcement of a change.
     Update(MapUpdate),
+    /// The coordinator's changes to the route table.
+    Routes(RouteTable),
 }
 
 /// What one node can tell another about the map.
@@ -59,6 +64,7 @@ pub(crate) struct ClusterState {
     hint: Mutex<CoordinatorHint>,
     report_requested: Notify,
     pub rejoin_progress: Mutex<RejoinProgress>,
+    routes: Mutex<routes::RouteState>,
     load_meter: Mutex<report::LoadMeter>,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
@@ -73,6 +79,7 @@ pub(crate) async fn run_cluster_service(
             node.receive_cluster_messages(inbox),
             node.run_coordinator(),
             node.send_reports(),
+            node.monitor_health(),
             node.poll_map_without_coordinator(),
             node.save_changed_maps(),
             node.announce_new_address(),
@@ -83,6 +90,10 @@ pub(crate) async fn run_cluster_service(
 }
 
 impl Node {
+    pub(crate) fn request_report(&self) {
+        self.cluster.report_requested.notify_one();
+    }
+
     fn send_cluster_message(&self, destination: NodeId, message: &ClusterMessage) {
         self.send_encoded_message(destination, codec::encode(message).into());
     }

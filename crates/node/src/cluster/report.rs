@@ -147,14 +147,17 @@ impl Node {
         match map.get_member_state(self.config.node_id) {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
+            _ if self.is_stopping() => Some("the node is shutting down".into()),
             MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
-                .then(|| format!("{missing_voter_count} replicas are not verified yet")),
+                .then(|| format!("{missing_voter_count} replicas are not verified yet"))
+                .or_else(|| Some(self.get_impairment()?.to_string())),
         }
     }
 
     /// Returns why a load balancer should not send requests to this recovered node, if there is a cause.
     pub async fn find_unready_cause(&self) -> Option<String> {
         let missing_voter_count = self.get_missing_voter_count().await;
+        self.assess_health().await;
         self.describe_unreadiness(&self.get_map(), missing_voter_count)
     }
 

@@ -167,6 +167,7 @@ impl Launcher {
             node_id: NodeId(id),
             zone: String::new(),
             address: address.into(),
+            client_url: format!("http://{address}"),
             seeds: (1..=3).map(format_address).collect(),
             worker_count: self.worker_count,
             memory_budget_bytes: 256 << 20,

@@ -191,6 +191,10 @@ impl Requests {
         }
     }
 
+    pub fn find_leader(&self, group: GroupId) -> Option<NodeId> {
+        self.routes[group.0 as usize].leader
+    }
+
     pub fn get_request_count(&self) -> usize {
         self.entries.len()
     }

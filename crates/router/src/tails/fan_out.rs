@@ -66,6 +66,10 @@ impl Tails {
 
     pub fn begin_drain(&mut self) {
         self.is_draining = true;
+        self.wake_all_readers();
+    }
+
+    pub fn wake_all_readers(&mut self) {
         for slot in self.subscriptions.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
             self.schedule_wake_pass(slot);
         }

@@ -11,7 +11,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::POLL_INTERVAL;
 use super::layout::Member;
 
-/// How long a process has between SIGTERM and SIGKILL.
+/// How long a process has between SIGINT, which skips `http.shutdown_delay`, and SIGKILL.
 const STOP_TIMEOUT: Duration = Duration::from_secs(8);
 const LOG_TAIL_LINE_COUNT: usize = 10;
 
@@ -67,7 +67,7 @@ impl ChildProcess {
 /// Stops `processes` in parallel, including paused ones, and waits until they have ended.
 pub(super) fn stop_processes(processes: &mut [ChildProcess]) {
     for process in processes.iter() {
-        process.send_signal(Signal::TERM);
+        process.send_signal(Signal::INT);
         process.send_signal(Signal::CONT);
     }
     let deadline = Instant::now() + STOP_TIMEOUT;

@@ -1,0 +1,201 @@
+//! The nodes' URLs and readiness, and the groups' leaders: soft state that the coordinator collects.
+//!
+//! Like the cluster map, each entry carries the version of its last change, so that a node gets only
+//! what it lacks. Nothing is stored: a new coordinator continues from its own copy.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tailwater_placement::{ClusterMap, MemberState};
+use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Term};
+
+/// At most one in this many nodes is ejected, but always one.
+const EJECTION_DIVISOR: usize = 4;
+
+/// The coordinator's term, and its number of changes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct RouteVersion {
+    term: Term,
+    change_count: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Readiness {
+    Ready,
+    /// Not ready because it is slow.
+    Ejected,
+    Unready,
+}
+
+/// What a node says about itself.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Endpoint {
+    pub url: ByteString,
+    pub readiness: Readiness,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Versioned<T> {
+    value: T,
+    change_count: u64,
+}
+
+/// The whole table, or its changes after `base_version`.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct RouteTable {
+    base_version: Option<RouteVersion>,
+    version: RouteVersion,
+    endpoints: BTreeMap<NodeId, Versioned<Endpoint>>,
+    leaders: BTreeMap<GroupId, Versioned<(Term, NodeId)>>,
+}
+
+fn set_entry<K: Ord, T: PartialEq>(
+    entries: &mut BTreeMap<K, Versioned<T>>,
+    key: K,
+    value: T,
+    version: &mut RouteVersion,
+) {
+    if entries.get(&key).is_none_or(|entry| entry.value != value) {
+        version.change_count += 1;
+        entries.insert(key, Versioned { value, change_count: version.change_count });
+    }
+}
+
+fn select_entries<K: Ord + Copy, T: Clone>(
+    entries: &BTreeMap<K, Versioned<T>>,
+    base_version: Option<RouteVersion>,
+) -> BTreeMap<K, Versioned<T>> {
+    let is_new =
+        |entry: &Versioned<T>| base_version.is_none_or(|base| entry.change_count > base.change_count);
+    entries.iter().filter(|(_, entry)| is_new(entry)).map(|(&key, entry)| (key, entry.clone())).collect()
+}
+
+impl RouteTable {
+    pub fn get_version(&self) -> RouteVersion {
+        self.version
+    }
+
+    pub fn begin_term(&mut self, term: Term) {
+        self.version.term = term;
+    }
+
+    pub fn set_endpoint(&mut self, node: NodeId, endpoint: Endpoint) {
+        set_entry(&mut self.endpoints, node, endpoint, &mut self.version);
+    }
+
+    pub fn mark_unready(&mut self, node: NodeId) {
+        if let Some(Versioned { value, .. }) = self.endpoints.get(&node) {
+            self.set_endpoint(node, Endpoint { readiness: Readiness::Unready, ..value.clone() });
+        }
+    }
+
+    /// Ignores the late report of a deposed leader.
+    pub fn set_leader(&mut self, group: GroupId, term: Term, node: NodeId) {
+        if self.leaders.get(&group).is_none_or(|entry| entry.value.0 < term) {
+            set_entry(&mut self.leaders, group, (term, node), &mut self.version);
+        }
+    }
+
+    /// Returns what a copy at `version` lacks, if anything.
+    pub fn get_changes_since(&self, version: RouteVersion) -> Option<Self> {
+        let base_version = Some(version).filter(|version| version.term == self.version.term);
+        (version != self.version).then(|| Self {
+            base_version,
+            version: self.version,
+            endpoints: select_entries(&self.endpoints, base_version),
+            leaders: select_entries(&self.leaders, base_version),
+        })
+    }
+
+    /// Ignores `changes` that do not follow this copy. The answer to the next report repairs that.
+    pub fn apply_changes(&mut self, changes: Self) {
+        let RouteVersion { term, change_count } = self.version;
+        match changes.base_version {
+            None => *self = changes,
+            Some(base)
+                if base.term == term
+                    && (base.change_count..changes.version.change_count).contains(&change_count) =>
+            {
+                self.version = changes.version;
+                self.endpoints.extend(changes.endpoints);
+                self.leaders.extend(changes.leaders);
+            }
+            Some(_) => {}
+        }
+    }
+
+    /// Returns whether the cluster can spare `own_node`. Unready nodes go first, and then those ejected
+    /// ones that have lower IDs.
+    pub fn may_eject(&self, own_node: NodeId, map: &ClusterMap) -> bool {
+        let iter_active_nodes =
+            || map.iter_members().filter(|(_, member)| member.state == MemberState::Active);
+        let ranks_first = |node| match self.endpoints.get(&node).map(|entry| entry.value.readiness) {
+            Some(Readiness::Unready) => node != own_node,
+            Some(Readiness::Ejected) => node < own_node,
+            Some(Readiness::Ready) | None => false,
+        };
+        let rank = iter_active_nodes().filter(|(node, _)| ranks_first(*node)).count();
+        rank < (iter_active_nodes().count() / EJECTION_DIVISOR).max(1)
+    }
+
+    /// A group without a reported leader has its preferred one. A node knows its own endpoint best.
+    pub fn build_route_map(&self, map: &ClusterMap, own_node: NodeId, own_endpoint: &Endpoint) -> RouteMap {
+        let nodes = map.iter_members().filter_map(|(node, member)| {
+            let Endpoint { url, readiness } =
+                if node == own_node { own_endpoint } else { &self.endpoints.get(&node)?.value };
+            let zone = member.zone.as_str().into();
+            Some((node, NodeRoute { url: url.clone(), zone, is_ready: *readiness == Readiness::Ready }))
+        });
+        let leaders = map.iter_groups().take(map.groups.len() - 1).map(|(group, placement)| {
+            self.leaders.get(&group).map_or(placement.voters[0], |entry| entry.value.1)
+        });
+        RouteMap { nodes: nodes.collect(), leaders: leaders.collect() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_placement::Member;
+
+    use super::*;
+
+    fn set_readiness(table: &mut RouteTable, id: u32, readiness: Readiness) {
+        table.set_endpoint(NodeId(id), Endpoint { url: ByteString::new(), readiness });
+    }
+
+    #[test]
+    fn send_only_changes_and_repair_a_copy_that_missed_some() {
+        let (mut table, mut copy) = (RouteTable::default(), RouteTable::default());
+        table.begin_term(1);
+        (0..10).for_each(|id| table.set_leader(GroupId(id), 1, NodeId(1)));
+        copy.apply_changes(table.get_changes_since(copy.version).unwrap());
+        assert!(table.get_changes_since(copy.version).is_none());
+
+        table.set_leader(GroupId(3), 2, NodeId(2));
+        let lost_version = table.version;
+        table.set_leader(GroupId(3), 1, NodeId(1));
+        table.set_leader(GroupId(4), 2, NodeId(3));
+        copy.apply_changes(table.get_changes_since(lost_version).unwrap());
+        let changes = table.get_changes_since(copy.version).unwrap();
+        assert_eq!(changes.leaders.len(), 2);
+        copy.apply_changes(changes);
+        assert_eq!([2, 3, 4].map(|id| copy.leaders[&GroupId(id)].value.1.0), [1, 2, 3]);
+    }
+
+    #[test]
+    fn eject_at_most_a_quarter_of_the_nodes_by_rank() {
+        let member =
+            Member { zone: String::new(), address: String::new(), state: MemberState::Active, version: 1 };
+        let list_ejectable_nodes = |table: &RouteTable, node_count| {
+            let members = (1..=node_count).map(|id| (NodeId(id), member.clone())).collect();
+            let map = ClusterMap { members, ..ClusterMap::default() };
+            (1..=node_count).filter(|&id| table.may_eject(NodeId(id), &map)).collect::<Vec<_>>()
+        };
+        let mut table = RouteTable::default();
+        (1..=12).for_each(|id| set_readiness(&mut table, id, Readiness::Ejected));
+        assert_eq!(list_ejectable_nodes(&table, 3), [1]);
+        assert_eq!(list_ejectable_nodes(&table, 12), [1, 2, 3]);
+        set_readiness(&mut table, 12, Readiness::Unready);
+        assert_eq!(list_ejectable_nodes(&table, 12), [1, 2]);
+    }
+}

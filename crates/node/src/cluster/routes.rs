@@ -1,0 +1,113 @@
+//! Spreads the route table from the coordinator to all nodes, and from each node to its workers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tailwater_placement::NodeReport;
+use tailwater_types::{NodeId, RouteMap, Term};
+use tokio::time::Instant;
+
+use super::ClusterMessage;
+use super::agent::get_silence_timeout;
+use super::route_table::{Endpoint, Readiness, RouteTable, RouteVersion};
+use crate::{Impairment, Node};
+
+/// What the coordinator knows about one node's copy.
+struct Subscriber {
+    version: RouteVersion,
+    reported_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct RouteState {
+    table: RouteTable,
+    /// Empty unless this node is or was the coordinator.
+    subscribers: BTreeMap<NodeId, Subscriber>,
+    /// As of this node's last report.
+    own_endpoint: Option<Endpoint>,
+    /// What the workers have.
+    route_map: Arc<RouteMap>,
+}
+
+impl Node {
+    pub(crate) fn may_eject_itself(&self) -> bool {
+        let map = self.get_map();
+        self.cluster.routes.lock().table.may_eject(self.config.node_id, &map)
+    }
+
+    /// Returns this node's endpoint and the version of its table, for a report.
+    pub(super) fn update_own_endpoint(&self, is_ready: bool) -> (Endpoint, RouteVersion) {
+        let readiness = match self.get_impairment() {
+            _ if is_ready => Readiness::Ready,
+            Some(Impairment::Slow) => Readiness::Ejected,
+            _ => Readiness::Unready,
+        };
+        let endpoint = Endpoint { url: self.config.client_url.as_str().into(), readiness };
+        let state = &mut *self.cluster.routes.lock();
+        state.own_endpoint = Some(endpoint.clone());
+        self.publish_route_map(state);
+        (endpoint, state.table.get_version())
+    }
+
+    pub(super) fn apply_route_changes(&self, source: NodeId, changes: RouteTable) {
+        if self.find_coordinator() == Some(source) {
+            let state = &mut *self.cluster.routes.lock();
+            state.table.apply_changes(changes);
+            self.publish_route_map(state);
+        }
+    }
+
+    fn publish_route_map(&self, state: &mut RouteState) {
+        let Some(own_endpoint) = &state.own_endpoint else { return };
+        let route_map = state.table.build_route_map(&self.get_map(), self.config.node_id, own_endpoint);
+        if route_map != *state.route_map {
+            state.route_map = Arc::new(route_map);
+            for worker in 0..self.config.worker_count {
+                let route_map = state.route_map.clone();
+                self.notify_worker(worker, move |context| context.router.set_route_map(route_map));
+            }
+        }
+    }
+
+    pub(super) fn begin_route_term(&self, term: Term) {
+        let (map, state) = (self.get_map(), &mut *self.cluster.routes.lock());
+        state.table.begin_term(term);
+        // A node gets the whole table in answer to its first report.
+        let version = state.table.get_version();
+        let subscribe = |(node, _)| (node, Subscriber { version, reported_at: Instant::now() });
+        state.subscribers = map.iter_members().map(subscribe).collect();
+    }
+
+    pub(super) fn collect_routes(
+        &self,
+        source: NodeId,
+        report: &NodeReport,
+        endpoint: Endpoint,
+        version: RouteVersion,
+    ) {
+        let state = &mut *self.cluster.routes.lock();
+        state.subscribers.insert(source, Subscriber { version, reported_at: Instant::now() });
+        state.table.set_endpoint(source, endpoint);
+        report.groups.iter().for_each(|led| state.table.set_leader(led.group, led.term, source));
+    }
+
+    /// Sends each reporting node the changes that it lacks.
+    pub(super) fn announce_routes(&self) {
+        let (silence_timeout, state) =
+            (get_silence_timeout(&self.get_map()), &mut *self.cluster.routes.lock());
+        for (node, _) in
+            state.subscribers.extract_if(.., |_, node| node.reported_at.elapsed() > silence_timeout)
+        {
+            state.table.mark_unready(node);
+        }
+        for (&node, subscriber) in
+            state.subscribers.iter_mut().filter(|(node, _)| **node != self.config.node_id)
+        {
+            if let Some(changes) = state.table.get_changes_since(subscriber.version) {
+                subscriber.version = changes.get_version();
+                self.send_cluster_message(node, &ClusterMessage::Routes(changes));
+            }
+        }
+        self.publish_route_map(state);
+    }
+}

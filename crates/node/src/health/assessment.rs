@@ -1,0 +1,196 @@
+//! Decides from the shards' evidence whether a node is cut off, catching up or slow.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_replication::ShardHealth;
+use tailwater_types::NodeId;
+
+/// A condition counts once it has held for this much longer than it has not. Shorter stalls pass by
+/// themselves, sooner than leaders and clients could move.
+const CONFIRMATION_TIME: Duration = Duration::from_millis(700);
+/// One assessment counts for at most this long, because a pause of the process proves nothing.
+const MAX_STEP: Duration = Duration::from_millis(200);
+/// For this long after a start or a reconnection, a replica without a leader may be lagging.
+const LEADER_SEARCH_TIME: Duration = Duration::from_secs(2);
+/// A node has caught up once at most one in this many replicas is lagging.
+const CAUGHT_UP_DIVISOR: usize = 50;
+/// An ejected node returns after it has been fast for a time in this range. The time doubles with each
+/// ejection, because a node that is slow only under load is fast as soon as it is ejected.
+const PROBATION_RANGE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(320));
+/// The probation halves after each such time without an ejection.
+const PROBATION_HALF_LIFE: Duration = Duration::from_secs(300);
+
+/// Why a node cannot serve at normal speed.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum Impairment {
+    /// It reaches few peers, and no quorum in most of its groups.
+    #[error("the node is cut off from its peers")]
+    CutOff,
+    /// Its replicas lack committed entries.
+    #[error("the node is catching up")]
+    CatchingUp,
+    /// Most of its leaders find it several times slower than their other followers.
+    #[error("the node is several times slower than its peers")]
+    Slow,
+}
+
+/// Filters short episodes out of a condition.
+#[derive(Debug, Default)]
+struct Debouncer(Duration);
+
+impl Debouncer {
+    fn confirm_condition(&mut self, holds: bool, step: Duration) -> bool {
+        self.0 = if holds { CONFIRMATION_TIME.min(self.0 + step) } else { self.0.saturating_sub(step) };
+        self.0 == CONFIRMATION_TIME
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Assessor {
+    cut_off: Debouncer,
+    lagging: Debouncer,
+    slow: Debouncer,
+    /// For how long the node has been catching up.
+    catch_up_time: Option<Duration>,
+    is_ejected: bool,
+    /// While ejected, for how long the node has been fast. Otherwise the time since `probation` changed.
+    stable_time: Duration,
+    /// The probation of the current or last ejection.
+    probation: Duration,
+}
+
+impl Default for Assessor {
+    fn default() -> Self {
+        let (cut_off, lagging, slow, stable_time, probation) = Default::default();
+        Self {
+            cut_off,
+            lagging,
+            slow,
+            catch_up_time: Some(Duration::ZERO),
+            is_ejected: false,
+            stable_time,
+            probation,
+        }
+    }
+}
+
+/// One peer's opinion could be due to that peer or to one link.
+fn is_voted_slow(shards: &[ShardHealth]) -> bool {
+    let mut balances = BTreeMap::<NodeId, i32>::new();
+    for &(node, is_slow) in shards.iter().flat_map(|shard| &shard.slowness_votes) {
+        *balances.entry(node).or_default() += if is_slow { 1 } else { -1 };
+    }
+    let slow_count = balances.values().filter(|&&balance| balance >= 0).count();
+    slow_count >= 2 && 2 * slow_count > balances.len()
+}
+
+impl Assessor {
+    /// `may_eject` tells whether the cluster can spare this node. `elapsed` is the time since the last call.
+    pub fn assess_health(
+        &mut self,
+        shards: &[ShardHealth],
+        may_eject: bool,
+        elapsed: Duration,
+    ) -> Option<Impairment> {
+        let step = elapsed.min(MAX_STEP);
+        let sum = |select: fn(&ShardHealth) -> usize| shards.iter().map(select).sum::<usize>();
+        let (replica_count, lagging_count) = (sum(|s| s.replica_count), sum(|s| s.lagging_replica_count));
+        let seems_cut_off = 3 * sum(|s| s.reachable_peer_count) < sum(|s| s.peer_count)
+            && 2 * sum(|s| s.isolated_replica_count) > replica_count;
+        self.update_ejection(is_voted_slow(shards), may_eject, step);
+        if self.cut_off.confirm_condition(seems_cut_off, step) {
+            self.catch_up_time = Some(Duration::ZERO);
+            return Some(Impairment::CutOff);
+        }
+        if self.lagging.confirm_condition(2 * lagging_count > replica_count, step) {
+            self.catch_up_time.get_or_insert(LEADER_SEARCH_TIME);
+        }
+        self.catch_up_time = self.catch_up_time.map(|time| time + step).filter(|&time| {
+            let unknown_count =
+                if time < LEADER_SEARCH_TIME { sum(|s| s.leaderless_replica_count) } else { 0 };
+            seems_cut_off || lagging_count + unknown_count > replica_count / CAUGHT_UP_DIVISOR
+        });
+        self.catch_up_time.map(|_| Impairment::CatchingUp).or(self.is_ejected.then_some(Impairment::Slow))
+    }
+
+    fn update_ejection(&mut self, seems_slow: bool, may_eject: bool, step: Duration) {
+        self.stable_time += step;
+        if self.slow.confirm_condition(seems_slow, step) && may_eject {
+            if !self.is_ejected {
+                self.probation = (2 * self.probation).clamp(PROBATION_RANGE.0, PROBATION_RANGE.1);
+            }
+            (self.is_ejected, self.stable_time) = (true, Duration::ZERO);
+        } else if self.is_ejected && (!may_eject || self.stable_time >= self.probation) {
+            (self.is_ejected, self.stable_time) = (false, Duration::ZERO);
+        } else if !self.is_ejected && self.stable_time >= PROBATION_HALF_LIFE {
+            (self.probation, self.stable_time) = (self.probation / 2, Duration::ZERO);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(100);
+
+    fn build_health(votes: &[bool]) -> ShardHealth {
+        let slowness_votes = (1..).map(NodeId).zip(votes.iter().copied()).collect();
+        ShardHealth {
+            slowness_votes,
+            peer_count: 4,
+            reachable_peer_count: 4,
+            replica_count: 100,
+            ..Default::default()
+        }
+    }
+
+    fn run_steps(assessor: &mut Assessor, health: &ShardHealth, step_count: usize) -> Option<Impairment> {
+        let assess = |_, _| assessor.assess_health(std::slice::from_ref(health), true, STEP);
+        (0..step_count).fold(None, assess)
+    }
+
+    #[test]
+    fn eject_only_for_lasting_slowness_that_most_peers_see() {
+        let mut assessor = Assessor::default();
+        for votes in [&[true][..], &[true, false], &[true, true, false, false]] {
+            assert_eq!(run_steps(&mut assessor, &build_health(votes), 50), None, "{votes:?}");
+        }
+        let slow = build_health(&[true, true, false]);
+        assert_eq!(assessor.assess_health(std::slice::from_ref(&slow), true, Duration::from_secs(60)), None);
+        assert_eq!(run_steps(&mut assessor, &slow, 5), Some(Impairment::Slow));
+        assert_eq!(run_steps(&mut assessor, &slow, 10_000), Some(Impairment::Slow));
+        assert_eq!(assessor.assess_health(&[slow], false, STEP), None);
+    }
+
+    #[test]
+    fn return_ever_less_often_if_load_makes_the_node_slow() {
+        let (mut assessor, mut impairment, mut serving_step_count) = (Assessor::default(), None, 0);
+        for _ in 0..36_000 {
+            impairment = run_steps(&mut assessor, &build_health(&[impairment.is_none(); 2]), 1);
+            serving_step_count += usize::from(impairment.is_none());
+        }
+        assert!((70..140).contains(&serving_step_count), "{serving_step_count} slow steps in an hour");
+    }
+
+    #[test]
+    fn catch_up_after_a_start_and_after_a_partition() {
+        let (mut assessor, healthy) = (Assessor::default(), build_health(&[]));
+        let leaderless = ShardHealth { leaderless_replica_count: 100, ..healthy.clone() };
+        let lagging = ShardHealth { lagging_replica_count: 10, ..healthy.clone() };
+        let isolated = ShardHealth { isolated_replica_count: 100, ..leaderless.clone() };
+        assert_eq!(run_steps(&mut assessor, &leaderless, 5), Some(Impairment::CatchingUp));
+        assert_eq!(run_steps(&mut assessor, &lagging, 100), Some(Impairment::CatchingUp));
+        assert_eq!(run_steps(&mut assessor, &leaderless, 1), None);
+        assert_eq!(run_steps(&mut assessor, &lagging, 100), None);
+        assert_eq!(
+            run_steps(&mut assessor, &ShardHealth { reachable_peer_count: 2, ..isolated.clone() }, 100),
+            None
+        );
+        let cut_off = ShardHealth { reachable_peer_count: 1, ..isolated };
+        assert_eq!(run_steps(&mut assessor, &cut_off, 7), Some(Impairment::CutOff));
+        assert_eq!(run_steps(&mut assessor, &lagging, 1), Some(Impairment::CatchingUp));
+        assert_eq!(run_steps(&mut assessor, &healthy, 1), None);
+    }
+}

@@ -1,0 +1,81 @@
+//! The one owner of a node's health, from which its readiness and its fitness to lead follow.
+//!
+//! The node decides by itself, from the opinions in its peers' heartbeats. See `journal/health.md`.
+
+mod assessment;
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tailwater_router::TailPolicy;
+use tokio::time::{Instant, sleep};
+
+use self::assessment::Assessor;
+pub use self::assessment::Impairment;
+use crate::Node;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) struct Health {
+    assessor: Assessor,
+    assessed_at: Option<Instant>,
+    impairment: Option<Impairment>,
+    leader_count: usize,
+}
+
+impl Default for Health {
+    fn default() -> Self {
+        Self {
+            assessor: Assessor::default(),
+            assessed_at: None,
+            impairment: Some(Impairment::CatchingUp),
+            leader_count: 0,
+        }
+    }
+}
+
+impl Node {
+    /// Returns the result of the last assessment.
+    pub fn get_impairment(&self) -> Option<Impairment> {
+        self.health.lock().impairment
+    }
+
+    pub(crate) fn is_stopping(&self) -> bool {
+        self.shared.get().is_some_and(|shared| shared.is_stopping.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn get_tail_policy(&self) -> TailPolicy {
+        match self.get_impairment() {
+            Some(Impairment::CutOff) => TailPolicy::EndNow,
+            Some(Impairment::Slow) => TailPolicy::EndGradually,
+            _ if self.is_stopping() => TailPolicy::EndGradually,
+            Some(Impairment::CatchingUp) | None => TailPolicy::Keep,
+        }
+    }
+
+    /// Also tells the coordinator at once of what changes the route map.
+    pub(crate) async fn assess_health(&self) {
+        let shards = self.call_workers(|context| context.shard.get_health()).await;
+        let leader_count = shards.iter().map(|shard| shard.leader_count).sum();
+        let (may_eject, now) = (self.may_eject_itself(), Instant::now());
+        let health = &mut *self.health.lock();
+        let elapsed = health.assessed_at.replace(now).map_or(Duration::ZERO, |time| now - time);
+        let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
+        if (impairment, leader_count) != (health.impairment, health.leader_count) {
+            self.request_report();
+        }
+        match impairment {
+            _ if impairment == health.impairment => {}
+            Some(impairment) => tracing::warn!("{impairment}"),
+            None => tracing::info!("the node serves at normal speed"),
+        }
+        (health.impairment, health.leader_count) = (impairment, leader_count);
+    }
+
+    pub(crate) async fn monitor_health(&self) {
+        loop {
+            self.assess_health().await;
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,79 @@
+//! A shard's evidence about the health of its node, which the node combines and acts on.
+
+use tailwater_raft::{has_quorum, is_voter};
+use tailwater_types::NodeId;
+
+use crate::group::{Context, Group};
+use crate::{Shard, ZoneMap};
+
+/// A replica with more committed entries to apply is lagging.
+const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 4096;
+
+/// What one shard observes. The counts of replicas include only voters.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ShardHealth {
+    /// Each live peer's opinion on whether this node is slow.
+    pub slowness_votes: Vec<(NodeId, bool)>,
+    /// The nodes that share a group with this shard.
+    pub peer_count: usize,
+    /// Those with which messages pass in both directions.
+    pub reachable_peer_count: usize,
+    /// All replicas.
+    pub replica_count: usize,
+    /// Replicas that reach no quorum of their group.
+    pub isolated_replica_count: usize,
+    /// Replicas that lack entries which their live leader has committed.
+    pub lagging_replica_count: usize,
+    /// Replicas that know no leader.
+    pub leaderless_replica_count: usize,
+    /// Groups that the shard leads and in which it has committed an entry.
+    pub leader_count: usize,
+}
+
+impl Group {
+    fn is_lagging(&self, context: &Context) -> bool {
+        let commit_index = self.replica.get_commit_index();
+        (self.is_leader_alive(context.now) || self.replacement.is_some())
+            && (commit_index < self.leader_commit_index
+                || commit_index > self.applied_index + MAX_UNAPPLIED_ENTRY_COUNT)
+    }
+}
+
+impl Shard {
+    /// Sets the zones within which followers are compared.
+    pub fn set_zones(&mut self, zones: ZoneMap) {
+        self.context.peer_speeds.set_zones(zones);
+    }
+
+    /// Returns how long each follower node has recently taken to acknowledge entries.
+    pub fn list_peer_delays(&self) -> Vec<(NodeId, std::time::Duration)> {
+        self.context.peer_speeds.iter_delays().collect()
+    }
+
+    /// Visits every replica.
+    pub fn get_health(&self) -> ShardHealth {
+        let (context, peers) = (&self.context, self.liveness.get_replication_peers());
+        let own_node = context.config.node_id;
+        let mut health = ShardHealth {
+            slowness_votes: context.peers.list_slowness_votes(),
+            peer_count: peers.len(),
+            reachable_peer_count: peers.iter().filter(|&&node| context.peers.is_reachable(node)).count(),
+            ..ShardHealth::default()
+        };
+        let is_reachable = |node| node == own_node || context.peers.is_reachable(node);
+        for group in self.iter_stream_groups().filter(|group| !group.is_removed()) {
+            let membership = group.replica.get_log().get_membership();
+            if is_voter(membership, own_node) {
+                let is_isolated =
+                    health.reachable_peer_count < health.peer_count && !has_quorum(membership, is_reachable);
+                health.replica_count += 1;
+                health.isolated_replica_count += usize::from(is_isolated);
+                health.lagging_replica_count +=
+                    usize::from(!group.replica.is_leader() && group.is_lagging(context));
+                health.leaderless_replica_count += usize::from(group.replica.get_leader().is_none());
+                health.leader_count += usize::from(group.replica.is_established_leader());
+            }
+        }
+        health
+    }
+}

@@ -1,0 +1,139 @@
+//! Compares a shard's followers by their delay. Slowness of the shard itself affects all of them alike.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tailwater_types::{GroupId, LogIndex, NodeId};
+
+use crate::ack_delay::AckDelayMeter;
+
+/// A slow node's delay exceeds that of comparable nodes by this factor, and by [`MIN_EXCESS_DELAY`].
+const SLOW_DELAY_FACTOR: u32 = 3;
+const MIN_EXCESS_DELAY: Duration = Duration::from_millis(10);
+
+/// The zone of each node.
+pub type ZoneMap = Arc<BTreeMap<NodeId, String>>;
+
+#[derive(Debug, Default)]
+struct Follower {
+    meter: AckDelayMeter,
+    /// The lowest delay since the node was last connected.
+    min_delay: Option<Duration>,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct PeerSpeeds {
+    followers: FxHashMap<NodeId, Follower>,
+    zones: ZoneMap,
+}
+
+impl PeerSpeeds {
+    pub(crate) fn set_zones(&mut self, zones: ZoneMap) {
+        self.followers.retain(|node, _| zones.contains_key(node));
+        self.zones = zones;
+    }
+
+    /// Times the append that ends at `index`, if `node` has no sample in progress and `is_typical` holds.
+    #[inline]
+    pub(crate) fn note_append(
+        &mut self,
+        node: NodeId,
+        group: GroupId,
+        index: LogIndex,
+        now: Duration,
+        is_typical: impl FnOnce() -> bool,
+    ) {
+        let meter = &mut self.followers.entry(node).or_default().meter;
+        if !meter.is_sampling() && is_typical() {
+            meter.start_sample(group, index, now);
+        }
+    }
+
+    #[inline]
+    pub(crate) fn note_response(&mut self, node: NodeId, group: GroupId, index: LogIndex, now: Duration) {
+        if let Some(follower) = self.followers.get_mut(&node) {
+            follower.meter.note_response(group, index, now);
+        }
+    }
+
+    pub(crate) fn forget_node(&mut self, node: NodeId) {
+        self.followers.remove(&node);
+    }
+
+    pub(crate) fn finish_window(&mut self, now: Duration) {
+        for Follower { meter, min_delay } in self.followers.values_mut() {
+            meter.finish_window(now);
+            // The first windows of a distant node hold only the age of an unanswered append.
+            if meter.has_response() {
+                *min_delay = meter.get_delay().into_iter().chain(*min_delay).min();
+            }
+        }
+    }
+
+    pub(crate) fn iter_delays(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.followers.iter().filter_map(|(&node, follower)| Some((node, follower.meter.get_delay()?)))
+    }
+
+    fn find_median_delay(&self, is_included: impl Fn(NodeId) -> bool) -> Option<Duration> {
+        let mut delays: SmallVec<[_; 16]> =
+            self.iter_delays().filter(|(node, _)| is_included(*node)).map(|(_, delay)| delay).collect();
+        delays.sort_unstable();
+        delays.get(delays.len().saturating_sub(1) / 2).copied()
+    }
+
+    /// Returns `None` unless `node` and some other node have recent samples.
+    ///
+    /// A distant zone is not slow. So a node is compared with the others of its zone, and if there is
+    /// none, also with its own best time.
+    pub(crate) fn is_slow(&self, node: NodeId, own_node: NodeId) -> Option<bool> {
+        let Follower { meter, min_delay } = self.followers.get(&node)?;
+        let is_in_zone = |other| self.zones.get(&other) == self.zones.get(&node);
+        let other_delay = self.find_median_delay(|other| other != node)?;
+        let zone_delay = match self.find_median_delay(|other| other != node && is_in_zone(other)) {
+            Some(delay) => delay,
+            None if is_in_zone(own_node) => Duration::ZERO,
+            None => (*min_delay)?,
+        };
+        let reference = other_delay.max(zone_delay);
+        Some(meter.get_delay()? > (reference * SLOW_DELAY_FACTOR).max(reference + MIN_EXCESS_DELAY))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Node `i` is in the zone `zones[i]`. Returns the nodes that node 0 takes for slow after `windows`,
+    /// each of which has the delays of the nodes from 1.
+    fn list_slow_nodes(zones: &str, windows: &[&[u64]]) -> Vec<u32> {
+        let mut speeds = PeerSpeeds::default();
+        speeds.set_zones(Arc::new((0..).map(NodeId).zip(zones.chars().map(String::from)).collect()));
+        for delays in windows {
+            for (node, &delay_ms) in (1..).map(NodeId).zip(*delays) {
+                speeds.note_append(node, GroupId(0), 1, Duration::ZERO, || true);
+                speeds.note_response(node, GroupId(0), 1, Duration::from_millis(delay_ms));
+            }
+            speeds.finish_window(Duration::ZERO);
+        }
+        (1..zones.len() as u32).filter(|&id| speeds.is_slow(NodeId(id), NodeId(0)) == Some(true)).collect()
+    }
+
+    #[test]
+    fn report_only_a_node_that_is_much_slower_than_comparable_ones() {
+        assert_eq!(list_slow_nodes("aaa", &[&[4, 100]]), [2]);
+        assert_eq!(list_slow_nodes("aaa", &[&[1, 9]]), []);
+        assert_eq!(list_slow_nodes("aaa", &[&[500, 900]]), []);
+        assert_eq!(list_slow_nodes("aa", &[&[900]]), []);
+        assert_eq!(list_slow_nodes("abbcc", &[&[4, 4, 4, 100]]), [4]);
+    }
+
+    #[test]
+    fn tell_a_distant_zone_from_a_node_that_has_become_slow() {
+        assert_eq!(list_slow_nodes("abbcc", &[&[2, 2, 40, 42]]), []);
+        assert_eq!(list_slow_nodes("abc", &[&[2, 40], &[2, 45]]), []);
+        assert_eq!(list_slow_nodes("abc", &[&[2, 3], &[2, 45]]), [2]);
+    }
+}

@@ -1,0 +1,63 @@
+//! The route map, and the node that serves a stream best.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+use tailwater_types::{GroupId, NodeId, RouteMap, StreamName};
+
+use crate::RouterHandle;
+
+/// How a client reaches one node. It belongs to one worker, so that sharing it needs no atomic operation.
+#[derive(Debug)]
+pub struct RouteHint {
+    /// The node's `http.advertise`.
+    pub url: String,
+    /// See [`format_route_key`].
+    pub key: String,
+}
+
+/// Returns the key that a load balancer maps to `node`.
+pub fn format_route_key(node: NodeId) -> String {
+    format!("n{node}")
+}
+
+#[derive(Default)]
+pub(crate) struct Hints {
+    route_map: Arc<RouteMap>,
+    /// The ready nodes, and this one.
+    nodes: FxHashMap<NodeId, Rc<RouteHint>>,
+}
+
+impl RouterHandle {
+    /// Replaces the route map.
+    pub fn set_route_map(&self, route_map: Arc<RouteMap>) {
+        self.update_router(|router| {
+            let own_node = router.tails.requests.config.node_id;
+            let nodes = (route_map.nodes.iter().filter(|(node, route)| route.is_ready || **node == own_node))
+                .map(|(&node, route)| {
+                    (node, Rc::new(RouteHint { url: route.url.to_string(), key: format_route_key(node) }))
+                });
+            router.hints = Hints { nodes: nodes.collect(), route_map };
+        });
+    }
+
+    /// Returns the route map.
+    pub fn get_route_map(&self) -> Arc<RouteMap> {
+        self.inspect_router(|router| router.hints.route_map.clone())
+    }
+
+    /// Returns the group of `name`, once the node has joined a cluster.
+    pub fn find_group(&self, name: &StreamName) -> Option<GroupId> {
+        self.inspect_router(|router| router.tails.requests.get_group(name).ok())
+    }
+
+    /// Returns the leader of `group` if it is known and ready, and otherwise this node.
+    pub fn find_hint(&self, group: GroupId) -> Option<Rc<RouteHint>> {
+        self.inspect_router(|router| {
+            let (requests, nodes) = (&router.tails.requests, &router.hints.nodes);
+            let leader = requests.find_leader(group).and_then(|leader| nodes.get(&leader));
+            leader.or_else(|| nodes.get(&requests.config.node_id)).cloned()
+        })
+    }
+}

@@ -1,0 +1,27 @@
+//! Where clients reach each group's leader.
+
+use std::collections::BTreeMap;
+
+use bytestring::ByteString;
+
+use crate::NodeId;
+
+/// One node, as clients see it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct NodeRoute {
+    /// The node's `http.advertise`.
+    pub url: ByteString,
+    /// The failure domain.
+    pub zone: ByteString,
+    /// Whether the node passes `/readyz`.
+    pub is_ready: bool,
+}
+
+/// Only a hint: any node answers for any stream.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct RouteMap {
+    /// The nodes whose URL is known.
+    pub nodes: BTreeMap<NodeId, NodeRoute>,
+    /// Indexed by group.
+    pub leaders: Vec<NodeId>,
+}
