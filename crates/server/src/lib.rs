@@ -14,6 +14,7 @@ mod admin;
 mod allocation_cache;
 mod blocking;
 mod client_tls;
+mod container_limit;
 mod credentials;
 mod forecast;
 mod health_checks;

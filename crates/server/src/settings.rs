@@ -171,8 +171,10 @@ impl Settings {
     }
 
     fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
+        let compute_default =
+            || ByteSize(crate::container_limit::compute_default_budget()).max(MIN_MEMORY_BUDGET);
         let memory_budget_bytes =
-            values.take_value("node.memory_budget")?.unwrap_or(ByteSize::gib(2)).as_u64();
+            values.take_value("node.memory_budget")?.unwrap_or_else(compute_default).as_u64();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let planner = PlannerConfig::default();
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
