@@ -8,7 +8,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 
 /// The DNS name in every peer certificate. Nodes authenticate each other as members of the cluster, so
 /// that their addresses may change. The name is never resolved.
@@ -28,7 +28,18 @@ pub enum TlsError {
 /// Returns the cryptography of all connections.
 #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
 pub fn build_provider() -> Arc<CryptoProvider> {
-    Arc::new(rustls::crypto::ring::default_provider())
+    let mut provider = rustls::crypto::ring::default_provider();
+    // A client sends a key share only for its first group.
+    provider.kx_groups.sort_by_key(|group| group.name() != NamedGroup::X25519);
+    Arc::new(provider)
+}
+
+/// A rustls server selects P-384 whenever both ends support it, even if the client's key share is for another
+/// group. That costs a second ClientHello and twice the CPU time. Every TLS 1.3 client supports P-256.
+fn build_server_provider() -> Arc<CryptoProvider> {
+    let mut provider = build_provider();
+    Arc::make_mut(&mut provider).kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
+    provider
 }
 
 fn parse_certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, TlsError> {
@@ -67,7 +78,7 @@ pub fn build_client_config(authorities: Vec<CertificateDer<'static>>) -> Result<
 
 /// Configures the client port, for TLS 1.2 and 1.3.
 pub fn build_http_server_config(certificate_chain: &[u8], key: &[u8]) -> Result<Arc<ServerConfig>, TlsError> {
-    let mut config = ServerConfig::builder_with_provider(build_provider())
+    let mut config = ServerConfig::builder_with_provider(build_server_provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_single_cert(parse_certificates(certificate_chain)?, parse_key(key)?)?;
@@ -95,7 +106,7 @@ impl PeerConfig {
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
         rustls::client::verify_server_name(&(&chain[0]).try_into()?, &get_peer_name())?;
 
-        let mut server = ServerConfig::builder_with_provider(build_provider())
+        let mut server = ServerConfig::builder_with_provider(build_server_provider())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -112,4 +123,24 @@ impl PeerConfig {
 /// Returns [`PEER_NAME`].
 pub fn get_peer_name() -> ServerName<'static> {
     ServerName::try_from(PEER_NAME).expect("PEER_NAME is a DNS name")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accept_first_key_share_of_client_that_also_supports_p384() {
+        let identity = rcgen::generate_simple_self_signed([PEER_NAME.into()]).unwrap();
+        let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
+        let server_config = build_http_server_config(certificate.as_bytes(), key.as_bytes()).unwrap();
+        let client_config = build_client_config(vec![identity.cert.der().clone()]).unwrap();
+        let mut client = rustls::ClientConnection::new(client_config.into(), get_peer_name()).unwrap();
+        let (mut server, mut hello) = (rustls::ServerConnection::new(server_config).unwrap(), Vec::new());
+        client.write_tls(&mut hello).unwrap();
+        server.read_tls(&mut &hello[..]).unwrap();
+        server.process_new_packets().unwrap();
+        assert_eq!(server.handshake_kind(), Some(rustls::HandshakeKind::Full));
+        assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+    }
 }
