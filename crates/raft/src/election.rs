@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 use tailwater_types::{
-    LogPosition, Membership, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term, VotePhase,
+    Generation, LogPosition, Membership, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term, VotePhase,
 };
 
 use crate::quorum::{has_any_majority, is_unanimous};
@@ -23,6 +23,11 @@ impl Election {
 
     fn has_verified_quorum(&self, membership: &Membership) -> bool {
         has_quorum(membership, |node| self.get_grant(node) == Some(None))
+    }
+
+    fn has_trusted_quorum(&self, membership: &Membership) -> bool {
+        let is_counted = |rejoin: Option<Rejoin>| rejoin.is_none_or(|rejoin| rejoin.is_trusted);
+        has_quorum(membership, |node| self.get_grant(node).is_some_and(is_counted))
     }
 
     fn is_won_unanimously(&self, membership: &Membership) -> bool {
@@ -65,13 +70,13 @@ impl Replica {
         self.role = Role::Candidate(Box::new(Election { phase, grants: SmallVec::new() }));
         self.request_votes(phase, environment);
         // The own grant is a message too, so that it counts only after the new term is durable.
-        let body = RaftBody::VoteResponse {
-            phase,
-            is_granted: true,
-            run_id: self.run_id,
-            rejoin: self.get_rejoin(),
-        };
+        let body = self.build_vote_response(phase, true, self.run_id);
         environment.send(self.node, RaftMessage { term: self.get_election_term(phase), body });
+    }
+
+    fn build_vote_response(&self, phase: VotePhase, is_granted: bool, run_id: RunId) -> RaftBody {
+        let (generation, rejoin) = (self.hard_state.generation, self.get_rejoin());
+        RaftBody::VoteResponse { phase, is_granted, run_id, generation, rejoin }
     }
 
     fn get_election_term(&self, phase: VotePhase) -> Term {
@@ -112,7 +117,7 @@ impl Replica {
             self.update_hard_state(|hard_state| hard_state.has_voted = true);
             self.role = Role::Follower { leader: None };
         }
-        let body = RaftBody::VoteResponse { phase, is_granted, run_id, rejoin: self.get_rejoin() };
+        let body = self.build_vote_response(phase, is_granted, run_id);
         environment
             .send(candidate, RaftMessage { term: if is_granted { term } else { self.get_term() }, body });
     }
@@ -122,28 +127,35 @@ impl Replica {
         voter: NodeId,
         term: Term,
         phase: VotePhase,
+        generation: Generation,
         rejoin: Option<Rejoin>,
         environment: &mut impl Environment,
     ) {
-        let (is_current, is_verified) = (term == self.get_election_term(phase), self.is_verified());
-        let Role::Candidate(election) = &mut self.role else { return };
-        if !is_current || election.phase != phase || election.get_grant(voter).is_some() {
+        let is_expected = matches!(&self.role, Role::Candidate(election)
+            if election.phase == phase && election.get_grant(voter).is_none());
+        if !is_expected
+            || term != self.get_election_term(phase)
+            || !self.check_generation(voter, generation, rejoin, environment)
+        {
             return;
         }
+        let is_counted = self.counts_toward_quorum();
+        let Role::Candidate(election) = &mut self.role else { return };
         election.grants.push((voter, rejoin));
         let membership = self.log.get_membership();
         let is_unanimous = election.is_won_unanimously(membership);
-        let is_won = is_unanimous || (is_verified && election.has_verified_quorum(membership));
+        let is_won = is_unanimous || (is_counted && election.has_trusted_quorum(membership));
         if !is_won || election.get_grant(self.node).is_none() {
             return;
         }
         match phase {
             VotePhase::PreVote => self.start_election(VotePhase::Vote, environment),
             VotePhase::Vote => {
-                let grants = election.grants.iter().filter(|_| is_unanimous);
+                let grants = election.grants.iter().filter(|(node, _)| is_unanimous || *node == self.node);
                 let unverified_voters: SmallVec<[_; 5]> =
                     grants.filter_map(|&(node, rejoin)| Some((node, rejoin?))).collect();
-                self.become_leader(&unverified_voters);
+                let is_resumed = !election.has_verified_quorum(membership);
+                self.become_leader(&unverified_voters, is_resumed);
             }
         }
     }

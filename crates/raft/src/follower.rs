@@ -33,12 +33,17 @@ impl Replica {
         }
         self.commit_index = self.commit_index.max(leader_commit_index.min(index));
         let index = index.max(self.commit_index);
-        let rejoin = self.get_rejoin();
-        self.send(
-            leader,
-            RaftBody::AppendResponse { index, rejected_index: None, round, rejoin },
-            environment,
-        );
+        self.send(leader, self.build_append_response(index, None, round), environment);
+    }
+
+    fn build_append_response(
+        &self,
+        index: LogIndex,
+        rejected_index: Option<LogIndex>,
+        round: u64,
+    ) -> RaftBody {
+        let (generation, rejoin) = (self.hard_state.generation, self.get_rejoin());
+        RaftBody::AppendResponse { index, rejected_index, round, generation, rejoin }
     }
 
     pub(crate) fn reject_append(
@@ -51,20 +56,13 @@ impl Replica {
         // After a conflict, resending the short uncommitted suffix is cheaper than searching it.
         let last_index = self.log.get_last().index;
         let index = if rejected_index > last_index { last_index } else { self.commit_index };
-        let rejected_index = Some(rejected_index);
-        let body = RaftBody::AppendResponse { index, rejected_index, round, rejoin: self.get_rejoin() };
-        self.send(leader, body, environment);
+        self.send(leader, self.build_append_response(index, Some(rejected_index), round), environment);
     }
 
     /// Acknowledges the committed entries unasked, so that the leader continues at once after a snapshot.
     pub fn acknowledge_commit_index(&self, environment: &mut impl Environment) {
         if let Role::Follower { leader: Some(leader) } = self.role {
-            let (index, rejoin) = (self.commit_index, self.get_rejoin());
-            self.send(
-                leader,
-                RaftBody::AppendResponse { index, rejected_index: None, round: 0, rejoin },
-                environment,
-            );
+            self.send(leader, self.build_append_response(self.commit_index, None, 0), environment);
         }
     }
 
@@ -81,7 +79,7 @@ impl Replica {
         if source.hard_state.term > self.get_term() {
             self.adopt_term(source.hard_state.term);
         }
-        let mut log = Log::new(position, source.membership);
+        let mut log = Log::new(position, source.membership, source.generations);
         // Acknowledged entries after the snapshot may be committed, so a matching suffix must stay.
         if self.log.get_term(position.index) == Some(position.term) {
             self.log.iter_from(position.index + 1).for_each(|entry| log.push_entry(entry.clone()));

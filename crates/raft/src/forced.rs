@@ -49,13 +49,15 @@ impl Replica {
         assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
         self.adopt_term(Term::from(epoch) << EPOCH_SHIFT);
         self.update_hard_state(|hard_state| {
-            (hard_state.trust, hard_state.has_voted) = (Trust::Verified, true);
+            (hard_state.trust, hard_state.has_voted, hard_state.generation) = (Trust::Verified, true, 0);
             (hard_state.removed_at, hard_state.vote_floor) = (None, LogPosition::default());
         });
         let last_kept_index = committed_index.map(|index| index.max(self.commit_index));
         if let Some(index) = last_kept_index.filter(|&index| index < self.log.get_last().index) {
             self.log.truncate_after(index);
         }
+        self.is_trusted = false;
+        self.append_payload(Payload::Generations(Box::default()));
         let membership = Membership { voters: [self.node][..].into(), ..Membership::default() };
         self.append_payload(Payload::Membership(Box::new(membership)));
         self.append_payload(Payload::Command(command));

@@ -1,7 +1,9 @@
 //! Leading: replication, commitment, read confirmation, and transfer.
 
 use smallvec::SmallVec;
-use tailwater_types::{Bytes, Entry, LogIndex, LogPosition, NodeId, Payload, RaftBody, Rejoin};
+use tailwater_types::{
+    Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, NodeList, Payload, RaftBody, Rejoin,
+};
 
 use crate::log::get_entry_bytes;
 use crate::quorum::get_quorum_value;
@@ -30,6 +32,8 @@ pub(crate) struct Follower {
     /// Whether the next [`Replica::replicate_entries`] sends an append, even without entries.
     pub(crate) is_heartbeat_requested: bool,
     pub(crate) verification: Option<Verification>,
+    /// The follower's generation in effect, once it has responded as verified in it.
+    pub(crate) generation: Option<Generation>,
 }
 
 /// A follower's progress, as its leader sees it.
@@ -56,10 +60,14 @@ pub(crate) struct Leader {
     offered_index: LogIndex,
     /// Carried by every append. Acknowledging it confirms leadership for the reads that arrived before it began.
     /// It starts at one, since the rejection of an append from an earlier term carries zero.
-    round: u64,
+    pub(crate) round: u64,
     is_round_requested: bool,
     /// Whether the election was unanimous and the voters have not yet confirmed it.
     pub(crate) awaits_unanimity: bool,
+    /// The last entry when this leader became verified, or zero. Its generation is durable with any later entry.
+    pub(crate) verified_at_index: LogIndex,
+    /// Whether [`Replica::confirm_generations`] may have work.
+    pub(crate) has_unconfirmed_generation: bool,
     /// The transfer target, and whether it has been told to campaign.
     transfer: Option<(NodeId, bool)>,
 }
@@ -71,8 +79,9 @@ impl Leader {
 }
 
 impl Replica {
-    /// `unverified_voters` is empty unless the election was unanimous.
-    pub(crate) fn become_leader(&mut self, unverified_voters: &[(NodeId, Rejoin)]) {
+    /// `unverified_voters` has other nodes only if the election was unanimous. `is_resumed` is true if the
+    /// verified voters were no quorum.
+    pub(crate) fn become_leader(&mut self, unverified_voters: &[(NodeId, Rejoin)], is_resumed: bool) {
         let first_index = self.log.get_last().index + 1;
         self.role = Role::Leader(Leader {
             followers: SmallVec::new(),
@@ -82,10 +91,17 @@ impl Replica {
             round: 1,
             is_round_requested: false,
             awaits_unanimity: !unverified_voters.is_empty(),
+            verified_at_index: 0,
+            has_unconfirmed_generation: true,
             transfer: None,
         });
         self.update_followers();
-        self.append_payload(Payload::Empty);
+        if is_resumed || !unverified_voters.is_empty() {
+            let nodes: NodeList = unverified_voters.iter().map(|(node, _)| *node).collect();
+            self.start_generations(&nodes, is_resumed);
+        } else {
+            self.append_payload(Payload::Empty);
+        }
         let Role::Leader(leader) = &mut self.role else { return };
         for &(node, Rejoin { run_id, .. }) in unverified_voters {
             if let Some(follower) = leader.followers.iter_mut().find(|follower| follower.node == node) {
@@ -113,6 +129,7 @@ impl Replica {
                     is_active: true,
                     is_heartbeat_requested: true,
                     verification: None,
+                    generation: None,
                 });
             }
         }
@@ -148,14 +165,16 @@ impl Replica {
     /// Returns the latest round in which a quorum confirmed this replica's leadership.
     pub fn get_confirmed_round(&self) -> u64 {
         let Role::Leader(leader) = &self.role else { return 0 };
-        let own_round = if self.is_verified() { leader.round } else { 0 };
+        let own_round = if self.counts_toward_quorum() { leader.round } else { 0 };
         get_quorum_value(self.log.get_membership(), |node| {
             leader.get_follower(node).map_or(own_round, |follower| follower.verified_round)
         })
     }
 
-    /// Makes the next [`Replica::replicate_entries`] send an append to every follower.
+    /// Makes the next [`Replica::replicate_entries`] send an append to every follower, with an entry that
+    /// confirms the generations that were saved since the previous call.
     pub fn request_heartbeat(&mut self) {
+        self.confirm_generations();
         if let Role::Leader(leader) = &mut self.role {
             leader.followers.iter_mut().for_each(|follower| follower.is_heartbeat_requested = true);
         }
@@ -232,27 +251,18 @@ impl Replica {
             return;
         };
         let index = index.min(last_index);
-        let mut requires_new_entry = false;
-        match rejoin {
-            None => {
-                (follower.is_active, follower.verification) = (true, None);
+        if rejoin.is_none_or(|rejoin| rejoin.is_trusted) {
+            follower.is_active = true;
+            // A trusted disk counts only together with the entry that starts its new generation.
+            let is_counted = follower
+                .verification
+                .is_none_or(|verification| rejected_index.is_none() && index >= verification.index);
+            if is_counted {
                 follower.verified_round = follower.verified_round.max(round);
-                if rejected_index.is_none() {
-                    follower.verified_index = follower.verified_index.max(index);
-                }
             }
-            Some(Rejoin { run_id, .. })
-                if follower.verification.is_none_or(|known| known.run_id != run_id) =>
-            {
-                follower.verification = Some(Verification {
-                    run_id,
-                    index: last_index + 1,
-                    condition: Condition::Commit,
-                    is_sent: false,
-                });
-                requires_new_entry = true;
+            if is_counted && rejected_index.is_none() {
+                follower.verified_index = follower.verified_index.max(index);
             }
-            Some(_) => follower.verification.iter_mut().for_each(|known| known.note_response(round)),
         }
         let mut requires_snapshot = false;
         match rejected_index {
@@ -274,16 +284,13 @@ impl Replica {
         if requires_snapshot {
             self.send(from, RaftBody::SnapshotRequired { index: base_index }, environment);
         }
-        if requires_new_entry {
-            self.append_payload(Payload::Empty);
-        }
         self.advance_commit(environment);
     }
 
     fn advance_commit(&mut self, environment: &mut impl Environment) {
         self.confirm_unanimity();
         let Role::Leader(leader) = &self.role else { return };
-        let own_index = if self.is_verified() { leader.saved_index } else { 0 };
+        let own_index = if self.counts_toward_quorum() { leader.saved_index } else { 0 };
         let quorum_index = get_quorum_value(self.log.get_membership(), |node| {
             leader.get_follower(node).map_or(own_index, |follower| follower.verified_index)
         });
@@ -312,9 +319,9 @@ impl Replica {
 
     /// Steps down unless a quorum of verified voters has responded since the previous check.
     pub fn check_quorum(&mut self, environment: &mut impl Environment) {
-        let is_verified = self.is_verified();
+        let is_counted = self.counts_toward_quorum();
         let Role::Leader(leader) = &mut self.role else { return };
-        let is_active = |node| leader.get_follower(node).map_or(is_verified, |follower| follower.is_active);
+        let is_active = |node| leader.get_follower(node).map_or(is_counted, |follower| follower.is_active);
         if has_quorum(self.log.get_membership(), is_active) {
             leader.followers.iter_mut().for_each(|follower| follower.is_active = false);
         } else {

@@ -18,6 +18,9 @@
 //!   append of the new term: the votes alone may be older than a later election. Each voter is then
 //!   verified once it holds the leader's log.
 //!
+//! Either way gives the replica a new *generation*, and any other disk or process with its node ID stops
+//! counting. If neither is possible, an operator can call [`Replica::trust_disk`].
+//!
 //! A vote is never granted twice, not even to the same candidate, so a candidate that has forgotten
 //! a term cannot win it again.
 //!
@@ -27,6 +30,7 @@
 mod election;
 mod follower;
 mod forced;
+mod generation;
 mod leader;
 mod log;
 mod quorum;
@@ -34,6 +38,7 @@ mod reconfiguration;
 mod replica;
 mod saved;
 mod verification;
+mod versions;
 
 pub use forced::{EpochCheck, get_epoch, may_be_overwritten};
 pub use leader::FollowerStatus;

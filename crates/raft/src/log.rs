@@ -1,8 +1,10 @@
-//! The in-memory suffix of a replica's log, and the memberships that it contains.
+//! The in-memory suffix of a replica's log, and the memberships and generations that it contains.
 
 use std::collections::VecDeque;
 
-use tailwater_types::{Entry, LogIndex, LogPosition, Membership, Payload, Term};
+use tailwater_types::{Entry, Generations, LogIndex, LogPosition, Membership, Payload, Term};
+
+use crate::versions::Versions;
 
 /// Memory used by an entry beyond its command: the entry, an allocation header and a reference count.
 const ENTRY_OVERHEAD_BYTES: usize = size_of::<Entry>() + 32;
@@ -13,7 +15,7 @@ const RETAINED_CAPACITY: usize = 64;
 pub fn get_entry_bytes(entry: &Entry) -> usize {
     match &entry.payload {
         Payload::Command(command) => ENTRY_OVERHEAD_BYTES + command.len(),
-        Payload::Empty | Payload::Membership(_) => ENTRY_OVERHEAD_BYTES,
+        Payload::Empty | Payload::Membership(_) | Payload::Generations(_) => ENTRY_OVERHEAD_BYTES,
     }
 }
 
@@ -24,16 +26,26 @@ pub struct Log {
     last: LogPosition,
     entries: VecDeque<Entry>,
     byte_count: usize,
-    /// The membership in effect and the index of its entry; index zero and empty in an empty log.
-    membership: (LogIndex, Membership),
-    /// Superseded memberships in ascending order, back to the one in effect at `base`.
-    earlier_memberships: Vec<(LogIndex, Membership)>,
+    /// Index zero and empty in an empty log.
+    memberships: Versions<Membership>,
+    /// Boxed because appends and acknowledgements do not read it.
+    generations: Box<Versions<Generations>>,
 }
 
 impl Log {
-    pub(crate) fn new(base: LogPosition, membership: (LogIndex, Membership)) -> Self {
-        let entries = VecDeque::new();
-        Self { base, last: base, entries, byte_count: 0, membership, earlier_memberships: Vec::new() }
+    pub(crate) fn new(
+        base: LogPosition,
+        membership: (LogIndex, Membership),
+        generations: Generations,
+    ) -> Self {
+        Self {
+            base,
+            last: base,
+            entries: VecDeque::new(),
+            byte_count: 0,
+            memberships: Versions::new(membership),
+            generations: Box::new(Versions::new((0, generations))),
+        }
     }
 
     /// Returns the position before the first retained entry.
@@ -81,27 +93,38 @@ impl Log {
 
     /// Returns the membership in effect: the last one in the log, committed or not.
     pub fn get_membership(&self) -> &Membership {
-        &self.membership.1
+        &self.memberships.get_latest().1
     }
 
     /// Returns the index of the entry that holds the membership in effect.
     pub fn get_membership_index(&self) -> LogIndex {
-        self.membership.0
+        self.memberships.get_latest().0
     }
 
     /// Returns the membership in effect at `index`, which must not be before the base.
     pub(crate) fn get_membership_at(&self, index: LogIndex) -> &(LogIndex, Membership) {
-        std::iter::once(&self.membership)
-            .chain(self.earlier_memberships.iter().rev())
-            .find(|(membership_index, _)| *membership_index <= index)
-            .expect("the membership at the log base is retained")
+        self.memberships.get_at(index)
+    }
+
+    /// Returns the generations in effect: the last ones in the log, committed or not.
+    pub fn get_generations(&self) -> &Generations {
+        &self.generations.get_latest().1
+    }
+
+    /// Returns the generations in effect at `index`, which must not be before the base.
+    pub(crate) fn get_generations_at(&self, index: LogIndex) -> &Generations {
+        &self.generations.get_at(index).1
     }
 
     pub(crate) fn push_entry(&mut self, entry: Entry) {
-        self.last = LogPosition { term: entry.term, index: self.last.index + 1 };
-        if let Payload::Membership(membership) = &entry.payload {
-            let earlier = std::mem::replace(&mut self.membership, (self.last.index, (**membership).clone()));
-            self.earlier_memberships.push(earlier);
+        let index = self.last.index + 1;
+        self.last = LogPosition { term: entry.term, index };
+        match &entry.payload {
+            Payload::Membership(membership) => self.memberships.push_version(index, (**membership).clone()),
+            Payload::Generations(generations) => {
+                self.generations.push_version(index, (**generations).clone())
+            }
+            Payload::Command(_) | Payload::Empty => {}
         }
         self.byte_count += get_entry_bytes(&entry);
         self.entries.push_back(entry);
@@ -114,10 +137,8 @@ impl Log {
             self.byte_count -= get_entry_bytes(&entry);
         }
         self.last = LogPosition { term, index };
-        while self.membership.0 > index {
-            self.membership =
-                self.earlier_memberships.pop().expect("the membership at the log base is retained");
-        }
+        self.memberships.truncate_after(index);
+        self.generations.truncate_after(index);
     }
 
     /// Removes the entries through `index`.
@@ -126,10 +147,11 @@ impl Log {
             let entry = self.entries.pop_front().expect("the compaction index is within the log");
             self.byte_count -= get_entry_bytes(&entry);
             self.base = LogPosition { term: entry.term, index: self.base.index + 1 };
-        }
-        if !self.earlier_memberships.is_empty() {
-            let first_needed_index = self.get_membership_at(self.base.index).0;
-            self.earlier_memberships.retain(|(membership_index, _)| *membership_index >= first_needed_index);
+            match entry.payload {
+                Payload::Membership(_) => self.memberships.compact_through(self.base.index),
+                Payload::Generations(_) => self.generations.compact_through(self.base.index),
+                Payload::Command(_) | Payload::Empty => {}
+            }
         }
         if self.entries.capacity() > RETAINED_CAPACITY.max(self.entries.len() * 8) {
             self.entries.shrink_to(self.entries.len() * 2);

@@ -113,7 +113,7 @@ impl Replica {
         }
         self.hard_state.vote_floor = self.hard_state.vote_floor.max(self.log.get_last());
         (self.hard_state.removed_at, self.hard_state.trust) = (Some(index), Trust::Lost);
-        self.log = Log::new(Default::default(), Default::default());
+        self.log = Log::new(Default::default(), Default::default(), Default::default());
         (self.commit_index, self.replicated_index) = (0, 0);
         self.role = Role::Follower { leader: None };
         (self.first_unsaved_index, self.is_hard_state_unsaved) = (None, false);

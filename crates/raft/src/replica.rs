@@ -69,6 +69,8 @@ pub struct Replica {
     pub(crate) role: Role,
     /// Whether this replica, as a non-voter, has refused a candidate since it last heard from a leader.
     pub(crate) is_blocking_election: bool,
+    /// Whether [`Replica::trust_disk`] was called since the replica was last verified. It is never saved.
+    pub(crate) is_trusted: bool,
     pub(crate) is_hard_state_unsaved: bool,
     pub(crate) first_unsaved_index: Option<LogIndex>,
 }
@@ -76,7 +78,7 @@ pub struct Replica {
 impl Replica {
     /// Opens a replica as a follower. `run_id` must differ in every process run.
     pub fn open(node: NodeId, run_id: RunId, saved: SavedReplica) -> Self {
-        let mut log = Log::new(saved.applied, saved.membership);
+        let mut log = Log::new(saved.applied, saved.membership, saved.generations);
         saved.entries.into_iter().for_each(|entry| log.push_entry(entry));
         Self {
             node,
@@ -87,6 +89,7 @@ impl Replica {
             replicated_index: 0,
             role: Role::Follower { leader: None },
             is_blocking_election: false,
+            is_trusted: false,
             is_hard_state_unsaved: false,
             first_unsaved_index: None,
         }
@@ -99,6 +102,7 @@ impl Replica {
             hard_state: self.hard_state,
             applied: LogPosition { term, index: applied_index },
             membership: self.log.get_membership_at(applied_index).clone(),
+            generations: self.log.get_generations_at(applied_index).clone(),
             entries: self.log.iter_from(applied_index + 1).cloned().collect(),
         }
     }
@@ -142,7 +146,7 @@ impl Replica {
         matches!(self.role, Role::Leader(_))
     }
 
-    /// Returns whether this replica counts toward a quorum.
+    /// Returns whether this replica's trust is [`Trust::Verified`].
     pub fn is_verified(&self) -> bool {
         self.hard_state.trust == Trust::Verified
     }
@@ -192,17 +196,24 @@ impl Replica {
                 self.handle_append(from, previous, entries, commit_index, round, environment);
             }
             RaftBody::Append { previous, .. } => self.reject_append(from, previous.index, 0, environment),
-            RaftBody::AppendResponse { index, rejected_index, round, rejoin } if is_current => {
+            RaftBody::AppendResponse { index, rejected_index, round, generation, rejoin }
+                if is_current && self.identify_follower(from, round, generation, rejoin, environment) =>
+            {
                 self.handle_append_response(from, index, rejected_index, round, rejoin, environment);
             }
             RaftBody::VoteRequest { phase, last, run_id } => {
                 self.handle_vote_request(from, term, phase, last, run_id, environment);
             }
-            RaftBody::VoteResponse { phase, is_granted: true, run_id, rejoin } if run_id == self.run_id => {
-                self.handle_grant(from, term, phase, rejoin, environment);
+            RaftBody::VoteResponse { phase, is_granted: true, run_id, generation, rejoin }
+                if run_id == self.run_id =>
+            {
+                self.handle_grant(from, term, phase, generation, rejoin, environment);
             }
             RaftBody::Verify { run_id, index } if is_current && run_id == self.run_id => {
                 self.handle_verify(index)
+            }
+            RaftBody::Superseded { generation, run_id, is_lost } if is_current => {
+                self.handle_superseded(generation, run_id, is_lost);
             }
             RaftBody::Campaign if is_current && self.is_verified() && self.can_campaign() => {
                 self.start_election(VotePhase::Vote, environment);
@@ -235,7 +246,15 @@ impl Replica {
 
     pub(crate) fn get_rejoin(&self) -> Option<Rejoin> {
         let is_lost = self.hard_state.trust == Trust::Lost;
-        (!self.is_verified()).then_some(Rejoin { run_id: self.run_id, is_lost })
+        (!self.is_verified()).then_some(Rejoin {
+            run_id: self.run_id,
+            is_lost,
+            is_trusted: self.counts_toward_quorum(),
+        })
+    }
+
+    pub(crate) fn counts_toward_quorum(&self) -> bool {
+        self.is_verified() || (self.is_trusted && self.hard_state.trust == Trust::Unverified)
     }
 
     pub(crate) fn send(&self, destination: NodeId, body: RaftBody, environment: &mut impl Environment) {

@@ -1,7 +1,9 @@
 //! The durable state of a replica.
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{Entry, LogIndex, LogPosition, Membership, NodeId, Payload, Term, Trust};
+use tailwater_types::{
+    Entry, Generation, Generations, LogIndex, LogPosition, Membership, NodeId, Payload, Term, Trust,
+};
 
 /// The durable state of a replica apart from its log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +18,8 @@ pub struct HardState {
     pub removed_at: Option<LogIndex>,
     /// The last entry before a removal discarded the log. A candidate's log must not be older.
     pub vote_floor: LogPosition,
+    /// The generation in which the replica was last verified.
+    pub generation: Generation,
 }
 
 /// A replica's whole durable state, beside a state machine that has applied the log through `applied`.
@@ -27,6 +31,8 @@ pub struct SavedReplica {
     pub applied: LogPosition,
     /// The membership in effect at `applied`, and the index of its entry.
     pub membership: (LogIndex, Membership),
+    /// The generations in effect at `applied`.
+    pub generations: Generations,
     /// The entries after `applied`.
     pub entries: Vec<Entry>,
 }
@@ -40,11 +46,13 @@ impl SavedReplica {
             trust: Trust::Lost,
             removed_at: None,
             vote_floor: LogPosition::default(),
+            generation: 0,
         };
         Self {
             hard_state,
             applied: LogPosition::default(),
             membership: Default::default(),
+            generations: Generations::default(),
             entries: Vec::new(),
         }
     }

@@ -4,7 +4,9 @@
 //! candidate that the replica voted for in an earlier run has that entry, and no leader that it
 //! followed then can use its acknowledgements once enough other voters hold it.
 
-use tailwater_types::{LogIndex, LogPosition, NodeId, RaftBody, RaftMessage, RunId, Trust};
+use tailwater_types::{
+    Generation, LogIndex, LogPosition, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Trust,
+};
 
 use crate::leader::Leader;
 use crate::quorum::is_unanimous;
@@ -14,6 +16,9 @@ use crate::{Environment, Replica};
 /// What must happen before a follower that holds the entry is verified. A commit is always enough.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Condition {
+    /// The run answers an append of `round`, and only then is the entry appended. Otherwise a delayed
+    /// response of an earlier run would supersede a verified replica.
+    Response { round: u64 },
     /// The verified replicas commit the entry.
     Commit,
     /// The run voted in a unanimous election, which the voters must still confirm.
@@ -26,7 +31,7 @@ pub(crate) enum Condition {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct Verification {
     pub(crate) run_id: RunId,
-    /// The follower must hold this entry, which was appended after its run started.
+    /// The follower must hold this entry, which was appended after its run started. The maximum until then.
     pub(crate) index: LogIndex,
     pub(crate) condition: Condition,
     /// Whether `Verify` was sent since the follower's last response.
@@ -59,6 +64,57 @@ impl Leader {
 }
 
 impl Replica {
+    /// Lets an unverified replica count toward a quorum in this run. Returns whether it was unverified.
+    ///
+    /// This is safe only if the disk has lost nothing, and no other disk of this node is used again.
+    pub fn trust_disk(&mut self) -> bool {
+        self.is_trusted = self.hard_state.trust == Trust::Unverified;
+        self.is_trusted
+    }
+
+    /// Starts, advances or ends the verification of the follower that has sent an append response.
+    /// Returns false if the response must be ignored.
+    pub(crate) fn identify_follower(
+        &mut self,
+        node: NodeId,
+        round: u64,
+        generation: Generation,
+        rejoin: Option<Rejoin>,
+        environment: &mut impl Environment,
+    ) -> bool {
+        let Role::Leader(leader) = &self.role else { return false };
+        let Some(position) = leader.followers.iter().position(|follower| follower.node == node) else {
+            return false;
+        };
+        let is_known = rejoin.is_none() && leader.followers[position].generation == Some(generation);
+        if !is_known && !self.check_generation(node, generation, rejoin, environment) {
+            return false;
+        }
+        let Role::Leader(leader) = &mut self.role else { return false };
+        let follower = &mut leader.followers[position];
+        let Some(Rejoin { run_id, .. }) = rejoin else {
+            (follower.verification, follower.generation) = (None, Some(generation));
+            leader.has_unconfirmed_generation |= !is_known;
+            return true;
+        };
+        let Some(verification) = follower.verification.as_mut().filter(|known| known.run_id == run_id) else {
+            leader.round += 1;
+            let condition = Condition::Response { round: leader.round };
+            follower.verification =
+                Some(Verification { run_id, index: LogIndex::MAX, condition, is_sent: false });
+            follower.is_heartbeat_requested = true;
+            return true;
+        };
+        verification.note_response(round);
+        if matches!(verification.condition, Condition::Response { round: first_round } if round >= first_round)
+        {
+            (verification.index, verification.condition) = (self.log.get_last().index + 1, Condition::Commit);
+            follower.generation = None;
+            self.start_generations(&[node], false);
+        }
+        true
+    }
+
     /// Verifies the leader and allows the verification of its voters, once they have confirmed a
     /// unanimous election or the verified ones have committed its first entry.
     pub(crate) fn confirm_unanimity(&mut self) {
@@ -79,7 +135,11 @@ impl Replica {
                 verification.condition = Condition::Satisfied;
             }
         }
-        self.mark_verified();
+        if self.hard_state.trust != Trust::Verified {
+            leader.verified_at_index = self.log.get_last().index;
+            let generation = leader.first_index;
+            self.mark_verified(generation);
+        }
     }
 
     /// Tells every follower that meets its condition, at most once for each response from that follower.
@@ -105,18 +165,18 @@ impl Replica {
     }
 
     pub(crate) fn handle_verify(&mut self, index: LogIndex) {
-        if index <= self.commit_index || self.log.get_term(index) == Some(self.get_term()) {
-            self.mark_verified();
+        let has_entry = index <= self.commit_index || self.log.get_term(index) == Some(self.get_term());
+        if has_entry && !self.is_verified() {
+            self.mark_verified(index);
         }
     }
 
-    fn mark_verified(&mut self) {
-        if !self.is_verified() {
-            self.update_hard_state(|hard_state| {
-                hard_state.trust = Trust::Verified;
-                hard_state.has_voted = true;
-                hard_state.vote_floor = LogPosition::default();
-            });
-        }
+    fn mark_verified(&mut self, generation: Generation) {
+        self.is_trusted = false;
+        self.update_hard_state(|hard_state| {
+            (hard_state.trust, hard_state.generation) = (Trust::Verified, generation);
+            hard_state.has_voted = true;
+            hard_state.vote_floor = LogPosition::default();
+        });
     }
 }

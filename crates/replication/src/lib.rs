@@ -38,6 +38,7 @@ mod snapshot_fetch;
 mod status;
 mod subscriptions;
 mod target;
+mod version_1;
 mod wal;
 mod warm_up;
 mod writes;

@@ -2,30 +2,25 @@
 
 use std::collections::BTreeMap;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_raft::SavedReplica;
+use tailwater_raft::{HardState, SavedReplica};
 use tailwater_streams::GroupHeader;
 use tailwater_types::codec::{self, DecodeError};
-use tailwater_types::{Bytes, GroupId, LogPosition, NodeId, Trust};
+use tailwater_types::{Bytes, Entry, GroupId, LogPosition, NodeId, Trust};
 
+use crate::version_1;
 use crate::wal::{FORMAT_VERSION, WalRecord};
 
 /// A WAL batch or a saved Raft state cannot be read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum FormatError {
     /// Another release wrote it.
-    #[error("Raft state has format version {0}; this release reads version {FORMAT_VERSION}")]
+    #[error("Raft state has format version {0}; this release reads versions 1 to {FORMAT_VERSION}")]
     UnknownVersion(u8),
     /// It is not a valid encoding.
     #[error(transparent)]
     Decode(#[from] DecodeError),
-}
-
-fn strip_version(mut input: &[u8]) -> Result<&[u8], FormatError> {
-    match codec::decode_next(&mut input)? {
-        FORMAT_VERSION => Ok(input),
-        version => Err(FormatError::UnknownVersion(version)),
-    }
 }
 
 /// A replica's Raft state in a checkpoint.
@@ -41,8 +36,12 @@ impl RaftState {
         codec::encode(&(FORMAT_VERSION, self)).into()
     }
 
-    pub(crate) fn decode(input: &[u8]) -> Result<Self, FormatError> {
-        Ok(codec::decode(strip_version(input)?)?)
+    pub(crate) fn decode(mut input: &[u8]) -> Result<Self, FormatError> {
+        match codec::decode_next(&mut input)? {
+            1 => Ok(codec::decode::<version_1::RaftState>(input)?.into()),
+            FORMAT_VERSION => Ok(codec::decode(input)?),
+            version => Err(FormatError::UnknownVersion(version)),
+        }
     }
 }
 
@@ -101,17 +100,28 @@ impl Recovery {
     }
 
     /// Replays one WAL batch. Batches must come in order.
-    pub fn replay_batch(&mut self, sequence: u64, batch: &[u8]) -> Result<(), FormatError> {
-        let mut input = strip_version(batch)?;
+    pub fn replay_batch(&mut self, sequence: u64, mut batch: &[u8]) -> Result<(), FormatError> {
+        match codec::decode_next(&mut batch)? {
+            1 => self.replay_records::<version_1::HardState>(sequence, batch),
+            FORMAT_VERSION => self.replay_records::<HardState>(sequence, batch),
+            version => Err(FormatError::UnknownVersion(version)),
+        }
+    }
+
+    fn replay_records<H: DeserializeOwned + Into<HardState>>(
+        &mut self,
+        sequence: u64,
+        mut input: &[u8],
+    ) -> Result<(), FormatError> {
         while !input.is_empty() {
-            match codec::decode_next::<WalRecord>(&mut input)? {
+            match codec::decode_next::<WalRecord<Entry, H>>(&mut input)? {
                 WalRecord::Entry { group, index, entry } => {
                     self.update_replica(group, sequence, |replica| {
                         replica.replay_entries(index, vec![entry])
                     });
                 }
                 WalRecord::HardState { group, hard_state } => {
-                    self.update_replica(group, sequence, |replica| replica.hard_state = hard_state);
+                    self.update_replica(group, sequence, |replica| replica.hard_state = hard_state.into());
                 }
                 WalRecord::Distrust(trust) => {
                     for group in self.groups.keys().copied().collect::<Vec<_>>() {
@@ -157,13 +167,13 @@ mod tests {
     #[test]
     fn refuse_unknown_version_of_raft_state() {
         let mut raft_state = encode_initial_voter_state(&[NodeId(1)]).to_vec();
-        raft_state[0] = 2;
+        raft_state[0] = 3;
         let error = decode_applied_position(&raft_state).unwrap_err();
-        assert_eq!(error.to_string(), "Raft state has format version 2; this release reads version 1");
+        assert_eq!(error.to_string(), "Raft state has format version 3; this release reads versions 1 to 2");
     }
 
     #[test]
     fn refuse_unknown_version_of_wal_batch() {
-        assert_eq!(Recovery::default().replay_batch(1, &[2]), Err(FormatError::UnknownVersion(2)));
+        assert_eq!(Recovery::default().replay_batch(1, &[3]), Err(FormatError::UnknownVersion(3)));
     }
 }

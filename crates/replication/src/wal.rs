@@ -8,7 +8,7 @@ use tailwater_raft::{HardState, Replica, Unsaved};
 use tailwater_types::{Entry, GroupId, LogIndex, LogPosition, NodeId, RaftMessage, Trust, codec};
 
 /// The first byte of every WAL batch and of every saved Raft state.
-pub(crate) const FORMAT_VERSION: u8 = 1;
+pub(crate) const FORMAT_VERSION: u8 = 2;
 /// A batch is submitted early once it reaches this size.
 const MAX_BATCH_BYTES: usize = 8 << 20;
 
@@ -20,11 +20,11 @@ pub trait WalSink {
 
 /// A batch is [`FORMAT_VERSION`] followed by records.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum WalRecord<E = Entry> {
+pub(crate) enum WalRecord<E = Entry, H = HardState> {
     /// Replaces the group's log from `index` with one entry.
     Entry { group: GroupId, index: LogIndex, entry: E },
-    /// Replaces the group's term, vote and trust.
-    HardState { group: GroupId, hard_state: HardState },
+    /// Replaces the group's term, vote, trust and generation.
+    HardState { group: GroupId, hard_state: H },
     /// Lowers the trust of every replica of the node.
     Distrust(Trust),
 }

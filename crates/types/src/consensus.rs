@@ -10,6 +10,8 @@ use crate::{NodeId, RunId};
 pub type Term = u64;
 /// Index of a Raft log entry. The first entry has index 1.
 pub type LogIndex = u64;
+/// The index of the entry that last verified a replica; zero for a group's initial voters.
+pub type Generation = LogIndex;
 /// The nodes of one group.
 pub type NodeList = SmallVec<[NodeId; 6]>;
 
@@ -33,15 +35,46 @@ pub struct Membership {
     pub learners: NodeList,
 }
 
+/// The generation of one member.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct MemberGeneration {
+    /// The member.
+    pub node: NodeId,
+    /// The only generation that counts toward a quorum.
+    pub current: Generation,
+    /// The last generation that a disk is known to have saved. A disk of an earlier one is outdated.
+    pub confirmed: Generation,
+}
+
+/// The generations of a group's members. They take effect when their entry is appended.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Generations {
+    /// Empty until the first rejoin, while every member has generation zero.
+    pub members: Vec<MemberGeneration>,
+    /// The last term that was won without a quorum of verified voters, or zero. Copies of the voters'
+    /// disks could have won it too.
+    pub resumed_term: Term,
+}
+
+impl Generations {
+    /// Returns `None` if `node` has no generation, and so must rejoin.
+    pub fn find_member(&self, node: NodeId) -> Option<MemberGeneration> {
+        let initial = self.members.is_empty().then_some(MemberGeneration { node, current: 0, confirmed: 0 });
+        self.members.iter().copied().find(|member| member.node == node).or(initial)
+    }
+}
+
 /// The content of a log entry.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Payload {
     /// An encoded state machine command.
     Command(Bytes),
-    /// Starts a term, or proves leadership to a rejoining replica.
+    /// Starts a term.
     Empty,
     /// Changes the membership.
     Membership(Box<Membership>),
+    /// Starts or confirms generations.
+    Generations(Box<Generations>),
 }
 
 /// A log entry. Its index follows from its position in a log or message.
@@ -71,6 +104,8 @@ pub struct Rejoin {
     pub run_id: RunId,
     /// Whether its trust is [`Trust::Lost`].
     pub is_lost: bool,
+    /// Whether an operator has stated that its disk is current, so that it counts toward a quorum.
+    pub is_trusted: bool,
 }
 
 /// The phase of an election.
@@ -116,6 +151,8 @@ pub enum RaftBody {
         rejected_index: Option<LogIndex>,
         /// The append's `round`.
         round: u64,
+        /// The sender's generation.
+        generation: Generation,
         /// Present if the sender is not verified.
         rejoin: Option<Rejoin>,
     },
@@ -136,6 +173,8 @@ pub enum RaftBody {
         is_granted: bool,
         /// The request's `run_id`.
         run_id: RunId,
+        /// The sender's generation.
+        generation: Generation,
         /// Present if the sender is not verified.
         rejoin: Option<Rejoin>,
     },
@@ -143,7 +182,7 @@ pub enum RaftBody {
     Verify {
         /// The receiver's run that asked to rejoin.
         run_id: RunId,
-        /// An entry of the sender's term.
+        /// An entry of the sender's term, and the receiver's new generation.
         index: LogIndex,
     },
     /// The leader's log no longer has the entries that the receiver needs.
@@ -167,4 +206,13 @@ pub enum RaftBody {
     },
     /// Withdraws [`RaftBody::Corrupt`]. Its term is always zero.
     Repaired,
+    /// Refuses a response, because the sender's log names another generation of the receiver's node.
+    Superseded {
+        /// The response's generation.
+        generation: Generation,
+        /// The run in the response's `rejoin`.
+        run_id: Option<RunId>,
+        /// Whether a later generation is confirmed.
+        is_lost: bool,
+    },
 }

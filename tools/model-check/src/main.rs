@@ -15,7 +15,43 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
     let forced =
         Budget { campaign_count: 2, membership_step_count: 1, forced_recovery_count: 1, ..Budget::default() };
     let create_forced_model = |budget| RestartModel::create(3, budget).with_deposed_leader();
+    let duplicate = Budget { campaign_count: 1, duplicate_count: 1, switch_count: 1, ..Budget::default() };
+    let create_led_model = |budget| RestartModel::create(3, budget).with_leader();
     vec![
+        (
+            "identity/two-processes",
+            create_led_model(Budget { campaign_count: 2, proposal_count: 1, switch_count: 2, ..duplicate }),
+        ),
+        ("identity/delayed", create_led_model(Budget { proposal_count: 1, delay_count: 1, ..duplicate })),
+        (
+            "identity/reads",
+            create_led_model(Budget { proposal_count: 1, read_count: 1, switch_count: 2, ..duplicate }),
+        ),
+        (
+            "identity/power-loss",
+            create_led_model(Budget { campaign_count: 2, power_loss_count: 1, ..duplicate }),
+        ),
+        (
+            "identity/clean-stop",
+            create_led_model(Budget { proposal_count: 2, clean_stop_count: 1, ..duplicate }),
+        ),
+        (
+            "identity/snapshots",
+            create_led_model(Budget { proposal_count: 2, checkpoint_count: 1, ..duplicate }),
+        ),
+        (
+            "identity/replace-follower",
+            RestartModel::create_replacement(2, Budget { membership_step_count: 1, ..duplicate }),
+        ),
+        (
+            "identity/trust-disk",
+            create_led_model(Budget {
+                power_loss_count: 1,
+                trust_disk_count: 2,
+                proposal_count: 1,
+                ..one_campaign
+            }),
+        ),
         (
             "restart/delayed-votes",
             RestartModel::create(3, Budget { delay_count: 1, reboot_count: 1, ..loss }),

@@ -9,7 +9,7 @@ use stateright::{Model, Property};
 use tailwater_raft::get_epoch;
 use tailwater_types::NodeId;
 
-use crate::cluster::{Cluster, Envelope, Fault, Weakness};
+use crate::cluster::{Cluster, DuplicateDisk, Envelope, Fault, Weakness};
 
 /// How often each kind of action may occur in one execution.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -30,6 +30,14 @@ pub struct Budget {
     pub power_loss_count: u8,
     /// Wipes and rollbacks, detected or not. A rollback returns to the bootstrap state or to the backup.
     pub state_loss_count: u8,
+    /// Clean stops, which the next process claims or not. Each also backs up the disk.
+    pub clean_stop_count: u8,
+    /// Starts of a second process with a node's ID. The node counts as having lost state from then on.
+    pub duplicate_count: u8,
+    /// Exchanges of a node's active and inactive process.
+    pub switch_count: u8,
+    /// Runs of `cluster trust-disk`.
+    pub trust_disk_count: u8,
     /// Disk backups.
     pub backup_count: u8,
     /// Checkpoints, which compact the log and so cause snapshots.
@@ -79,14 +87,19 @@ pub enum RestartAction {
     AdvanceMembership(NodeId),
     Restart(NodeId, Fault),
     LosePower,
+    StartDuplicate(NodeId, DuplicateDisk),
+    SwitchProcess(NodeId),
+    TrustDisk(NodeId),
     BackUp(NodeId),
     Checkpoint(NodeId),
     ForceRecovery(NodeId, NodeId),
 }
 
-const FAULTS: [Fault; 5] = [
+const FAULTS: [Fault; 7] = [
     Fault::Crash,
     Fault::Reboot,
+    Fault::CleanStop { is_claimed: false },
+    Fault::CleanStop { is_claimed: true },
     Fault::Rollback { is_detected: false },
     Fault::Rollback { is_detected: true },
     Fault::Wipe,
@@ -106,6 +119,10 @@ impl Budget {
             DeliverAndCrash | ProposeAndCrash(_) | Restart(_, Fault::Crash) => &mut self.crash_count,
             Restart(_, Fault::Reboot) => &mut self.reboot_count,
             Restart(_, Fault::Rollback { .. } | Fault::Wipe) => &mut self.state_loss_count,
+            Restart(_, Fault::CleanStop { .. }) => &mut self.clean_stop_count,
+            StartDuplicate(..) => &mut self.duplicate_count,
+            SwitchProcess(_) => &mut self.switch_count,
+            TrustDisk(_) => &mut self.trust_disk_count,
             ForceRecovery(..) => &mut self.forced_recovery_count,
             LosePower => &mut self.power_loss_count,
             BackUp(_) => &mut self.backup_count,
@@ -151,6 +168,17 @@ impl RestartModel {
         model
     }
 
+    /// Lets a copy of the disk of the follower `id` rejoin under node 0. The original becomes inactive.
+    pub fn with_moved_follower(mut self, id: u32) -> Self {
+        self.cluster.start_duplicate(NodeId(id), DuplicateDisk::Copy);
+        // The first heartbeat verifies the copy, the second shows that, and the third confirms its generation.
+        for _ in 0..3 {
+            self.cluster.send_heartbeat(NodeId(0));
+            self.cluster.deliver_all();
+        }
+        self
+    }
+
     /// Sets [`RestartModel::allows_detected_majority_loss`].
     pub fn with_detected_majority_loss(self) -> Self {
         Self { allows_detected_majority_loss: true, ..self }
@@ -191,7 +219,11 @@ impl RestartModel {
         } else {
             actions.push(Campaign(id));
         }
-        actions.push(BackUp(id));
+        actions.extend([BackUp(id), TrustDisk(id)]);
+        actions.extend(cluster.get_node(id).has_duplicate().then_some(SwitchProcess(id)));
+        if self.is_fault_allowed(cluster, id, Fault::Rollback { is_detected: false }) {
+            actions.extend(DuplicateDisk::ALL.map(|disk| StartDuplicate(id, disk)));
+        }
         actions
             .extend(cluster.list_nodes().filter(|other| *other >= id).map(|other| ForceRecovery(id, other)));
         let is_allowed = |fault: &Fault| self.is_fault_allowed(cluster, id, *fault);
@@ -278,6 +310,9 @@ impl Model for RestartModel {
             }
             Restart(id, fault) => cluster.restart_node(id, fault),
             LosePower => cluster.list_nodes().for_each(|id| cluster.restart_node(id, Fault::Reboot)),
+            StartDuplicate(id, disk) => cluster.start_duplicate(id, disk),
+            SwitchProcess(id) => cluster.switch_process(id),
+            TrustDisk(id) => cluster.trust_disk(id).then_some(())?,
             BackUp(id) => cluster.back_up_disk(id),
             Checkpoint(id) => cluster.write_checkpoint(id, u64::MAX),
             ForceRecovery(first, second) => {

@@ -103,3 +103,44 @@ fn survive_two_forced_recoveries_with_state_loss() {
     let budget = Budget { proposal_count: 0, forced_recovery_count: 2, ..create_budget() };
     assert_holds(RestartModel::create(3, budget).with_deposed_leader());
 }
+
+#[test]
+fn require_current_generation_from_two_live_processes() {
+    let budget = Budget { state_loss_count: 0, switch_count: 2, ..create_budget() };
+    for weakness in [Weakness::CountSupersededVotes, Weakness::CountSupersededAcknowledgements] {
+        assert_rule_is_necessary(
+            RestartModel::create(3, budget).with_leader().with_moved_follower(1),
+            weakness,
+        );
+    }
+}
+
+/// The search starts with a commit on the new disks of the nodes 1 and 2, whose old disks then start.
+#[test]
+fn require_confirmed_generation_in_unanimous_election() {
+    let budget = Budget { campaign_count: 3, reboot_count: 1, ..Budget::default() };
+    let mut model =
+        RestartModel::create(3, budget).with_leader().with_moved_follower(1).with_moved_follower(2);
+    let (cluster, moved_nodes) = (&mut model.cluster, [NodeId(1), NodeId(2)]);
+    cluster.start_campaign(NodeId(1));
+    cluster.deliver_within(&moved_nodes);
+    moved_nodes.into_iter().for_each(|id| cluster.switch_process(id));
+    cluster.list_nodes().for_each(|id| cluster.restart_node(id, Fault::Reboot));
+    assert_rule_is_necessary(model.with_detected_majority_loss(), Weakness::IgnoreConfirmedGeneration);
+}
+
+#[test]
+fn require_single_successor_of_clean_stop() {
+    let budget = Budget { state_loss_count: 0, duplicate_count: 1, ..create_budget() };
+    let mut model = RestartModel::create(3, budget).with_leader();
+    model.cluster.restart_node(NodeId(1), Fault::CleanStop { is_claimed: true });
+    assert_rule_is_necessary(model, Weakness::ClaimStopTwice);
+    let model = RestartModel::create(3, Budget { switch_count: 1, ..budget });
+    assert_rule_is_necessary(model.with_leader(), Weakness::TrustMarkerAfterCleanStop);
+}
+
+#[test]
+fn require_current_disk_for_trust_disk() {
+    let model = RestartModel::create(3, Budget { trust_disk_count: 1, ..create_budget() });
+    assert_rule_is_necessary(model.with_leader(), Weakness::TrustOutdatedDisk);
+}

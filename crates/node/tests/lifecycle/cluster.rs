@@ -32,6 +32,8 @@ pub struct Faults {
     pub hung_wal_nodes: BTreeSet<u32>,
     /// Nodes whose checkpoints do not finish.
     pub hung_checkpoint_nodes: BTreeSet<u32>,
+    /// A process whose messages vanish, unlike those of others with its node ID.
+    pub cut_off_process: Option<Arc<Node>>,
     deferred_tasks: Vec<Box<dyn FnOnce() + Send>>,
 }
 
@@ -81,6 +83,10 @@ impl Outbox for MemorySender {
         if self.network.1.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0)) {
             return;
         }
+        if self.network.1.lock().cut_off_process.as_ref().is_some_and(|node| Arc::ptr_eq(node, &self.source))
+        {
+            return;
+        }
         let Some(address) = self.source.get_addresses().find_address(destination) else { return };
         let is_same_cluster = |node: &Arc<Node>| node.get_descriptor() == self.source.get_descriptor();
         if let Some(node) = self.network.find_node(&address).filter(is_same_cluster) {
@@ -124,6 +130,11 @@ pub struct Process {
 impl Process {
     pub async fn wait_for_router(&self) -> RouterHandle {
         self.router.clone().await.unwrap()
+    }
+
+    /// Makes this process the one that its address leads to.
+    pub fn claim_address(&self) {
+        self.network.0.lock().insert(self.node.get_config().address.clone(), self.node.clone());
     }
 
     pub async fn is_ready(&self) -> bool {

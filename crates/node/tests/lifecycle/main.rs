@@ -5,6 +5,7 @@ mod disk_faults;
 mod failover;
 mod forced_recovery;
 mod format_versions;
+mod identity;
 mod membership;
 mod pipelining;
 mod restore;

@@ -5,7 +5,7 @@
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
-use tailwater_model_check::cluster::{Cluster, Envelope, Fault, Weakness};
+use tailwater_model_check::cluster::{Cluster, DuplicateDisk, Envelope, Fault, Weakness};
 use tailwater_types::NodeId;
 
 const STEP_COUNT: usize = 3000;
@@ -79,6 +79,8 @@ struct Simulation {
     /// One bit for each node. Messages between nodes with different bits are dropped.
     partition: u32,
     target: Vec<NodeId>,
+    /// Whether [`Simulation::run_operator_step`] precedes each step.
+    has_operator: bool,
 }
 
 impl Simulation {
@@ -100,6 +102,7 @@ impl Simulation {
             delayed_messages: Vec::new(),
             partition: 0,
             target: (0..topology.voter_counts[0]).map(NodeId).collect(),
+            has_operator: false,
         }
     }
 
@@ -107,7 +110,24 @@ impl Simulation {
         NodeId(self.random.random_range(0..self.topology.node_count))
     }
 
+    /// Sometimes duplicates a node, switches between its processes, stops it cleanly or trusts its disk.
+    fn run_operator_step(&mut self) {
+        let id = self.choose_node();
+        match self.random.random_range(0..2000) {
+            draw @ 0..4 if self.may_lose_state(id) => {
+                self.cluster.start_duplicate(id, DuplicateDisk::ALL[draw])
+            }
+            draw @ 4..6 => self.cluster.restart_node(id, Fault::CleanStop { is_claimed: draw == 4 }),
+            6..16 => drop(self.cluster.trust_disk(id)),
+            16..56 => self.cluster.switch_process(id),
+            _ => {}
+        }
+    }
+
     fn run_step(&mut self) {
+        if self.has_operator {
+            self.run_operator_step();
+        }
         let (step, _) = STEP_WEIGHTS[self.random.sample(&self.steps)];
         let (id, other_id) = (self.choose_node(), self.choose_node());
         let (cluster, random) = (&mut self.cluster, &mut self.random);
@@ -169,11 +189,14 @@ impl Simulation {
     }
 
     /// The fault model: the nodes that have lost state are a minority of every possible voter set.
-    fn lose_state(&mut self, id: NodeId) {
+    fn may_lose_state(&self, id: NodeId) -> bool {
         let max_lost_count = (self.topology.voter_counts.iter().min().unwrap() - 1) / 2;
-        if self.cluster.get_node(id).has_lost_state()
+        self.cluster.get_node(id).has_lost_state()
             || self.cluster.count_lost_nodes() < max_lost_count as usize
-        {
+    }
+
+    fn lose_state(&mut self, id: NodeId) {
+        if self.may_lose_state(id) {
             let fault = match self.random.random_range(0..4) {
                 0 => Fault::Wipe,
                 draw => Fault::Rollback { is_detected: draw == 1 },
@@ -197,13 +220,18 @@ impl Simulation {
 }
 
 fn check_topology(topology: Topology) {
+    check_seeds(topology, false);
+    check_seeds(topology, true);
+}
+
+fn check_seeds(topology: Topology, has_operator: bool) {
     let seed_count =
         std::env::var("RAFT_SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |count| count.parse().unwrap());
     let (mut committed_count, mut failures) = (0, Vec::new());
     for seed in 0..seed_count {
-        match Simulation::create(topology, seed).run() {
+        match (Simulation { has_operator, ..Simulation::create(topology, seed) }).run() {
             Ok(commit_index) => committed_count += commit_index,
-            Err(failure) => failures.push(format!("seed {seed}: {failure}")),
+            Err(failure) => failures.push(format!("seed {seed}, has_operator {has_operator}: {failure}")),
         }
     }
     println!("{topology:?}: {seed_count} seeds committed {committed_count} entries during faults");

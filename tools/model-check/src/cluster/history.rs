@@ -52,8 +52,8 @@ impl History {
     /// Starts the log of the epoch into which `survivor` was forced from `previous_term`.
     pub(super) fn start_epoch(&mut self, survivor: &Replica, previous_term: Term, must_keep_all: bool) {
         let (log, mut entries) = (survivor.get_log(), self.get_committed_log(previous_term).to_vec());
-        // The forced membership and command are the last two entries.
-        let kept_count = log.get_last().index as usize - 2;
+        // The forced generations, membership and command are the last three entries.
+        let kept_count = log.get_last().index as usize - 3;
         let is_replaced = |(index, (entry, _)): (LogIndex, &(Entry, Term))| {
             log.get_term(index).is_some_and(|term| term != entry.term)
         };

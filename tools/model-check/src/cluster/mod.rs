@@ -3,6 +3,7 @@
 //! The caller decides every delivery, sync and fault. [`Cluster`] is a plain value, so scenario
 //! tests, randomized tests and the model checker all use it. It checks safety after every call.
 
+mod duplicate;
 mod forced;
 mod history;
 mod node;
@@ -12,6 +13,7 @@ mod weakness;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+pub use duplicate::DuplicateDisk;
 pub use history::{History, Violation};
 pub use node::{Fault, Node};
 use tailwater_raft::{Environment, Replica, SavedReplica, get_epoch};
@@ -284,7 +286,7 @@ impl Cluster {
 
     /// Restarts a node, which loses its unsynced writes and what `fault` destroys.
     pub fn restart_node(&mut self, id: NodeId, fault: Fault) {
-        let trusts_disk = self.weakness == Some(Weakness::TrustDiskAfterReboot);
-        self.get_node_mut(id).restart_replica(id, fault, trusts_disk);
+        let weakness = self.weakness;
+        self.get_node_mut(id).restart_replica(id, fault, weakness);
     }
 }

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 use tailwater_raft::{HardState, Replica, SavedReplica};
 use tailwater_types::{Entry, LogIndex, LogPosition, NodeId, RunId, Term, Trust};
 
-use super::{Envelope, Violation};
+use super::duplicate::StopClaim;
+use super::{DuplicateDisk, Envelope, Violation, Weakness};
 
 /// The cause of a restart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -14,6 +15,11 @@ pub enum Fault {
     Crash,
     /// The machine restarts. The disk is current, but nothing proves it.
     Reboot,
+    /// The process stops cleanly, its disk is backed up, and the machine restarts.
+    CleanStop {
+        /// Whether the next process reaches the bucket, and so claims the stop.
+        is_claimed: bool,
+    },
     /// The disk returns to its backup. The freshness marker detects it, unless the machine rebooted too.
     Rollback {
         /// Whether the node knows that it has lost state.
@@ -65,6 +71,10 @@ pub struct Node {
     unsynced_writes: VecDeque<UnsyncedWrite>,
     read: Option<PendingRead>,
     has_lost_state: bool,
+    /// The clean stop that `backup` records.
+    stop_claim: Option<StopClaim>,
+    /// The inactive process with this node's ID.
+    duplicate: Option<Box<Node>>,
 }
 
 impl Node {
@@ -78,6 +88,8 @@ impl Node {
             unsynced_writes: VecDeque::new(),
             read: None,
             has_lost_state: false,
+            stop_claim: None,
+            duplicate: None,
         }
     }
 
@@ -91,9 +103,14 @@ impl Node {
         &self.disk
     }
 
-    /// Returns whether the node has lost synced state and is not yet durably verified again.
+    /// Returns whether the node has lost synced state and is not yet durably verified again, or has two disks.
     pub fn has_lost_state(&self) -> bool {
-        self.has_lost_state
+        self.has_lost_state || self.has_duplicate()
+    }
+
+    /// Returns whether the node has a second process.
+    pub fn has_duplicate(&self) -> bool {
+        self.duplicate.is_some()
     }
 
     /// Returns whether a read has started and has neither completed nor failed.
@@ -150,23 +167,73 @@ impl Node {
     }
 
     pub(super) fn back_up_disk(&mut self) {
-        self.backup = self.disk.clone();
+        (self.backup, self.stop_claim) = (self.disk.clone(), None);
     }
 
-    pub(super) fn restart_replica(&mut self, id: NodeId, fault: Fault, trusts_disk: bool) {
+    pub(super) fn discard_stop_claim(&mut self) {
+        self.stop_claim = None;
+    }
+
+    pub(super) fn start_duplicate(&mut self, id: NodeId, disk: DuplicateDisk, weakness: Option<Weakness>) {
+        let mut original = self.clone();
+        let trust = match disk {
+            DuplicateDisk::Empty => {
+                self.disk = SavedReplica::create_empty();
+                Trust::Lost
+            }
+            DuplicateDisk::Copy => Trust::Unverified,
+            DuplicateDisk::Backup => {
+                self.disk = self.backup.clone();
+                self.stop_claim.as_mut().map_or(Trust::Unverified, |claim| claim.claim_stop(weakness))
+            }
+            DuplicateDisk::Moved => {
+                let trusts_marker = weakness == Some(Weakness::TrustMarkerAfterCleanStop);
+                original.open_replica(id, if trusts_marker { Trust::Verified } else { Trust::Unverified });
+                Trust::Verified
+            }
+        };
+        self.run_id = original.get_last_run_id();
+        self.duplicate = Some(Box::new(Self { duplicate: None, ..original }));
+        self.open_replica(id, trust);
+    }
+
+    pub(super) fn switch_process(&mut self) {
+        let Some(mut other) = self.duplicate.take() else { return };
+        (other.backup, other.stop_claim) = (self.backup.clone(), self.stop_claim);
+        std::mem::swap(self, &mut other);
+        self.duplicate = Some(other);
+    }
+
+    pub(super) fn restart_replica(&mut self, id: NodeId, fault: Fault, weakness: Option<Weakness>) {
         match fault {
             Fault::Crash | Fault::Reboot => {}
+            Fault::CleanStop { .. } => self.back_up_disk(),
             Fault::Rollback { .. } => self.disk = self.backup.clone(),
             Fault::Wipe => self.disk = SavedReplica::create_empty(),
         }
-        self.disk.lower_trust(match fault {
+        let trusts_disk = weakness == Some(Weakness::TrustDiskAfterReboot);
+        let trust = match fault {
             Fault::Crash => Trust::Verified,
+            Fault::CleanStop { is_claimed } => {
+                let claim = self.stop_claim.insert(StopClaim::default());
+                if is_claimed { claim.claim_stop(weakness) } else { Trust::Unverified }
+            }
             Fault::Reboot | Fault::Rollback { is_detected: false } if trusts_disk => Trust::Verified,
             Fault::Reboot | Fault::Rollback { is_detected: false } => Trust::Unverified,
             Fault::Rollback { is_detected: true } | Fault::Wipe => Trust::Lost,
-        });
+        };
         self.has_lost_state |= fault.loses_state();
-        self.run_id.0 += 1;
+        self.open_replica(id, trust);
+    }
+
+    fn get_last_run_id(&self) -> RunId {
+        self.duplicate.as_ref().map_or(self.run_id, |other| other.run_id.max(self.run_id))
+    }
+
+    /// Starts a new run, whose trust is at most `trust`.
+    fn open_replica(&mut self, id: NodeId, trust: Trust) {
+        self.disk.lower_trust(trust);
+        self.run_id = RunId(self.get_last_run_id().0 + 1);
         self.replica = Replica::open(id, self.run_id, self.disk.clone());
         self.unsynced_writes.clear();
         (self.read, self.fetched_snapshot) = (None, None);

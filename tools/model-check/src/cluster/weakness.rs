@@ -21,6 +21,18 @@ pub enum Weakness {
     IgnoreRunId,
     /// Replicas that are known to have lost state do not say so.
     HideLostState,
+    /// The vote of a verified replica counts in any generation.
+    CountSupersededVotes,
+    /// The acknowledgement of a verified replica counts in any generation.
+    CountSupersededAcknowledgements,
+    /// An unverified replica votes as intact although a later generation is confirmed.
+    IgnoreConfirmedGeneration,
+    /// Every claim of a clean stop succeeds.
+    ClaimStopTwice,
+    /// The freshness marker verifies a disk that records a clean stop.
+    TrustMarkerAfterCleanStop,
+    /// The operator runs `cluster trust-disk` on a disk that has lost state.
+    TrustOutdatedDisk,
     /// Replicas treat a later epoch like any later term.
     IgnoreEpoch,
     /// The survivor of a forced recovery always keeps its uncommitted entries.
@@ -46,6 +58,7 @@ impl Weakness {
                 let body = RaftBody::Verify { run_id: rejoin.run_id, index: *index };
                 let message = RaftMessage { term: *term, body };
                 cluster.network.push_back(Envelope { source: *destination, destination: *source, message });
+                cluster.get_node_mut(*destination).replica.request_heartbeat();
             }
             _ => {}
         }
@@ -53,8 +66,20 @@ impl Weakness {
 
     /// Rewrites a message that is being delivered.
     pub(super) fn rewrite_delivery(self, envelope: &mut Envelope, cluster: &Cluster) {
-        if let (Self::IgnoreRunId, RaftBody::Verify { run_id, .. }) = (self, &mut envelope.message.body) {
-            *run_id = cluster.get_node(envelope.destination).get_run_id();
+        let generations = cluster.get_replica(envelope.destination).get_log().get_generations();
+        match (self, &mut envelope.message.body) {
+            (Self::IgnoreRunId, RaftBody::Verify { run_id, .. }) => {
+                *run_id = cluster.get_node(envelope.destination).get_run_id();
+            }
+            (
+                Self::CountSupersededVotes | Self::CountUnverifiedVotes,
+                RaftBody::VoteResponse { generation, rejoin: None, .. },
+            )
+            | (Self::IgnoreConfirmedGeneration, RaftBody::VoteResponse { generation, rejoin: Some(_), .. })
+            | (Self::CountSupersededAcknowledgements, RaftBody::AppendResponse { generation, .. }) => {
+                *generation = generations.find_member(envelope.source).map_or(0, |member| member.current);
+            }
+            _ => {}
         }
     }
 }
