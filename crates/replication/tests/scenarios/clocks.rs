@@ -1,0 +1,43 @@
+//! A replica campaigns only once it has an estimate of the time.
+
+use std::time::Duration;
+
+use tailwater_types::{Message, NodeId};
+
+use crate::cluster::{GROUP, TestCluster, build_append};
+
+/// Bug 5: a learner without a log sends no heartbeats.
+#[test]
+fn elect_sole_voter_that_restarts_during_move() {
+    let mut cluster = TestCluster::create_with(&[1], |_| {});
+    cluster.isolate_node(2);
+    cluster[1].shard.set_target(GROUP, &[NodeId(2)]);
+    cluster.wait_until(|cluster| !cluster[1].get_status().membership.learners.is_empty());
+    cluster.restart_node(1);
+    cluster.wait_for_leader(&[1]);
+    cluster.append_bytes(1, 0, 10);
+}
+
+/// Bug 11: the logs of the other voters do not name the restarted node, so they send it no heartbeats.
+#[test]
+fn learn_time_from_nodes_that_share_no_group() {
+    let mut cluster = TestCluster::create();
+    cluster.isolate_node(3);
+    cluster[1].shard.set_target(GROUP, &[NodeId(1), NodeId(2)]);
+    cluster.advance_time(Duration::from_secs(5));
+    assert_eq!(cluster[2].get_status().membership.voters.len(), 2);
+    cluster.restart_node(3);
+    cluster.drop_packets(|packet| packet.source == 3 && matches!(packet.message, Message::Raft { .. }));
+    cluster.wait_until(|cluster| cluster[3].shard.get_time() != Default::default());
+}
+
+/// After a pause, requests are handled before the next tick. A TTL must not start early.
+#[test]
+fn include_pause_in_upper_time_bound() {
+    let mut cluster = TestCluster::create_with(&[1], |_| {});
+    cluster[1].is_paused = true;
+    cluster.advance_time(Duration::from_secs(60));
+    cluster[1].is_paused = false;
+    cluster.send_request(1, 1, build_append(0, 10));
+    assert!(cluster[1].shard.get_time().get_latest() >= cluster.get_wall_time_ms());
+}

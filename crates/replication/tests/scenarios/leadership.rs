@@ -1,0 +1,75 @@
+//! Failover, and requests that span it.
+
+use std::time::Duration;
+
+use tailwater_types::{Message, NodeId, RaftBody, RaftMessage, Reply};
+
+use crate::catch_up::create_cluster_with_fetching_follower;
+use crate::cluster::{TestCluster, build_append, build_read, is_appended};
+
+/// Bug 1: a transfer needs a commit, which needs the follower that waits for the hung disk's snapshot.
+#[test]
+fn step_down_when_wal_hangs_and_follower_lags() {
+    let mut cluster = create_cluster_with_fetching_follower(&[1]);
+    cluster[1].is_wal_hung = true;
+    cluster.send_request(1, 1, build_append(16, 10));
+    assert!(cluster.wait_until(|cluster| cluster.find_leader(&[2]).is_some()) < Duration::from_secs(4));
+    cluster.append_bytes(2, 17, 10);
+}
+
+/// Bug 2.
+#[test]
+fn transfer_leadership_when_row_load_hangs_without_writes() {
+    let mut cluster = TestCluster::create();
+    cluster.advance_time(Duration::from_secs(1));
+    cluster[1].are_row_loads_hung = true;
+    cluster.send_request(1, 1, build_read("uncached", false));
+    assert!(cluster.wait_until(|cluster| cluster.find_leader(&[2, 3]).is_some()) < Duration::from_secs(4));
+}
+
+/// "A write pause of one second after a kill" in journal/bugs-found-by-fault-tests.md.
+#[test]
+fn accept_next_append_before_new_leader_has_applied_previous_term() {
+    let mut cluster = TestCluster::create();
+    cluster.append_bytes(1, 0, 10);
+    cluster.advance_time(Duration::from_secs(1));
+    cluster.append_bytes(1, 1, 10);
+    cluster.isolate_node(1);
+    cluster.delay_packets(|packet| {
+        matches!(
+            packet.message,
+            Message::Raft { message: RaftMessage { body: RaftBody::AppendResponse { .. }, .. }, .. }
+        )
+    });
+    let find_elected = |cluster: &TestCluster| {
+        [2, 3].into_iter().find(|&id| cluster[id].get_status().leader == Some(NodeId(id)))
+    };
+    cluster.wait_until(|cluster| find_elected(cluster).is_some());
+    let leader = find_elected(&cluster).unwrap();
+    let request_id = cluster.send_request(leader, leader, build_append(2, 10));
+    cluster.heal_network();
+    assert!(is_appended(cluster.find_reply(request_id)), "{:?}", cluster.find_reply(request_id));
+}
+
+#[test]
+fn acknowledge_append_only_after_quorum_has_synced() {
+    let mut cluster = TestCluster::create();
+    (cluster[1].is_wal_hung, cluster[2].is_wal_hung) = (true, true);
+    let request_id = cluster.send_request(1, 1, build_append(0, 10));
+    cluster.advance_time(Duration::from_millis(100));
+    assert_eq!(cluster.find_reply(request_id), None);
+    cluster[2].is_wal_hung = false;
+    cluster.wait_until(|cluster| is_appended(cluster.find_reply(request_id)));
+}
+
+#[test]
+fn refuse_read_on_deposed_leader() {
+    let mut cluster = TestCluster::create();
+    cluster[1].is_paused = true;
+    cluster.isolate_node(1);
+    let leader = cluster.wait_for_leader(&[2, 3]);
+    cluster.append_bytes(leader, 0, 10);
+    cluster[1].is_paused = false;
+    assert!(matches!(cluster.call_node(1, build_read("stream", false)), Reply::NotLeader { .. }));
+    assert_eq!(cluster.read_stream(leader, false).data.len(), 10);
+}

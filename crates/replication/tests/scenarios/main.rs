@@ -1,0 +1,8 @@
+//! One short scenario for each race. "Bug N" refers to journal/bugs-found-by-simulation.md.
+
+mod catch_up;
+mod clocks;
+mod cluster;
+mod leadership;
+mod memory;
+mod subscriptions;

@@ -1,0 +1,32 @@
+//! Memory budgets.
+
+use std::time::Duration;
+
+use crate::cluster::{NODES, TestCluster};
+
+/// Bug 4.
+#[test]
+fn free_entries_of_hung_follower_before_refusing_writes() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| config.log_cache_bytes = 256 << 10);
+    cluster[3].is_wal_hung = true;
+    (0..64).for_each(|sequence| cluster.append_bytes(1, sequence, 32 << 10));
+    assert!(cluster[1].shard.get_stats().log_bytes <= 256 << 10);
+}
+
+/// Bug 28.
+#[test]
+fn bound_follower_memory_when_delayed_appends_arrive_in_one_turn() {
+    const BUDGET_BYTES: usize = 64 << 10;
+    let mut cluster = TestCluster::create_with(&NODES, |config| {
+        if config.node_id.0 == 3 {
+            (config.log_cache_bytes, config.unsaved_budget_bytes) = (BUDGET_BYTES, BUDGET_BYTES);
+        }
+    });
+    cluster.delay_packets(|packet| packet.destination == 3);
+    (0..128).for_each(|sequence| cluster.append_bytes(1, sequence, 8 << 10));
+    cluster.heal_network();
+    cluster.advance_time(Duration::from_secs(1));
+    let stats = cluster[3].shard.get_stats();
+    let byte_count = stats.log_bytes + stats.unsaved_bytes;
+    assert!((BUDGET_BYTES..5 * BUDGET_BYTES).contains(&byte_count), "the follower holds {byte_count} bytes");
+}
