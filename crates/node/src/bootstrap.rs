@@ -11,9 +11,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
 use tailwater_placement::{ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
-use tailwater_tiering::{CatalogError, find_restore_source};
-use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource};
+use tailwater_tiering::{CatalogError, create_catalog, delete_catalog, find_catalog, find_restore_source};
+use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource, codec};
 use tokio::time::sleep;
 
 use crate::cluster::CachedMap;
@@ -25,6 +27,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// An empty node asks this many seeds at a time, so that polling is not all-to-all.
 const POLLED_SEED_COUNT: usize = 3;
+/// Below the timeout of a control call.
+const PEER_CATALOG_TIMEOUT: Duration = Duration::from_millis(1800);
 
 /// Why a cluster was not created.
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +36,7 @@ pub enum InitError {
     /// The parameters or the nodes' settings are invalid.
     #[error(transparent)]
     Invalid(#[from] DescriptorError),
-    /// The cluster to restore cannot be determined.
+    /// The object store cannot be used, or the cluster to restore cannot be determined.
     #[error(transparent)]
     Source(#[from] CatalogError),
     /// A node already belongs to a cluster.
@@ -88,9 +92,14 @@ impl Node {
         restore_source: Option<RestoreSource>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
-        let cluster_id = ClusterId(self.generate_random_number());
-        let descriptor = ClusterDescriptor { cluster_id, group_count, replica_count, nodes, restore_source };
+        let mut descriptor =
+            ClusterDescriptor { cluster_id: ClusterId(0), group_count, replica_count, nodes, restore_source };
+        // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
+        let seed = self.environment.seed ^ u64::from(codec::compute_checksum(&codec::encode(&descriptor)));
+        let cluster_id = ClusterId(StdRng::seed_from_u64(seed).next_u64());
+        descriptor.cluster_id = cluster_id;
         descriptor.validate()?;
+        self.create_shared_catalog(&descriptor).await?;
 
         let build_request = |requires_initial_voter| ControlRequest::Join {
             descriptor: descriptor.clone(),
@@ -102,6 +111,7 @@ impl Node {
             .await
             .map_err(|cause| InitError::SeedUnavailable { address: first_node.address.clone(), cause })?;
         if joined_cluster_id != cluster_id {
+            delete_catalog(&*self.environment.object_store, cluster_id).await;
             return Err(InitError::AlreadyInitialized {
                 node_id: first_node.id,
                 cluster_id: joined_cluster_id,
@@ -111,6 +121,39 @@ impl Node {
         let addresses: Vec<_> = other_nodes.iter().map(|node| node.address.clone()).collect();
         self.call_nodes::<ClusterId>(&addresses, &build_request(false)).await;
         Ok(descriptor)
+    }
+
+    /// Creates the catalog, and checks that a majority of the nodes reads it. The others will not start.
+    async fn create_shared_catalog(&self, descriptor: &ClusterDescriptor) -> Result<(), CatalogError> {
+        let ClusterDescriptor { cluster_id, group_count, restore_source, ref nodes, .. } = *descriptor;
+        let store = &*self.environment.object_store;
+        create_catalog(store, cluster_id, group_count, restore_source).await?;
+        let addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
+        let results = self.call_nodes(&addresses, &ControlRequest::FindCatalog(cluster_id)).await;
+        let list_nodes = |expected: Option<bool>| -> Vec<_> {
+            let answers =
+                nodes.iter().zip(&results).map(|(node, result)| (node, *result.as_ref().unwrap_or(&None)));
+            answers.filter(|(_, answer)| *answer == expected).map(|(node, _)| node.id.0).collect()
+        };
+        if 2 * list_nodes(Some(true)).len() > nodes.len() {
+            return Ok(());
+        }
+        let (own_id, failed_nodes) = (self.config.node_id, list_nodes(None));
+        if !failed_nodes.is_empty() {
+            return Err(CatalogError::Unavailable(format!(
+                "the nodes {failed_nodes:?} cannot read {cluster_id}/cluster.json"
+            )));
+        }
+        delete_catalog(store, cluster_id).await;
+        let other_nodes = list_nodes(Some(false));
+        Err(CatalogError::Refused(format!(
+            "the nodes {other_nodes:?} use another bucket or prefix than node {own_id}"
+        )))
+    }
+
+    /// Answers [`ControlRequest::FindCatalog`].
+    pub(crate) async fn find_catalog_for_peer(&self, cluster_id: ClusterId) -> Option<bool> {
+        find_catalog(&*self.environment.object_store, cluster_id, PEER_CATALOG_TIMEOUT).await
     }
 
     /// Returns this node and its seeds in ascending order of ID, if all are reachable and empty.

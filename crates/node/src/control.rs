@@ -87,6 +87,8 @@ pub(crate) enum ControlRequest {
     ChangeMembers { cluster_id: ClusterId, change: MemberChange, may_forward: bool },
     /// Answered with whether the receiver can write to and read from the object store.
     ProbeStore,
+    /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
+    FindCatalog(ClusterId),
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.
@@ -108,6 +110,7 @@ impl Node {
                 }
                 codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
             }
+            ControlRequest::FindCatalog(id) => codec::encode(&self.find_catalog_for_peer(id).await),
             ControlRequest::ProbeStore => codec::encode(&self.probe_store_for_peer().await),
             ControlRequest::Recover(request) => codec::encode(&self.handle_recovery_request(request).await),
             ControlRequest::ReadUncommitted(request) => {

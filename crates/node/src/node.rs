@@ -41,6 +41,7 @@ pub struct Node {
     /// Set once the bucket's record of forced recoveries has been applied.
     pub(crate) are_fences_applied: OnceLock<()>,
     pub(crate) is_memory_low: AtomicBool,
+    pub(crate) is_catalog_verified: AtomicBool,
     random: Mutex<StdRng>,
 }
 
@@ -59,6 +60,7 @@ impl Node {
             shared: OnceLock::new(),
             are_fences_applied: OnceLock::new(),
             is_memory_low: AtomicBool::new(false),
+            is_catalog_verified: AtomicBool::new(false),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
             config,
             environment,

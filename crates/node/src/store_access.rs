@@ -1,11 +1,12 @@
-//! Transfers leadership while this node alone cannot reach the object store.
+//! Transfers leadership while this node alone cannot use the object store.
 //!
 //! During an outage of the store itself no peer can reach it either, and leaders stay where they are.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tailwater_tiering::get_transfer_timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::Node;
 use crate::control::ControlRequest;
@@ -16,45 +17,75 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const PEER_PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Longer than a peer's, so that a store that is slow for every node moves no leader.
 const OWN_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node is cut off if its probes are slower than this, and returns once they meet an upload's timeout.
+const MIN_PROBE_BYTES_PER_SECOND: u64 = 1 << 20;
 /// This many probes in a row must fail here while they succeed on a peer.
 const MIN_FAILED_PROBE_COUNT: u32 = 3;
 const PROBED_PEER_COUNT: usize = 2;
+/// A missing catalog is logged once in this many checks.
+const CHECKS_PER_ERROR: u64 = 30;
 
 impl Node {
-    /// Probes after every failed request. The first probe also creates the catalog object.
+    /// Reads the catalog at the start and after every failed request, and repeats failed PUTs with a probe.
     pub(crate) async fn watch_store_access(&self, shared: &Shared) {
-        let (mut checked_failure_count, mut failed_probe_count) = (None, 0);
-        loop {
+        let (mut checked_failure_count, mut failed_probe_count) = (0, 0);
+        for check_index in 0u64.. {
             let metrics = shared.tiering.get_metrics();
-            let failure_count = Some(metrics.upload_failures.get_value() + metrics.get_failures.get_value());
-            if failure_count != checked_failure_count {
-                if self.probe_store(OWN_PROBE_TIMEOUT).await {
-                    (checked_failure_count, failed_probe_count) = (failure_count, 0);
-                } else if failed_probe_count < MIN_FAILED_PROBE_COUNT {
-                    failed_probe_count =
-                        if self.probe_store_on_peers().await { failed_probe_count + 1 } else { 0 };
-                }
-                let is_cut_off = failed_probe_count == MIN_FAILED_PROBE_COUNT;
-                if shared.is_cut_off_from_store.swap(is_cut_off, Ordering::Relaxed) != is_cut_off {
-                    tracing::warn!(is_cut_off, "this node's access to the object store has changed");
-                }
+            let counters = [&metrics.upload_failures, &metrics.get_failures, &metrics.missing_objects];
+            let failure_count = counters.iter().map(|counter| counter.get_value()).sum();
+            let has_failed =
+                failure_count != checked_failure_count || shared.tiering.get_failed_put_bytes() > 0;
+            if (self.is_catalog_verified() && !has_failed) || self.probe_store(shared).await {
+                (checked_failure_count, failed_probe_count) = (failure_count, 0);
+            } else if self.probe_store_on_peers().await {
+                failed_probe_count = MIN_FAILED_PROBE_COUNT.min(failed_probe_count + 1);
+            } else if failed_probe_count < MIN_FAILED_PROBE_COUNT {
+                failed_probe_count = 0;
+            }
+            let is_cut_off = failed_probe_count == MIN_FAILED_PROBE_COUNT;
+            if shared.is_cut_off_from_store.swap(is_cut_off, Ordering::Relaxed) != is_cut_off {
+                let failed_put_bytes = shared.tiering.get_failed_put_bytes();
+                tracing::warn!(
+                    is_cut_off,
+                    failed_put_bytes,
+                    "this node's access to the object store has changed"
+                );
+            }
+            if !self.is_catalog_verified() && check_index % CHECKS_PER_ERROR == 0 {
+                let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
+                tracing::error!(
+                    "not uploading: cannot read {cluster_id}/cluster.json; check the object_store.* settings"
+                );
             }
             sleep(CHECK_INTERVAL).await;
         }
     }
 
-    /// Answers [`ControlRequest::ProbeStore`].
-    pub(crate) async fn probe_store_for_peer(&self) -> bool {
-        self.probe_store(PEER_PROBE_TIMEOUT).await
+    /// The PUT is as large as the largest failed one, because a proxy or a wrong MTU can pass only small requests.
+    async fn probe_store(&self, shared: &Shared) -> bool {
+        // A store that is slow for every node must not keep them from their first upload.
+        let catalog_timeout =
+            if self.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
+        if self.read_catalog(catalog_timeout).await != Some(true) {
+            return false;
+        }
+        let byte_count = shared.tiering.get_failed_put_bytes();
+        let timeout = match shared.is_cut_off_from_store.load(Ordering::Relaxed) {
+            true => get_transfer_timeout(byte_count),
+            false => OWN_PROBE_TIMEOUT + Duration::from_secs(byte_count / MIN_PROBE_BYTES_PER_SECOND),
+        };
+        byte_count == 0 || shared.tiering.probe_upload(byte_count, timeout).await
     }
 
-    async fn probe_store(&self, timeout: Duration) -> bool {
-        match (self.shared.get(), self.get_descriptor()) {
-            (Some(shared), Some(descriptor)) => {
-                shared.tiering.write_catalog(descriptor.group_count, timeout).await
-            }
-            _ => false,
-        }
+    /// Answers [`ControlRequest::ProbeStore`]. A node whose own uploads fail does not invite more of them.
+    pub(crate) async fn probe_store_for_peer(&self) -> bool {
+        let Some(Shared { tiering, .. }) = self.shared.get().map(AsRef::as_ref) else { return false };
+        let probe = async {
+            tiering.get_failed_put_bytes() == 0
+                && self.read_catalog(OWN_PROBE_TIMEOUT).await == Some(true)
+                && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await
+        };
+        timeout(PEER_PROBE_TIMEOUT, probe).await.unwrap_or(false)
     }
 
     /// Returns whether any of a few random peers reaches the store.

@@ -1,12 +1,13 @@
 //! Keeps a node from using another object store than the rest of its cluster.
 //!
-//! Its uploads would be committed, every replica would drop its copy, and no other node could read them.
-//! So only the first initial voter creates the catalog object, and any other data directory must find it once.
+//! No other node could read its uploads. So only an operator's command creates the catalog object, and in each
+//! run a node changes nothing in the store until it has read that object.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_storage::FileFormat;
-use tailwater_tiering::{find_catalog, write_catalog};
+use tailwater_tiering::find_catalog;
 use tailwater_types::Priority;
 use tokio::time::sleep;
 
@@ -19,7 +20,25 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Node {
-    /// Waits until the store is known to be the cluster's. Call it before [`Node::recover`].
+    /// Returns whether this run has read the cluster's catalog, and has not found it missing since.
+    pub fn is_catalog_verified(&self) -> bool {
+        self.is_catalog_verified.load(Ordering::Relaxed)
+    }
+
+    /// Returns [`Self::is_catalog_verified`], after one attempt to read the catalog if that is false.
+    pub async fn verify_catalog(&self, timeout: Duration) -> bool {
+        self.is_catalog_verified() || self.read_catalog(timeout).await == Some(true)
+    }
+
+    /// Returns whether the store has the cluster's catalog, or `None` if the request fails.
+    pub(crate) async fn read_catalog(&self, timeout: Duration) -> Option<bool> {
+        let cluster_id = self.get_descriptor()?.cluster_id;
+        let is_found = find_catalog(&*self.environment.object_store, cluster_id, timeout).await?;
+        self.is_catalog_verified.store(is_found, Ordering::Relaxed);
+        Some(is_found)
+    }
+
+    /// Waits while a store that is new to this data directory lacks the catalog. Call it before [`Node::recover`].
     ///
     /// If the last run had the same `url` and `endpoint`, no request is sent.
     pub async fn wait_for_cluster_store(&self, url: &str, endpoint: Option<&str>) -> Result<(), NodeError> {
@@ -34,21 +53,15 @@ impl Node {
         if saved_address.as_ref() == Some(&address) {
             return Ok(());
         }
-        let identity = self.identity.get().expect("the node has a cluster");
-        let descriptor = &identity.descriptor;
-        if identity.needs_bootstrap && descriptor.nodes[0].id == self.config.node_id {
-            let (store, source) = (&*self.environment.object_store, descriptor.restore_source);
-            // After a failure, the probes of the running node create it.
-            write_catalog(store, descriptor.cluster_id, descriptor.group_count, source, REQUEST_TIMEOUT)
-                .await;
-        } else {
-            let saved_url = saved_address.as_ref().map(|(saved_url, _)| saved_url.as_str());
-            tokio::select! {
-                biased;
-                () = self.wait_for_catalog(url, saved_url) => {}
-                // The store may be right, and the data directory wrong.
-                Err(error) = self.introduce_to_seeds() => return Err(error),
-            }
+        let saved_url = saved_address.as_ref().map(|(saved_url, _)| saved_url.as_str());
+        tokio::select! {
+            biased;
+            () = self.wait_for_catalog(url, saved_url) => {}
+            // The store may be right, and the data directory wrong.
+            Err(error) = self.introduce_to_seeds() => return Err(error),
+        }
+        if !self.is_catalog_verified() {
+            return Ok(());
         }
         let content = FORMAT.encode(&address);
         let result = executor.run(Priority::Checkpoint, move || disk.replace_file(PATH, &content)).await;
@@ -60,7 +73,7 @@ impl Node {
         let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
-            let is_found = find_catalog(&*self.environment.object_store, cluster_id, REQUEST_TIMEOUT).await;
+            let is_found = self.read_catalog(REQUEST_TIMEOUT).await;
             if is_found.unwrap_or(saved_url.is_none_or(|saved_url| saved_url == url)) {
                 return;
             }

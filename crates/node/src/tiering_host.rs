@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::Command;
-use tailwater_tiering::{LedGroup, ProposalResult, TieringHost};
+use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
 
 use crate::Node;
@@ -94,6 +94,10 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
         self.node.propose_command(group, term, command).await
+    }
+
+    fn get_write_access(&self) -> WriteAccess {
+        if self.node.is_catalog_verified() { WriteAccess::Delete } else { WriteAccess::None }
     }
 
     fn get_time(&self) -> QuorumTime {

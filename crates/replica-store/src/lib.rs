@@ -12,6 +12,7 @@
 mod change_log;
 mod checkpoint;
 mod config;
+mod confirmation;
 mod corruption;
 mod error;
 mod fragment;

@@ -6,9 +6,10 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use tailwater_types::{Bytes, UnixMillis, codec};
+use tailwater_types::{Bytes, GroupId, UnixMillis, codec};
 
 use crate::StoreError;
+use crate::confirmation::Confirmations;
 use crate::layout::{
     FileId, FileRecord, FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, GroupRecord, Table, TrimEntry,
     TrimTarget, build_detached_key, build_trim_key, get_file_contents_range, get_fragment_range,
@@ -42,13 +43,24 @@ impl Timer {
 pub(crate) struct MaintenanceSchedule {
     timer: Option<Timer>,
     retired_files: Vec<Weak<FileId>>,
+    /// The groups that have a deferred trim.
+    deferred_groups: Vec<(GroupId, Arc<GroupRecord>)>,
+}
+
+fn has_confirmed_segment(group: GroupId, record: &GroupRecord, confirmations: &Confirmations) -> bool {
+    let machine = record.machine.as_ref();
+    machine.is_some_and(|machine| confirmations.get_end_segment(group, machine) > machine.first_local_segment)
 }
 
 impl MaintenanceSchedule {
-    pub(crate) fn is_due(&self, now: UnixMillis) -> bool {
+    pub(crate) fn is_due(&self, now: UnixMillis, confirmations: &Confirmations) -> bool {
         // The writer itself holds one pin of each retired file.
         self.timer.is_some_and(|timer| timer.is_expired(now))
             || self.retired_files.iter().any(|pin| pin.strong_count() == 1)
+            || self
+                .deferred_groups
+                .iter()
+                .any(|(group, record)| has_confirmed_segment(*group, record, confirmations))
     }
 }
 
@@ -64,7 +76,31 @@ impl Writer {
 
     pub(crate) fn build_maintenance_schedule(&self) -> Result<MaintenanceSchedule, StoreError> {
         let retired_files = self.retired_files.iter().map(Arc::downgrade).collect();
-        Ok(MaintenanceSchedule { timer: self.get_maintenance_timer()?, retired_files })
+        let deferred_groups =
+            self.deferred_trims.keys().map(|group| (*group, self.groups[group].clone())).collect();
+        Ok(MaintenanceSchedule { timer: self.get_maintenance_timer()?, retired_files, deferred_groups })
+    }
+
+    /// Defers the trim of each group that has committed local segments, and no target in the queue.
+    pub(crate) fn recover_deferred_trims(&mut self) -> Result<(), StoreError> {
+        for (&group, record) in &self.groups {
+            let Some(machine) = &record.machine else { continue };
+            let (generation, end_segment) = (machine.generation, machine.header.first_uncommitted_segment);
+            if machine.first_local_segment < end_segment {
+                self.deferred_trims.insert(group, TrimTarget { group, generation, end_segment });
+            }
+        }
+        for index in self.metadata.trim_queue.clone().rev() {
+            if self.deferred_trims.is_empty() {
+                break;
+            }
+            for TrimTarget { group, generation, .. } in self.get_trim_entry(index)?.targets {
+                if self.deferred_trims.get(&group).is_some_and(|target| target.generation == generation) {
+                    self.deferred_trims.remove(&group);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns when [`Self::run_maintenance`] next has work.
@@ -83,13 +119,13 @@ impl Writer {
     }
 
     fn get_first_trim_entry(&self) -> Result<Option<TrimEntry>, StoreError> {
-        let queue = &self.metadata.trim_queue;
-        if queue.is_empty() {
-            return Ok(None);
-        }
-        match self.transaction.get_row(&build_trim_key(queue.start))? {
-            Some(value) => Ok(Some(codec::decode(&value)?)),
-            None => Err(StoreError::Corrupt(format!("trim queue entry {} is missing", queue.start))),
+        self.metadata.trim_queue.clone().next().map(|index| self.get_trim_entry(index)).transpose()
+    }
+
+    fn get_trim_entry(&self, index: u64) -> Result<TrimEntry, StoreError> {
+        match self.transaction.get_row(&build_trim_key(index))? {
+            Some(value) => Ok(codec::decode(&value)?),
+            None => Err(StoreError::Corrupt(format!("trim queue entry {index} is missing"))),
         }
     }
 
@@ -102,6 +138,13 @@ impl Writer {
 
     fn trim_segments(&mut self, now: UnixMillis, is_disk_low: bool) -> Result<(), StoreError> {
         let mut row_count = 0;
+        for (group, target) in std::mem::take(&mut self.deferred_trims) {
+            if row_count < self.config.maintenance_row_count {
+                row_count += self.trim_group(target, now)?;
+            } else {
+                self.deferred_trims.insert(group, target);
+            }
+        }
         while row_count < self.config.maintenance_row_count
             && let Some(mut entry) = self.get_first_trim_entry()?
             && self.get_trim_timer(&entry, is_disk_low).is_expired(now)
@@ -122,7 +165,7 @@ impl Writer {
         Ok(())
     }
 
-    /// Returns the number of deleted fragments.
+    /// Trims the confirmed segments of `target`, and defers the others. Returns the number of deleted fragments.
     fn trim_group(&mut self, target: TrimTarget, now: UnixMillis) -> Result<usize, StoreError> {
         let mut record =
             self.groups.get(&target.group).map(|record| GroupRecord::clone(record)).unwrap_or_default();
@@ -136,6 +179,16 @@ impl Writer {
             "group {}: segments {segments:?} are not both local and uploaded",
             target.group
         );
+        let confirmed_end = self.confirmations.get_end_segment(target.group, machine);
+        if confirmed_end < segments.end {
+            self.deferred_trims.insert(target.group, target);
+        } else {
+            self.deferred_trims.remove(&target.group);
+        }
+        let segments = segments.start..segments.end.min(confirmed_end);
+        if segments.is_empty() {
+            return Ok(0);
+        }
         machine.first_local_segment = segments.end;
         self.put_group(target.group, record);
         let fragments = self.transaction.scan_rows(get_fragment_range(target.generation, segments))?;

@@ -41,6 +41,8 @@ pub(crate) fn recover_writer(
         retired_files: Vec::new(),
         detached_generations: Vec::new(),
         garbage: VecDeque::new(),
+        confirmations: Default::default(),
+        deferred_trims: BTreeMap::new(),
     };
     match writer.transaction.get_row(&Table::Metadata.build_key(&[]))? {
         Some(value) => writer.metadata = Metadata::decode(&value)?,
@@ -50,6 +52,7 @@ pub(crate) fn recover_writer(
         None => writer.commit_changes()?,
     }
     load_tables(&mut writer)?;
+    writer.recover_deferred_trims()?;
     remove_unreferenced_files(&writer, &file_ids)?;
     if !is_initialized {
         disk.create_file(&format!("{HOT_DIRECTORY}/{INITIALIZED_FILE_NAME}"))?.sync()?;

@@ -7,6 +7,7 @@ use tailwater_storage::{Disk, RowSnapshot, RowStore};
 use tailwater_streams::RowLoad;
 use tailwater_types::{Bytes, GroupId, UnixMillis};
 
+use crate::confirmation::Confirmations;
 use crate::hot_files::HotFiles;
 use crate::layout::{GroupRecord, build_replicated_key};
 use crate::maintenance::MaintenanceSchedule;
@@ -63,6 +64,7 @@ pub struct ReplicaStore {
     maintenance_schedule: Mutex<MaintenanceSchedule>,
     pub(crate) config: StoreConfig,
     pub(crate) hot_files: Arc<HotFiles>,
+    pub(crate) confirmations: Confirmations,
     pub(crate) abandoned_generations: AbandonedGenerations,
 }
 
@@ -92,6 +94,7 @@ impl ReplicaStore {
             maintenance_schedule: Mutex::new(writer.build_maintenance_schedule()?),
             config,
             hot_files: writer.hot_files.clone(),
+            confirmations: writer.confirmations.clone(),
             abandoned_generations: AbandonedGenerations::default(),
             writer: Mutex::new(Ok(writer)),
         };
@@ -112,7 +115,8 @@ impl ReplicaStore {
 
     /// Returns whether a checkpoint would free space, even if no group has changed. Does not block.
     pub fn is_maintenance_due(&self, wall_time: UnixMillis) -> bool {
-        self.maintenance_schedule.lock().is_due(wall_time) || !self.abandoned_generations.lock().is_empty()
+        self.maintenance_schedule.lock().is_due(wall_time, &self.confirmations)
+            || !self.abandoned_generations.lock().is_empty()
     }
 
     /// Returns the checkpointed value of each row in `loads`.

@@ -33,7 +33,7 @@ pub enum HotReceipt {
 /// A view keeps that checkpoint's hot files on disk until it is dropped. Reads block on disk.
 #[derive(Clone)]
 pub struct GroupView {
-    group: GroupId,
+    pub(crate) group: GroupId,
     pub(crate) state: Arc<CommittedState>,
     pub(crate) hot_files: Arc<HotFiles>,
 }

@@ -7,6 +7,7 @@ use tailwater_storage::RowStore;
 use tailwater_streams::{GroupChanges, GroupHeader};
 use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId, UnixMillis, codec};
 
+use crate::confirmation::Confirmations;
 use crate::fragment::{FragmentSummary, encode_fragment};
 use crate::hot_files::{ActiveFile, HotFiles};
 use crate::layout::{
@@ -51,6 +52,9 @@ pub(crate) struct Writer {
     pub detached_generations: Vec<Generation>,
     pub garbage: VecDeque<Garbage>,
     pub load: CheckpointLoad,
+    pub confirmations: Confirmations,
+    /// Targets that have left the trim queue, and wait for a confirmation.
+    pub deferred_trims: BTreeMap<GroupId, TrimTarget>,
 }
 
 impl Writer {

@@ -139,6 +139,9 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
         Err(InitError::Source(error @ CatalogError::Unavailable(_))) => {
             build_problem(503, "storage_unavailable", error)
         }
+        Err(InitError::Source(error @ CatalogError::Refused(_))) => {
+            build_problem(400, "invalid_object_store", error)
+        }
         Err(InitError::Source(error)) => build_problem(400, "invalid_source", error),
         Err(error @ InitError::Invalid(_)) => build_problem(400, "invalid_cluster", error),
         Err(error @ InitError::AlreadyInitialized { .. }) => build_problem(409, "already_initialized", error),

@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
 
@@ -40,7 +41,7 @@ pub fn parse_object_path(path: &Path) -> Option<(ClusterId, GroupId, ObjectKey)>
 }
 
 /// Returns the timeout of a request that transfers `byte_count` bytes.
-pub(crate) fn get_transfer_timeout(byte_count: u64) -> Duration {
+pub fn get_transfer_timeout(byte_count: u64) -> Duration {
     BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
 }
 
@@ -49,8 +50,8 @@ pub(crate) fn get_transfer_timeout(byte_count: u64) -> Duration {
 pub(crate) enum RequestError {
     #[error("no response within {0:?}")]
     Timeout(Duration),
-    #[error("the segments are already in a committed object")]
-    Superseded,
+    #[error("the segments are already in a committed object, or the node may not upload")]
+    Cancelled,
     #[error(transparent)]
     Store(#[from] object_store::Error),
 }
@@ -64,6 +65,7 @@ impl RequestError {
 #[derive(Default)]
 struct Attempts {
     /// Shared by all groups. A term of a group has one leader and one process run, so keys never repeat.
+    /// A copy of the cluster uses the same terms, but its runs start at other random values.
     last_attempt: u64,
     live: BTreeSet<(GroupId, u64)>,
 }
@@ -93,11 +95,47 @@ pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub cluster_id: ClusterId,
     attempts: Mutex<Attempts>,
+    /// The size of the largest failed PUT, or zero once one of at least that size has succeeded.
+    failed_put_bytes: AtomicU64,
 }
 
 impl Bucket {
-    pub fn new(store: Arc<dyn ObjectStore>, cluster_id: ClusterId) -> Self {
-        Self { store, cluster_id, attempts: Mutex::default() }
+    /// Attempt numbers start at a value derived from `seed`, which must be random in each process run.
+    pub fn new(store: Arc<dyn ObjectStore>, cluster_id: ClusterId, seed: u64) -> Self {
+        let attempts = Mutex::new(Attempts { last_attempt: seed >> 1, live: BTreeSet::new() });
+        Self { store, cluster_id, attempts, failed_put_bytes: AtomicU64::new(0) }
+    }
+
+    pub fn get_failed_put_bytes(&self) -> u64 {
+        self.failed_put_bytes.load(Ordering::Relaxed)
+    }
+
+    async fn put_bytes(
+        &self,
+        path: &Path,
+        payload: PutPayload,
+        timeout: Duration,
+    ) -> Result<(), RequestError> {
+        let byte_count = payload.content_length() as u64;
+        let result = send_request(timeout, self.store.put(path, payload)).await;
+        if result.is_err() {
+            self.failed_put_bytes.fetch_max(byte_count, Ordering::Relaxed);
+        } else if byte_count >= self.get_failed_put_bytes() {
+            self.failed_put_bytes.store(0, Ordering::Relaxed);
+        }
+        result.map(drop)
+    }
+
+    /// Writes and deletes the object `<cluster ID>/probe`, with `byte_count` zero bytes.
+    pub async fn put_probe(&self, byte_count: u64, timeout: Duration) -> Result<(), RequestError> {
+        let path = Path::from(format!("{}/probe", self.cluster_id));
+        let result = self.put_bytes(&path, vec![0; byte_count as usize].into(), timeout).await;
+        send_request(timeout, self.store.delete(&path)).await.ok();
+        result
+    }
+
+    pub async fn get_size(&self, path: &Path) -> Result<u64, RequestError> {
+        Ok(send_request(BASE_TIMEOUT, self.store.head(path)).await?.size)
     }
 
     /// Uploads `bytes` under a key that has never been used, and returns that key.
@@ -115,7 +153,8 @@ impl Bucket {
             LiveKey { key: ObjectKey { epoch, term, attempt: attempts.last_attempt }, group, bucket: self }
         };
         let path = format_object_path(self.cluster_id, group, live_key.key);
-        send_request(get_transfer_timeout(bytes.len() as u64), self.store.put(&path, bytes.into())).await?;
+        let timeout = get_transfer_timeout(bytes.len() as u64);
+        self.put_bytes(&path, bytes.into(), timeout).await?;
         Ok(live_key)
     }
 

@@ -1,6 +1,6 @@
 //! The object `<cluster ID>/cluster.json`, which tells a restore how to read a cluster's prefix.
 //!
-//! Every node writes the same bytes, so writing it also serves as a test of the node's access.
+//! Only `cluster init` and `cluster restore` create it, so it also identifies the cluster's bucket.
 
 use std::time::Duration;
 
@@ -10,7 +10,6 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, RestoreSource};
 
-use crate::TieringContext;
 use crate::bucket::{RequestError, send_request};
 
 const FORMAT_VERSION: u32 = 1;
@@ -24,12 +23,15 @@ struct CatalogEntry {
     inherited_epoch_count: u32,
 }
 
-/// Why a bucket has no cluster to restore.
+/// Why a catalog cannot be created, or a bucket has no cluster to restore.
 #[derive(Debug, thiserror::Error)]
 pub enum CatalogError {
     /// The object store did not answer. Retry.
-    #[error("cannot read the object store: {0}")]
+    #[error("cannot use the object store: {0}")]
     Unavailable(String),
+    /// The object store refused the credentials, has no such bucket, or differs between the nodes.
+    #[error("cannot use the object store; check the object_store.* settings: {0}")]
+    Refused(String),
     /// The bucket does not have the requested cluster, or has several and none was named.
     #[error("{cause}; the bucket has the cluster IDs [{}]", .cluster_ids.iter().map(ToString::to_string).collect::<Vec<_>>().join(", "))]
     Selection {
@@ -50,40 +52,47 @@ pub enum CatalogError {
 
 impl From<RequestError> for CatalogError {
     fn from(error: RequestError) -> Self {
-        Self::Unavailable(error.to_string())
+        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
+        match error {
+            RequestError::Store(NotFound { .. } | PermissionDenied { .. } | Unauthenticated { .. }) => {
+                Self::Refused(error.to_string())
+            }
+            _ => Self::Unavailable(error.to_string()),
+        }
     }
 }
 
-fn build_catalog_path(cluster_id: ClusterId) -> Path {
+pub(crate) fn build_catalog_path(cluster_id: ClusterId) -> Path {
     Path::from(format!("{cluster_id}/cluster.json"))
 }
 
-impl TieringContext {
-    /// Calls [`write_catalog`] for this cluster.
-    pub async fn write_catalog(&self, group_count: u32, timeout: Duration) -> bool {
-        let bucket = &self.bucket;
-        write_catalog(&*bucket.store, bucket.cluster_id, group_count, self.config.restore_source, timeout)
-            .await
-    }
-}
-
-/// Writes the catalog object and reads it back. Returns whether both succeeded within `timeout`.
-pub async fn write_catalog(
+/// Writes the catalog object and reads it back.
+pub async fn create_catalog(
     store: &dyn ObjectStore,
     cluster_id: ClusterId,
     group_count: u32,
     restore_source: Option<RestoreSource>,
-    timeout: Duration,
-) -> bool {
+) -> Result<(), CatalogError> {
     let inherited_epoch_count = restore_source.map_or(0, |source| source.count_used_epochs());
     let entry = CatalogEntry { version: FORMAT_VERSION, group_count, inherited_epoch_count };
     let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has only numbers"));
     let path = build_catalog_path(cluster_id);
     let requests = async {
-        store.put(&path, bytes.into()).await?;
+        store.put(&path, bytes.clone().into()).await?;
         store.get(&path).await?.bytes().await
     };
-    send_request(timeout, requests).await.inspect_err(|error| tracing::debug!(%error, "probe failed")).is_ok()
+    if send_request(REQUEST_TIMEOUT, requests).await? != bytes {
+        return Err(CatalogError::Unavailable(format!("{path} was read back with other content")));
+    }
+    Ok(())
+}
+
+/// Deletes the catalog object of a cluster that was not created. Only logs a failure.
+pub async fn delete_catalog(store: &dyn ObjectStore, cluster_id: ClusterId) {
+    let path = build_catalog_path(cluster_id);
+    if let Err(error) = send_request(REQUEST_TIMEOUT, store.delete(&path)).await {
+        tracing::warn!(%path, %error, "cannot delete an unused catalog");
+    }
 }
 
 /// Returns whether `store` has the catalog object of `cluster_id`, or `None` if the request fails.
@@ -95,17 +104,13 @@ pub async fn find_catalog(store: &dyn ObjectStore, cluster_id: ClusterId, timeou
     }
 }
 
-/// Returns whether `store` answers that it has no catalog object of `cluster_id`.
-pub async fn is_catalog_missing(store: &dyn ObjectStore, cluster_id: ClusterId) -> bool {
-    find_catalog(store, cluster_id, REQUEST_TIMEOUT).await == Some(false)
-}
-
 /// Returns `cluster_id`, or else the bucket's only cluster, and its group count.
 pub async fn find_restore_source(
     store: &dyn ObjectStore,
     cluster_id: Option<ClusterId>,
 ) -> Result<(RestoreSource, u32), CatalogError> {
-    let cluster_ids = list_directories(store, None, |name| name.parse().ok()).await?;
+    let mut cluster_ids = list_directories(store, None, |name| name.parse().ok()).await?;
+    cluster_ids.sort_unstable();
     let cluster_id = match (cluster_id, &cluster_ids[..]) {
         (Some(cluster_id), _) if cluster_ids.contains(&cluster_id) => cluster_id,
         (None, &[cluster_id]) => cluster_id,

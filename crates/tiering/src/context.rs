@@ -16,7 +16,7 @@ use crate::{LifecycleConfig, TieringMetrics};
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 
-/// Limits and intervals. None of them affects safety.
+/// Limits and intervals. Only `seed` affects safety.
 #[derive(Debug, Clone)]
 pub struct TieringConfig {
     /// Greatest age of unsealed bytes.
@@ -51,7 +51,7 @@ pub struct TieringConfig {
     pub cold_read_timeout: Duration,
     /// The cluster that this one is restored from, if any.
     pub restore_source: Option<RestoreSource>,
-    /// Seeds the jitter of retries. Should differ between nodes.
+    /// Seeds the object keys and the jitter of retries. Must be random in each process run.
     pub seed: u64,
 }
 
@@ -101,10 +101,21 @@ impl TieringContext {
         replicas: Arc<ReplicaStore>,
         executor: Arc<dyn BlockingExecutor>,
     ) -> Arc<Self> {
-        let bucket = Bucket::new(object_store, cluster_id);
+        let bucket = Bucket::new(object_store, cluster_id, config.seed);
         let backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed);
         let (metrics, next_warning) = Default::default();
         Arc::new(Self { config, bucket, replicas, executor, metrics, backoff, next_warning })
+    }
+
+    /// Returns the size of the largest PUT that has failed since one of that size succeeded, or zero.
+    pub fn get_failed_put_bytes(&self) -> u64 {
+        self.bucket.get_failed_put_bytes()
+    }
+
+    /// Returns whether a PUT of `byte_count` bytes succeeds within `timeout`.
+    pub async fn probe_upload(&self, byte_count: u64, timeout: Duration) -> bool {
+        let result = self.bucket.put_probe(byte_count, timeout).await;
+        result.inspect_err(|error| tracing::debug!(byte_count, %error, "probe failed")).is_ok()
     }
 
     /// Returns the counters.

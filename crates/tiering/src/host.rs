@@ -29,6 +29,17 @@ pub enum ProposalResult {
     Unknown,
 }
 
+/// What a node may change in its bucket. Each level includes the ones before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WriteAccess {
+    /// The bucket is not known to be the cluster's.
+    None,
+    /// The node may add objects with segments.
+    Upload,
+    /// The node may also replace and delete objects, and write reference lists.
+    Delete,
+}
+
 /// The node's shards. Implement the methods that return futures with `async fn`.
 pub trait TieringHost {
     /// Returns the groups that this node leads, in a deterministic order.
@@ -36,6 +47,9 @@ pub trait TieringHost {
 
     /// Proposes `command` if this node still leads `group` in `term`. The future may be dropped early.
     fn propose(&self, group: GroupId, term: Term, command: Command) -> impl Future<Output = ProposalResult>;
+
+    /// Returns what the node may change in its bucket now.
+    fn get_write_access(&self) -> WriteAccess;
 
     /// Returns the wall-clock time.
     fn get_time(&self) -> QuorumTime;

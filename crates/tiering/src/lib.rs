@@ -3,7 +3,7 @@
 //! A node builds one [`TieringContext`], runs [`run_tiering`] for the groups that it leads, and serves
 //! reads that are not in shard memory through a [`StoredReader`].
 //!
-//! The order is: seal, checkpoint, upload, commit, trim. This crate only proposes: the state machine
+//! The order is: seal, checkpoint, upload, commit, confirm, trim. This crate only proposes: the state machine
 //! decides whether an object counts, and the replica store trims from checkpointed state. Any step
 //! can therefore be repeated or abandoned, at the cost of an unreferenced object.
 
@@ -12,6 +12,7 @@ mod backoff;
 mod bucket;
 mod budget;
 mod catalog;
+mod confirmation;
 mod context;
 mod flush;
 mod host;
@@ -24,10 +25,10 @@ mod scheduler;
 mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
-pub use bucket::{format_object_path, parse_object_path};
-pub use catalog::{CatalogError, find_catalog, find_restore_source, is_catalog_missing, write_catalog};
+pub use bucket::{format_object_path, get_transfer_timeout, parse_object_path};
+pub use catalog::{CatalogError, create_catalog, delete_catalog, find_catalog, find_restore_source};
 pub use context::{TieringConfig, TieringContext};
-pub use host::{LedGroup, ProposalResult, TieringHost};
+pub use host::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 pub use maintenance::LifecycleConfig;
 pub use metrics::{Counter, TieringMetrics};
 pub use object_store::ObjectStore;

@@ -10,13 +10,17 @@ use std::{fmt, fs, io};
 
 use async_trait::async_trait;
 use futures::TryFutureExt;
+use futures::future::OptionFuture;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+
+use crate::catalog::build_catalog_path;
+use crate::parse_object_path;
 
 /// Exceeds the timeout of a PUT. A PUT that loses its staging file nevertheless only fails.
 const MAX_STAGING_FILE_AGE: Duration = Duration::from_mins(10);
@@ -84,7 +88,13 @@ impl fmt::Display for LocalDirectory {
 #[async_trait]
 impl ObjectStore for LocalDirectory {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
-        self.0.put_opts(path, payload, options).await
+        // The directory is recreated below the mount point if its filesystem has been unmounted.
+        let catalog_path = parse_object_path(path).map(|(cluster_id, ..)| build_catalog_path(cluster_id));
+        let require_catalog = || OptionFuture::from(catalog_path.as_ref().map(|path| self.0.head(path)));
+        require_catalog().await.transpose()?;
+        let result = self.0.put_opts(path, payload, options).await?;
+        require_catalog().await.transpose()?;
+        Ok(result)
     }
 
     async fn put_multipart_opts(

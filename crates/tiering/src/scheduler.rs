@@ -13,10 +13,11 @@ use tailwater_streams::Command;
 use tailwater_types::{GroupId, SegmentId, Term};
 use tokio::time::{Instant, sleep};
 
+use crate::confirmation::confirm_objects;
 use crate::flush::{SealPolicy, SealTimer, Uploader};
 use crate::host::propose_command;
 use crate::maintenance::Maintenance;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A checkpoint costs several fsyncs, so requests are limited even with a short `flush_interval`.
@@ -27,9 +28,13 @@ const MIN_CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Dropping the future cancels all its work. Signing an upload hashes the whole object on the polling
 /// thread, so a production node should not poll this future on a worker thread.
 pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
+    futures::join!(schedule_jobs(&host, &context), confirm_objects(&context));
+}
+
+async fn schedule_jobs(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let uploader = Uploader::new(context.clone());
     let maintenance = Maintenance::new(context.clone());
-    let mut scheduler = Scheduler::new(&context, Duration::from_millis(host.get_time().earliest));
+    let mut scheduler = Scheduler::new(context, Duration::from_millis(host.get_time().earliest));
     let mut running_jobs = FuturesUnordered::new();
     loop {
         let mut listing = pin!(async {
@@ -47,8 +52,8 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
                 led_groups = &mut listing => break led_groups,
             }
         };
-        for job in scheduler.plan_jobs(&led_groups) {
-            let (future, abort_handle) = abortable(run_job(&host, &context, &uploader, &maintenance, job));
+        for job in scheduler.plan_jobs(&led_groups, host.get_write_access()) {
+            let (future, abort_handle) = abortable(run_job(host, context, &uploader, &maintenance, job));
             scheduler.start_job(job, abort_handle);
             running_jobs.push(future);
         }
@@ -159,7 +164,7 @@ impl<'a> Scheduler<'a> {
     }
 
     /// Returns the due jobs, and cancels the jobs of groups that are not in `led_groups`.
-    fn plan_jobs(&mut self, led_groups: &[LedGroup]) -> Vec<Job> {
+    fn plan_jobs(&mut self, led_groups: &[LedGroup], access: WriteAccess) -> Vec<Job> {
         let now = self.start_wall_time + self.start_instant.elapsed();
         let mut jobs = Vec::new();
         self.poll_index += 1;
@@ -177,7 +182,10 @@ impl<'a> Scheduler<'a> {
                 jobs.push(Job { kind: JobKind::Maintain, led_group });
             }
             let first_segment = status.first_uncommitted_segment;
-            if first_segment < status.open_segment && state.upload.can_start(first_segment) {
+            if access >= WriteAccess::Upload
+                && first_segment < status.open_segment
+                && state.upload.can_start(first_segment)
+            {
                 if crate::flush::is_checkpointed(self.context, group, first_segment) {
                     jobs.push(Job { kind: JobKind::Upload, led_group });
                 } else {

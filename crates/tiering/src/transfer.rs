@@ -20,19 +20,19 @@ pub(crate) struct UploadedObject<'a> {
 }
 
 impl TieringContext {
-    /// Uploads `segment`, under a new key for each attempt. No key is allocated once `is_superseded` holds.
+    /// Uploads `segment`, under a new key for each attempt. No key is allocated once `is_cancelled` holds.
     pub(crate) async fn upload_object(
         &self,
         led_group: LedGroup,
         identity: SegmentIdentity,
         segment: &EncodedSegment,
-        is_superseded: impl Fn() -> bool,
+        is_cancelled: impl Fn() -> bool,
     ) -> Result<UploadedObject<'_>, RequestError> {
         let LedGroup { group, term, status } = led_group;
         let mut attempt = 1;
         let live_key = loop {
-            if is_superseded() {
-                return Err(RequestError::Superseded);
+            if is_cancelled() {
+                return Err(RequestError::Cancelled);
             }
             match self.bucket.put_object(group, status.epoch, term, segment.bytes.clone()).await {
                 Ok(live_key) => break live_key,

@@ -34,11 +34,12 @@ const BODY_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The limit of S3 for both a listing page and a batch delete.
 const MAX_KEYS_PER_REQUEST: i32 = 1000;
 
-/// Received requests, including failed ones. HEAD counts as GET; a batch delete counts each key.
+/// Received requests, including failed ones. A batch delete counts each key.
 #[derive(Default)]
 pub struct RequestCounts {
     pub put: AtomicU64,
     pub get: AtomicU64,
+    pub head: AtomicU64,
     pub list: AtomicU64,
     pub delete: AtomicU64,
 }
@@ -219,7 +220,7 @@ impl S3 for Operations {
         &self,
         request: S3Request<HeadObjectInput>,
     ) -> S3Result<S3Response<HeadObjectOutput>> {
-        self.counts.get.fetch_add(1, Ordering::Relaxed);
+        self.counts.head.fetch_add(1, Ordering::Relaxed);
         let input = request.input;
         let name = (input.bucket, input.key);
         let info = self

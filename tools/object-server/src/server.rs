@@ -114,6 +114,7 @@ impl ObjectServer {
             "stored_bytes": stored_bytes,
             "put_count": counts.put.load(Ordering::Relaxed),
             "get_count": counts.get.load(Ordering::Relaxed),
+            "head_count": counts.head.load(Ordering::Relaxed),
             "list_count": counts.list.load(Ordering::Relaxed),
             "delete_count": counts.delete.load(Ordering::Relaxed),
         })

@@ -99,7 +99,7 @@ fn read_objects_and_ranges_after_restart() {
         assert!(matches!(server.read_object("missing").await, Err(Error::NotFound { .. })));
         assert_eq!(client.list(None).next().await.unwrap().unwrap().location, key);
         let expected = json!({
-            "object_count": 2, "stored_bytes": 10, "put_count": 0, "get_count": 7, "list_count": 1, "delete_count": 0,
+            "object_count": 2, "stored_bytes": 10, "put_count": 0, "get_count": 6, "head_count": 1, "list_count": 1, "delete_count": 0,
         });
         assert_eq!(server.get_stats().await, expected);
     });

@@ -189,7 +189,11 @@ fn move_leaders_off_a_node_that_alone_cannot_reach_the_store() {
     });
     let mut streams = create_stream_per_group(&cluster);
     append_to_streams(&mut streams, 0, 1000);
-    wait_until_tiered(&cluster, ALL_NODES);
+    wait_until_tiered(&cluster, &[1, 2]);
     assert_streams_read_back(&streams, &[0]);
     assert_eq!(cluster.get_metric(0, "tailwater_leaders"), 0.0);
+    wait_until("the node keeps the bytes that it cannot find in its store", || {
+        cluster.get_metric(0, "tailwater_untiered_bytes") == 0.0
+            && cluster.get_metric(0, "tailwater_hot_bytes") >= 1000.0 * streams.len() as f64
+    });
 }

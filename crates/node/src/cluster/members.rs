@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, ClusterMap, MemberChange, MemberChangeError};
-use tailwater_tiering::is_catalog_missing;
+use tailwater_tiering::find_catalog;
 use tokio::time::{sleep, timeout};
 
 use super::MapUpdate;
@@ -64,7 +64,9 @@ impl Node {
                 return Ok(Some(map));
             } else if !has_joined {
                 // Objects that a node uploads to another bucket are lost to the cluster.
-                if is_catalog_missing(&*self.environment.object_store, cluster_id).await {
+                if find_catalog(&*self.environment.object_store, cluster_id, CHANGE_TIMEOUT).await
+                    == Some(false)
+                {
                     tracing::warn!(
                         "not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL"
                     );

@@ -1,14 +1,39 @@
-//! Nodes whose settings name another object store than their cluster's.
+//! Nodes whose settings name another object store than their cluster's, or that cannot use it.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use object_store::ObjectStore;
-use tokio::time::timeout;
+use object_store::memory::InMemory;
+use tailwater_node::InitError;
+use tailwater_tiering::CatalogError;
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Launcher, Machine, Process, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::faulty_store::FaultyStore;
 use crate::{check_streams, create_streams};
+
+const STREAM_COUNT: usize = 40;
+
+/// Makes the next runs of node `id` use `objects`.
+fn connect_store(launcher: &mut Launcher, id: u32, objects: InMemory) -> Arc<FaultyStore> {
+    let store = Arc::new(FaultyStore { objects, ..FaultyStore::default() });
+    launcher.node_stores.insert(id, store.clone());
+    store
+}
+
+/// Waits until the bytes written so far are only in the bucket.
+pub async fn wait_until_trimmed(processes: &[Process]) {
+    sleep(Duration::from_secs(3)).await;
+    for process in processes {
+        wait_until(async || process.node.get_stats().await.store.live_bytes == 0).await;
+    }
+}
+
+async fn count_led_groups(process: &Process) -> usize {
+    process.node.get_stats().await.shards.iter().map(|shard| shard.leader_count).sum()
+}
 
 fn start_with_other_store(
     launcher: &mut Launcher,
@@ -54,4 +79,88 @@ fn keep_restarted_or_replaced_node_with_other_store_from_starting() {
         launcher.store_url = "s3://renamed";
         check_streams(&launcher.start_node(1, &machines[0]).unwrap(), 8).await;
     });
+}
+
+#[test]
+fn write_nothing_to_other_store_after_failed_check_or_with_unchanged_url() {
+    for is_replacement in [true, false] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            processes.pop();
+            let machine = if is_replacement { Machine::default() } else { machines[2].clone() };
+            let other_store = connect_store(&mut launcher, 3, InMemory::new());
+            other_store.state.lock().failed_get_count = is_replacement.into();
+            let process = launcher.start_node(3, &machine).unwrap();
+            sleep(Duration::from_secs(30)).await;
+            create_streams(&process, 0..STREAM_COUNT).await;
+            wait_until_trimmed(&processes).await;
+            assert_eq!(other_store.state.lock().puts, []);
+
+            drop(process);
+            launcher.node_stores.clear();
+            check_streams(&launcher.start_node(3, &machine).unwrap(), STREAM_COUNT).await;
+        });
+    }
+}
+
+#[test]
+fn keep_segments_that_leader_uploaded_to_copy_of_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        processes.pop();
+        let objects = launcher.object_store.fork();
+        let bucket_copy = connect_store(&mut launcher, 3, objects);
+        let process = launcher.start_node(3, &machines[2]).unwrap();
+        wait_until(async || count_led_groups(&process).await > 0).await;
+        create_streams(&process, 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        assert!(!bucket_copy.state.lock().puts.is_empty());
+        drop(process);
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn yield_leadership_while_only_large_puts_fail() {
+    run_test(async |mut launcher| {
+        let objects = InMemory::clone(&launcher.object_store);
+        let store = connect_store(&mut launcher, 3, objects);
+        let (_machines, processes) = launcher.create_cluster().await;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        store.state.lock().max_put_bytes = Some(100);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_led_groups(&processes[2]).await, 0);
+        store.state.lock().max_put_bytes = None;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn refuse_to_initialize_unless_majority_reads_the_catalog() {
+    for (is_forbidden, expected_cause) in
+        [(true, "injected 403"), (false, "the nodes [2, 3] use another bucket")]
+    {
+        run_test(async |mut launcher| {
+            let store = connect_store(&mut launcher, 1, InMemory::new());
+            store.state.lock().is_forbidden = is_forbidden;
+            let machines = Default::default();
+            let processes = launcher.start_nodes(&machines);
+            let error = processes[0].node.initialize_cluster(8, None).await.unwrap_err();
+            assert!(
+                matches!(&error, InitError::Source(CatalogError::Refused(cause)) if cause.contains(expected_cause)),
+                "{error}"
+            );
+            assert_eq!(store.list(None).count().await, 0);
+
+            drop(processes);
+            launcher.node_stores.clear();
+            launcher.store_url = "s3://corrected";
+            let processes = launcher.start_nodes(&machines);
+            processes[0].node.initialize_cluster(8, None).await.unwrap();
+            create_streams(&processes[0], 0..8).await;
+        });
+    }
 }

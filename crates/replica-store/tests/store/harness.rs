@@ -9,7 +9,7 @@ use tailwater_replica_store::{
     StagedSnapshot, StoreConfig, StoreError,
 };
 use tailwater_storage::{Disk, MemoryDisk, MemoryRowStore, RowChange, RowSnapshot, RowStore};
-use tailwater_types::{Bytes, GroupId, InlineExecutor, Message, NodeId, RunId};
+use tailwater_types::{Bytes, GroupId, InlineExecutor, Message, NodeId, RunId, SegmentId};
 use tokio::task::JoinSet;
 
 pub const GROUP: GroupId = GroupId(0);
@@ -73,11 +73,20 @@ impl Storage {
     }
 }
 
+/// Confirms all present and future segments.
+pub fn confirm_all_segments(store: &ReplicaStore, groups: impl Iterator<Item = GroupId>) {
+    for view in groups.chain(store.list_unconfirmed_groups()).map(|group| store.open_view(group)) {
+        store.confirm_segments(&view, SegmentId(0)..SegmentId(u64::MAX));
+    }
+}
+
 pub fn write_groups(store: &ReplicaStore, groups: Vec<GroupCheckpoint>, wall_time: u64) {
+    confirm_all_segments(store, groups.iter().map(|checkpoint| checkpoint.group));
     store.write_checkpoint(Checkpoint { groups, ..Checkpoint::default() }, wall_time).unwrap();
 }
 
 pub fn finish_maintenance(store: &ReplicaStore, wall_time: u64) {
+    confirm_all_segments(store, std::iter::empty());
     for _ in 0..1000 {
         if !store.is_maintenance_due(wall_time) {
             return;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_replica_store::{ReplicaStore, StoreConfig, StoreStats};
+use tailwater_replica_store::{Checkpoint, ReplicaStore, StoreConfig, StoreStats};
 use tailwater_types::{GroupId, SegmentId};
 
 use crate::harness::*;
@@ -48,6 +48,19 @@ fn trim_idle_group_after_retention_and_restart() {
     finish_maintenance(&store, 61_000);
     assert!(!store.open_view(GROUP).is_segment_local(SegmentId(0)));
     assert!(storage.list_hot_files().is_empty());
+}
+
+#[test]
+fn keep_unconfirmed_segment_through_restart() {
+    let storage = Storage::default();
+    let (_, model) = upload_segment(&storage, build_retaining_config());
+    storage.open(build_config()).write_checkpoint(Checkpoint::default(), 2000).unwrap();
+    let store = storage.open(build_config());
+    assert!(store.open_view(GROUP).is_segment_local(SegmentId(0)) && !store.is_maintenance_due(2000));
+    assert_eq!(store.list_unconfirmed_groups(), [GROUP]);
+    finish_maintenance(&store, 2000);
+    assert!(storage.list_hot_files().is_empty());
+    model.assert_matches(&store.open_view(GROUP));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use super::encode::{EncodedObject, encode_object, is_checkpointed, is_committed}
 use crate::budget::{ConcurrencyLimit, MemoryBudget, Reservation};
 use crate::host::propose_command;
 use crate::transfer::MAX_PUT_ATTEMPTS;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
 
 const MAX_COMMIT_ATTEMPTS: u32 = 3;
 /// A group's uploads overlap, so that a hot group is not limited to one object for each round trip.
@@ -68,8 +68,11 @@ impl Uploader {
                 let upload = upload?;
                 let EncodedObject { identity, segment } = &upload.object;
                 // A second copy with a key above a reference list's fence could hold erased bytes.
-                let is_superseded = || is_committed(context, led_group.group, identity.first_segment);
-                context.upload_object(led_group, *identity, segment, is_superseded).await.ok()
+                let is_cancelled = || {
+                    is_committed(context, led_group.group, identity.first_segment)
+                        || host.get_write_access() < WriteAccess::Upload
+                };
+                context.upload_object(led_group, *identity, segment, is_cancelled).await.ok()
             });
             let mut uploads = pin!(uploads.buffered(MAX_UPLOADS_PER_GROUP));
             while let Some(result) = uploads.next().await {
@@ -84,6 +87,8 @@ impl Uploader {
                 }
                 context.metrics.commits.add(1);
                 next_segment = SegmentId(uploaded.descriptor.last_segment.0 + 1);
+                let view = context.replicas.open_view(led_group.group);
+                context.replicas.confirm_segments(&view, uploaded.descriptor.first_segment..next_segment);
             }
         }
         if failure_count > 0 {

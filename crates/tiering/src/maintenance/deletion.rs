@@ -46,6 +46,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     pub(super) async fn delete_objects(&self, keys: &[ObjectKey]) -> Result<()> {
         self.retry_request(async || {
+            self.require_delete_access()?;
             Ok(self.context.bucket.delete_objects(self.led_group.group, keys).await?)
         })
         .await

@@ -36,6 +36,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
             return Ok(());
         }
         let is_due = self.check_round_due(&header).await?;
+        self.task.require_delete_access()?;
         match header.erasure.phase {
             ErasurePhase::Content if is_running => self.erase_content(None).await,
             ErasurePhase::Content if is_due => {

@@ -32,6 +32,7 @@ pub(super) struct MergeCursor {
 
 impl<Host: TieringHost> ManifestEditor<'_, Host> {
     pub async fn merge_objects(&mut self, cursor: &mut MergeCursor) -> Result<()> {
+        self.task.require_delete_access()?;
         let header = self.load_header().await;
         let state = (header.manifest_version, header.first_uncommitted_segment);
         if header.object_count < 2 || state == cursor.planned_state {

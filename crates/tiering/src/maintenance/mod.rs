@@ -35,7 +35,7 @@ use crate::bucket::RequestError;
 use crate::budget::{ConcurrencyLimit, MemoryBudget, RateLimit};
 use crate::host::propose_command;
 use crate::phase::get_phase_delay;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost};
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_REWRITES: usize = 16;
@@ -50,6 +50,8 @@ const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 enum MaintenanceError {
     #[error("a proposal was rejected or has an unknown result, or the plan is outdated")]
     Outdated,
+    #[error("the node may not delete or replace objects now")]
+    DeletionSuspended,
     #[error("object store request failed: {0}")]
     Request(#[from] RequestError),
     #[error("cannot read rows: {0}")]
@@ -161,6 +163,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     fn report_result(&self, pass: &str, result: Result<()>) {
         let (group, Err(error)) = (self.led_group.group, result) else { return };
+        if matches!(error, MaintenanceError::DeletionSuspended) {
+            return;
+        }
         self.context.metrics.maintenance_failures.add(1);
         match error {
             MaintenanceError::Outdated => {
@@ -169,6 +174,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             MaintenanceError::Request(_) if !self.context.take_warning_permit() => {}
             MaintenanceError::Request(_) => tracing::warn!(%group, pass, %error, "maintenance failed"),
             _ => tracing::error!(%group, pass, %error, "maintenance failed"),
+        }
+    }
+
+    /// Must precede each request that deletes an object or declares one an orphan.
+    fn require_delete_access(&self) -> Result<()> {
+        match self.host.get_write_access() {
+            WriteAccess::Delete => Ok(()),
+            _ => Err(MaintenanceError::DeletionSuspended),
         }
     }
 
@@ -220,6 +233,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             match request().await {
                 Ok(value) => return Ok(value),
                 Err(MaintenanceError::Request(error)) if error.is_not_found() => return Err(error.into()),
+                Err(error @ MaintenanceError::DeletionSuspended) => return Err(error),
                 Err(_) => sleep(self.context.backoff.draw_delay(attempt)).await,
             }
         }

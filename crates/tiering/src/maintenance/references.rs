@@ -55,6 +55,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let delete_older_lists = async || {
             let mut paths = list_paths(bucket, group).await?;
             paths.retain(|other_path| *other_path < path);
+            self.require_delete_access()?;
             Ok(bucket.delete_paths(paths).await?)
         };
         self.retry_request(delete_older_lists).await
@@ -73,6 +74,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             let ObjectKey { epoch, term, attempt } = self.allocate_key();
             let name = format!("{epoch:08x}-{term:016x}-{attempt:016x}");
             let path = build_prefix(bucket, self.led_group.group).join(name);
+            self.require_delete_access()?;
             send_request(LIST_TIMEOUT, bucket.store.put(&path, bytes.into())).await?;
             Ok(path)
         };

@@ -15,9 +15,9 @@ use tokio::time::sleep;
 use super::restore_plan::{
     choose_objects, has_gap, remove_discarded_objects, remove_objects_after_missing_upload,
 };
-use super::{GroupTask, MaintenanceError, Result};
-use crate::TieringHost;
+use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::{Bucket, get_transfer_timeout};
+use crate::{TieringHost, WriteAccess};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_FOOTER_READS: usize = 16;
@@ -28,8 +28,12 @@ const RUNS_PER_BATCH: usize = 256;
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Returns once the group's restore is complete.
     pub(super) async fn run_restore(&self, source: RestoreSource) {
-        let bucket = Bucket::new(self.context.bucket.store.clone(), source.cluster_id);
+        let bucket = Bucket::new(self.context.bucket.store.clone(), source.cluster_id, 0);
         while self.get_header().restore.used_epoch_count.is_none() {
+            if self.host.get_write_access() < WriteAccess::Upload {
+                sleep(CHECKPOINT_POLL_INTERVAL).await;
+                continue;
+            }
             match self.restore_group(&bucket, source).await {
                 Ok(()) => return,
                 error => self.report_result("restore", error),
@@ -153,8 +157,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             footer_byte_count,
             footer_checksum,
         };
-        let upload =
-            async { Ok(self.context.upload_object(self.led_group, identity, &segment, || false).await?) };
+        let upload = self.upload_object(identity, &segment);
         let (uploaded, run_count) =
             futures::try_join!(upload, self.restore_runs(object, input, first_run_index))?;
         self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;

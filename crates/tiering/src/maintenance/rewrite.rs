@@ -2,14 +2,14 @@
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use tailwater_replica_store::GroupView;
-use tailwater_segment::{RewriteOutput, Rewriter, SegmentIdentity, StoredSegment};
+use tailwater_segment::{EncodedSegment, RewriteOutput, Rewriter, SegmentIdentity, StoredSegment};
 use tailwater_streams::{Command, ErasureProgress, GroupHeader, Replacement};
 use tailwater_types::{ObjectDescriptor, Priority};
 
 use super::{GroupTask, MaintenanceError, Result};
-use crate::TieringHost;
 use crate::bucket::{Bucket, get_transfer_timeout};
-use crate::transfer::decode_footer;
+use crate::transfer::{UploadedObject, decode_footer};
+use crate::{TieringHost, WriteAccess};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 /// One background task processes this many decoded bytes, in a few milliseconds. Uploads of new
@@ -92,7 +92,7 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
                 let (first_segment, last_segment) =
                     (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
                 let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
-                let uploaded = context.upload_object(led_group, identity, &segment, || false).await?;
+                let uploaded = self.task.upload_object(identity, &segment).await?;
                 context.metrics.rewritten_bytes.add(segment.byte_count);
                 Some(uploaded)
             }
@@ -139,6 +139,15 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
+    pub(super) async fn upload_object(
+        &self,
+        identity: SegmentIdentity,
+        segment: &EncodedSegment,
+    ) -> Result<UploadedObject<'_>> {
+        let is_cancelled = || self.host.get_write_access() < WriteAccess::Upload;
+        Ok(self.context.upload_object(self.led_group, identity, segment, is_cancelled).await?)
+    }
+
     /// Returns the whole object, verified against `object`.
     pub(super) async fn download_object(
         &self,

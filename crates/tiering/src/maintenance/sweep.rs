@@ -28,6 +28,7 @@ pub(super) struct SweepCursor {
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     pub(super) async fn continue_sweep(&self, cursor: &mut SweepCursor) -> Result<()> {
+        self.require_delete_access()?;
         self.sweep_earlier_epochs(&mut cursor.next_earlier_epoch).await?;
         let epoch = self.led_group.status.epoch;
         // Nothing is uploaded before the first seal.

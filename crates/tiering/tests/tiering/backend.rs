@@ -5,7 +5,10 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use tailwater_object_server::ObjectServer;
-use tailwater_tiering::{BackendError, ObjectStoreConfig, build_object_store};
+use tailwater_tiering::{
+    BackendError, ObjectStoreConfig, build_object_store, create_catalog, format_object_path,
+};
+use tailwater_types::{ClusterId, GroupId, ObjectKey};
 
 fn build_config(url: &str) -> ObjectStoreConfig {
     ObjectStoreConfig { url: url.into(), endpoint: Some("http://127.0.0.1:1".into()), ..Default::default() }
@@ -52,6 +55,18 @@ async fn create_local_directory() {
         build_object_store(&build_config(&format!("file://{}/a/b", directory.path().display()))).unwrap();
     store.put(&"group/object".into(), "content".into()).await.unwrap();
     assert_eq!(std::fs::read(directory.path().join("a/b/group/object")).unwrap(), b"content");
+}
+
+#[tokio::test]
+async fn refuse_upload_after_local_directory_is_unmounted() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = build_object_store(&build_config(&format!("file://{}", directory.path().display()))).unwrap();
+    let path = format_object_path(ClusterId(1), GroupId(0), ObjectKey::default());
+    create_catalog(&*store, ClusterId(1), 1, None).await.unwrap();
+    store.put(&path, "content".into()).await.unwrap();
+    std::fs::remove_dir_all(directory.path().join(ClusterId(1).to_string())).unwrap();
+    store.put(&path, "content".into()).await.unwrap_err();
+    assert_eq!(store.list(None).count().await, 0);
 }
 
 #[tokio::test]

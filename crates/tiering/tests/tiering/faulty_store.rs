@@ -21,6 +21,12 @@ pub struct StoreState {
     pub latency_p99_factor: Option<f64>,
     /// Requests that start while this is set never finish.
     pub is_stalled: bool,
+    /// PUTs and GETs fail as with 403.
+    pub is_forbidden: bool,
+    /// Larger PUTs fail without effect.
+    pub max_put_bytes: Option<usize>,
+    /// This many GETs fail.
+    pub failed_get_count: usize,
     /// This many PUTs take effect and then fail.
     pub ambiguous_put_count: usize,
     /// This many GETs return changed bytes.
@@ -40,7 +46,7 @@ pub struct FaultyStore {
 }
 
 impl FaultyStore {
-    async fn delay_request(&self) {
+    async fn delay_request(&self) -> Result<()> {
         let (latency, is_stalled) = {
             let state = self.state.lock();
             let mut random = SmallRng::seed_from_u64(state.get_count as u64);
@@ -50,8 +56,20 @@ impl FaultyStore {
                 state.is_stalled,
             )
         };
-        if is_stalled { std::future::pending().await } else { tokio::time::sleep(latency).await }
+        if is_stalled {
+            std::future::pending().await
+        } else {
+            tokio::time::sleep(latency).await
+        }
+        match self.state.lock().is_forbidden {
+            true => Err(Error::PermissionDenied { path: String::new(), source: "injected 403".into() }),
+            false => Ok(()),
+        }
     }
+}
+
+fn build_error() -> Error {
+    Error::Generic { store: "FaultyStore", source: "injected error".into() }
 }
 
 /// Returns whether `count` was above zero, and decrements it.
@@ -69,17 +87,23 @@ impl fmt::Display for FaultyStore {
 impl ObjectStore for FaultyStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         self.state.lock().puts.push((path.clone(), payload.content_length()));
-        self.delay_request().await;
+        self.delay_request().await?;
+        if self.state.lock().max_put_bytes.is_some_and(|max_bytes| payload.content_length() > max_bytes) {
+            return Err(build_error());
+        }
         let result = self.objects.put_opts(path, payload, options).await;
         if take_fault(&mut self.state.lock().ambiguous_put_count) {
-            return Err(Error::Generic { store: "FaultyStore", source: "injected error".into() });
+            return Err(build_error());
         }
         result
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.state.lock().get_count += 1;
-        self.delay_request().await;
+        self.state.lock().get_count += usize::from(!options.head);
+        self.delay_request().await?;
+        if take_fault(&mut self.state.lock().failed_get_count) {
+            return Err(build_error());
+        }
         let mut result = self.objects.get_opts(path, options.clone()).await?;
         if take_fault(&mut self.state.lock().corrupt_get_count) {
             let mut bytes = self.objects.get_opts(path, options).await?.bytes().await?.to_vec();
@@ -101,7 +125,7 @@ impl ObjectStore for FaultyStore {
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
         let state = self.state.clone();
         let inject_error = move |path| match take_fault(&mut state.lock().failed_delete_count) {
-            true => Err(Error::Generic { store: "FaultyStore", source: "injected error".into() }),
+            true => Err(build_error()),
             false => path,
         };
         self.objects.delete_stream(paths.map(inject_error).boxed())

@@ -131,6 +131,10 @@ impl TieringHost for Host {
         }
     }
 
+    fn get_write_access(&self) -> WriteAccess {
+        WriteAccess::Delete
+    }
+
     fn get_time(&self) -> QuorumTime {
         self.0.get_time()
     }

@@ -164,14 +164,13 @@ impl ObjectStore for BucketClient {
         extend_trace(path.as_ref().as_bytes());
         payload.iter().for_each(|chunk| extend_trace(chunk));
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
-        // Every node writes the catalog object, with the same content.
-        let is_catalog = path.filename() == Some("cluster.json");
+        let is_probe = path.filename() == Some("probe");
         // Concurrent recoveries compete for the next version of their record, and save the same entries.
         let is_conditional_record = options.mode == object_store::PutMode::Create
             && path.parts().nth(1).is_some_and(|part| ["recoveries", "unconfirmed"].contains(&part.as_ref()));
         verify!(
             "object key reuse",
-            is_new || is_catalog || is_conditional_record,
+            is_new || is_probe || is_conditional_record,
             "node {} sent a second PUT for {path}",
             self.node
         );

@@ -28,7 +28,7 @@ fn list_manifest(cluster_id: ClusterId, group: GroupId, view: &GroupView) -> Vec
 /// Returns whether `path`, which is under a cluster's ID, is one of the records that no manifest refers to.
 fn is_metadata_path(path: &Path) -> bool {
     path.parts().nth(1).is_some_and(|part| {
-        ["cluster.json", "recoveries", "references", "unconfirmed"].contains(&part.as_ref())
+        ["cluster.json", "probe", "recoveries", "references", "unconfirmed"].contains(&part.as_ref())
     })
 }
 

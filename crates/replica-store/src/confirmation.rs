@@ -1,0 +1,56 @@
+//! The segments whose objects this node has found in its own bucket. No other segment is trimmed.
+//!
+//! A commit only shows that the leader's bucket has the object. Confirmations are not saved, because the
+//! next run may use another bucket.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tailwater_types::{GroupId, SegmentId};
+
+use crate::layout::{Generation, MachineRecord};
+use crate::{GroupView, ReplicaStore};
+
+/// The end of each group's confirmed segments. A forced recovery reuses segment IDs, in another generation.
+#[derive(Clone, Default)]
+pub(crate) struct Confirmations(Arc<Mutex<BTreeMap<GroupId, (Generation, SegmentId)>>>);
+
+impl Confirmations {
+    /// Returns the first local segment of `machine` that is not confirmed.
+    pub fn get_end_segment(&self, group: GroupId, machine: &MachineRecord) -> SegmentId {
+        let entry = self.0.lock().get(&group).copied();
+        let entry = entry.filter(|&(generation, _)| generation == machine.generation);
+        machine.first_local_segment.max(entry.unwrap_or_default().1)
+    }
+}
+
+impl ReplicaStore {
+    /// Returns the groups that have committed segments which are local and not confirmed. Does not block.
+    pub fn list_unconfirmed_groups(&self) -> Vec<GroupId> {
+        let state = self.get_committed_state();
+        let groups = state.groups.iter().filter(|(group, record)| {
+            record.machine.as_ref().is_some_and(|machine| {
+                self.confirmations.get_end_segment(*group, machine) < machine.header.first_uncommitted_segment
+            })
+        });
+        groups.map(|&(group, _)| group).collect()
+    }
+
+    /// Returns the committed segments of `view` that are local and not confirmed. Does not block.
+    pub fn get_unconfirmed_segments(&self, view: &GroupView) -> Range<SegmentId> {
+        view.get_machine().map_or_else(Range::default, |machine| {
+            self.confirmations.get_end_segment(view.group, machine)..machine.header.first_uncommitted_segment
+        })
+    }
+
+    /// Allows `segments` of `view` to be trimmed, if all earlier ones are confirmed. Does not block.
+    pub fn confirm_segments(&self, view: &GroupView, segments: Range<SegmentId>) {
+        if let Some(machine) = view.get_machine()
+            && segments.contains(&self.confirmations.get_end_segment(view.group, machine))
+        {
+            self.confirmations.0.lock().insert(view.group, (machine.generation, segments.end));
+        }
+    }
+}
