@@ -1,4 +1,4 @@
-# Needs Kubernetes 1.28 or later, and the secret tailwater-keys. See docs/deployment.md.
+# Needs Kubernetes 1.35 or later, and the secret tailwater-keys. See docs/deployment.md.
 apiVersion: v1
 kind: ConfigMap
 metadata:
@@ -119,6 +119,9 @@ spec:
               valueFrom: { fieldRef: { fieldPath: metadata.name } }
             - name: TAILWATER_NODE_ID
               valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } }
+            # Kubernetes copies this label from the pod's machine. Without it, the node refuses to start.
+            - name: TAILWATER_NODE_ZONE
+              valueFrom: { fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" } }
             - name: TAILWATER_PEER_ADVERTISE
               value: $(POD_NAME).tailwater-peers:4537
           ports:

@@ -3,7 +3,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk, JwkSet, PublicKeyUse};
+use jsonwebtoken::jwk::{AlgorithmParameters, EllipticCurve, Jwk};
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -12,6 +12,8 @@ use crate::{Denial, Grant, Scope};
 
 /// The size of the HS256 hash, which RFC 7518 requires of a secret.
 const MIN_SECRET_BYTES: usize = 32;
+/// Required by RFC 7518.
+const MIN_RSA_BITS: usize = 2048;
 const MAX_TOKEN_BYTES: usize = 8 << 10;
 /// A token with an `aud` claim must name this audience.
 const AUDIENCE: &str = "tailwater";
@@ -42,8 +44,15 @@ pub enum KeyError {
 
 #[derive(Serialize, Deserialize)]
 struct Claims {
+    #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
+    iss: Option<String>,
     exp: serde_json::Number,
     tailwater: Vec<Scope>,
+}
+
+#[derive(Default, Deserialize)]
+struct KeyFile {
+    keys: Vec<Value>,
 }
 
 struct Key {
@@ -55,24 +64,51 @@ struct Key {
 }
 
 /// Every key verifies tokens. The first HS256 secret signs them.
-pub struct KeySet(Vec<Key>);
+pub struct KeySet {
+    keys: Vec<Key>,
+    ignored_keys: Vec<KeyError>,
+    issuer: Option<String>,
+}
 
 impl KeySet {
-    /// Parses a JWK Set.
+    /// Parses a JWK Set. It ignores unusable public keys, as RFC 7517 recommends, because an identity
+    /// provider's set also serves other programs. An unusable secret is an error.
     pub fn parse(text: &[u8]) -> Result<Self, KeyError> {
-        let keys = parse_json::<JwkSet>(text)?.keys.into_iter().enumerate();
-        let keys = keys
-            .filter(|(_, jwk)| jwk.common.public_key_use != Some(PublicKeyUse::Encryption))
-            .map(|(index, jwk)| Key::parse(&jwk).map_err(|cause| KeyError::Key { index, cause }))
-            .collect::<Result<Vec<_>, _>>()?;
-        if keys.is_empty() { Err(KeyError::Empty) } else { Ok(Self(keys)) }
+        let (mut keys, mut ignored_keys) = (Vec::new(), Vec::new());
+        let values = parse_json::<KeyFile>(text)?.keys.into_iter().enumerate();
+        for (index, value) in values.filter(|(_, value)| value["use"] != "enc") {
+            match Key::parse(&value) {
+                Ok(key) => keys.push(key),
+                Err(cause) if value["kty"] == "oct" => return Err(KeyError::Key { index, cause }),
+                Err(cause) => ignored_keys.push(KeyError::Key { index, cause }),
+            }
+        }
+        if keys.is_empty() {
+            return Err(ignored_keys.into_iter().next().unwrap_or(KeyError::Empty));
+        }
+        Ok(Self { keys, ignored_keys, issuer: None })
+    }
+
+    /// Given an `issuer`, requires it as the `iss` claim of every token, and signs tokens with it.
+    pub fn with_issuer(mut self, issuer: Option<&str>) -> Self {
+        let Some(issuer) = issuer else { return self };
+        for key in &mut self.keys {
+            key.validation.set_issuer(&[issuer]);
+            key.validation.set_required_spec_claims(&["iss"]);
+        }
+        Self { issuer: Some(issuer.into()), ..self }
+    }
+
+    /// Returns why each ignored key is unusable.
+    pub fn get_ignored_keys(&self) -> &[KeyError] {
+        &self.ignored_keys
     }
 
     /// Returns a token that allows `scopes` until the Unix time `expiry_seconds`.
     pub fn sign_token(&self, scopes: Vec<Scope>, expiry_seconds: u64) -> Result<String, KeyError> {
-        let signing_key = self.0.iter().find_map(|key| Some((key.id.clone(), key.encoding_key.as_ref()?)));
+        let signing_key = self.keys.iter().find_map(|key| Some((key.id.clone(), key.encoding_key.as_ref()?)));
         let (kid, secret) = signing_key.ok_or(KeyError::NoSecret)?;
-        let claims = Claims { exp: expiry_seconds.into(), tailwater: scopes };
+        let claims = Claims { iss: self.issuer.clone(), exp: expiry_seconds.into(), tailwater: scopes };
         Ok(jsonwebtoken::encode(&Header { kid, ..Header::default() }, &claims, secret)
             .expect("an HS256 secret signs any claims"))
     }
@@ -89,7 +125,7 @@ impl KeySet {
                 && (header.kid.is_none() || key.id.is_none() || header.kid == key.id)
         };
         let mut cause = "no key has its kid and alg";
-        for key in self.0.iter().filter(is_candidate) {
+        for key in self.keys.iter().filter(is_candidate) {
             let error = match jsonwebtoken::decode::<Claims>(token, &key.decoding_key, &key.validation) {
                 Ok(data) => {
                     // The cast saturates: a negative time has expired.
@@ -102,6 +138,7 @@ impl KeySet {
                 ErrorKind::InvalidSignature => cause = "its signature is wrong",
                 ErrorKind::ImmatureSignature => return Err(reject("nbf is in the future")),
                 ErrorKind::InvalidAudience => return Err(reject(&format!("aud is not {AUDIENCE:?}"))),
+                ErrorKind::InvalidIssuer => return Err(reject("iss is not the required issuer")),
                 _ => return Err(reject(&error.to_string())),
             }
         }
@@ -110,25 +147,35 @@ impl KeySet {
 }
 
 impl Key {
-    fn parse(jwk: &Jwk) -> Result<Self, &'static str> {
+    fn parse(value: &Value) -> Result<Self, &'static str> {
+        use Algorithm::*;
+        const UNSUPPORTED: &str = "is not a complete oct, RSA, P-256, P-384 or Ed25519 key";
+        let jwk = &Jwk::deserialize(value).map_err(|_| UNSUPPORTED)?;
         let mut encoding_key = None;
-        let algorithm = match &jwk.algorithm {
+        // The first one applies to a key without `alg`.
+        let algorithms: &[Algorithm] = match &jwk.algorithm {
             AlgorithmParameters::OctetKey(parameters) => {
                 let secret = BASE64_URL_SAFE_NO_PAD.decode(&parameters.value).unwrap_or_default();
                 if secret.len() < MIN_SECRET_BYTES {
                     return Err("must have at least 32 bytes in k, as base64url without padding");
                 }
                 encoding_key = EncodingKey::from_secret(&secret).ok();
-                Algorithm::HS256
+                &[HS256]
             }
-            AlgorithmParameters::RSA(_) => Algorithm::RS256,
-            AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P256 => Algorithm::ES256,
-            AlgorithmParameters::OctetKeyPair(key) if key.curve == EllipticCurve::Ed25519 => Algorithm::EdDSA,
-            _ => return Err("is not a complete key for HS256, RS256, ES256 or EdDSA"),
+            AlgorithmParameters::RSA(key) if count_modulus_bits(&key.n) < MIN_RSA_BITS => {
+                return Err("is an RSA key of fewer than 2048 bits");
+            }
+            AlgorithmParameters::RSA(_) => &[RS256, RS384, RS512, PS256, PS384, PS512],
+            AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P256 => &[ES256],
+            AlgorithmParameters::EllipticCurve(key) if key.curve == EllipticCurve::P384 => &[ES384],
+            AlgorithmParameters::OctetKeyPair(key) if key.curve == EllipticCurve::Ed25519 => &[EdDSA],
+            _ => return Err(UNSUPPORTED),
         };
-        if jwk.common.key_algorithm.is_some_and(|name| name.to_string().parse().ok() != Some(algorithm)) {
-            return Err("has an alg other than HS256, RS256, ES256 or EdDSA, or one that its kty excludes");
-        }
+        let algorithm = match jwk.common.key_algorithm {
+            None => algorithms[0],
+            Some(name) => (name.to_string().parse().ok().filter(|algorithm| algorithms.contains(algorithm)))
+                .ok_or("has an alg that is not supported for its kty")?,
+        };
         let mut validation = Validation::new(algorithm);
         validation.set_audience(&[AUDIENCE]);
         validation.required_spec_claims.clear();
@@ -139,6 +186,12 @@ impl Key {
     }
 }
 
+fn count_modulus_bits(modulus: &str) -> usize {
+    let bytes = BASE64_URL_SAFE_NO_PAD.decode(modulus).unwrap_or_default();
+    let first_index = bytes.iter().position(|&byte| byte != 0);
+    first_index.map_or(0, |index| 8 * (bytes.len() - index) - bytes[index].leading_zeros() as usize)
+}
+
 fn parse_json<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, KeyError> {
     let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
     serde_json::from_slice(text).map_err(|error| KeyError::Syntax(error.line()))
@@ -147,10 +200,6 @@ fn parse_json<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, KeyError
 /// Returns a JWK Set with a new signing secret, then the first `kept_secret_count` secrets and all public
 /// keys of `previous_text`.
 pub fn rotate_keys(previous_text: Option<&[u8]>, kept_secret_count: usize) -> Result<String, KeyError> {
-    #[derive(Default, Deserialize)]
-    struct KeyFile {
-        keys: Vec<Value>,
-    }
     let previous_keys = previous_text.map(parse_json::<KeyFile>).transpose()?.unwrap_or_default().keys;
     let (secrets, public_keys): (Vec<_>, Vec<_>) =
         previous_keys.into_iter().partition(|key| key["kty"] == "oct");

@@ -182,6 +182,19 @@ mod tests {
     }
 
     #[test]
+    fn require_issuer_only_if_configured() {
+        let parse_keys =
+            |issuer| KeySet::parse(build_key_file(&SECRET).as_bytes()).unwrap().with_issuer(issuer);
+        let [mut lenient_verifier, mut verifier] =
+            [None, Some("login")].map(|issuer| TokenVerifier::new(SharedKeys::new(parse_keys(issuer)), 0));
+        for issuer in [Some("login"), Some("other"), None] {
+            let token = parse_keys(issuer).sign_token(Vec::new(), 10).unwrap();
+            assert!(lenient_verifier.verify_token(token.as_bytes(), 0).is_ok());
+            assert_eq!(verifier.verify_token(token.as_bytes(), 0).is_ok(), issuer == Some("login"));
+        }
+    }
+
+    #[test]
     fn bound_the_cache() {
         let mut verifier = create_verifier(&build_key_file(&SECRET));
         for expiry_seconds in 1..1000 {

@@ -32,7 +32,14 @@ impl Credentials {
     pub fn load(settings: &SecuritySettings) -> anyhow::Result<Self> {
         let mut watches = Vec::new();
         let token_keys = settings.token_keys_file.clone().map(|path| {
-            let parse = |[text]: &[Vec<u8>; 1]| Ok(KeySet::parse(text)?);
+            let issuer = settings.token_issuer.clone();
+            let parse = move |[text]: &[Vec<u8>; 1]| {
+                let keys = KeySet::parse(text)?.with_issuer(issuer.as_deref());
+                for cause in keys.get_ignored_keys() {
+                    tracing::warn!(%cause, "ignoring a key of auth.keys_file");
+                }
+                Ok(keys)
+            };
             let replace = |shared: &Arc<SharedKeys>, keys| shared.replace_keys(keys);
             watch_files(&mut watches, "auth.keys_file", [path], parse, SharedKeys::new, replace)
         });
@@ -80,7 +87,7 @@ fn watch_files<T: 'static, Shared: Clone + Send + 'static, const N: usize>(
     watches: &mut Vec<Box<dyn FnMut() -> bool + Send>>,
     setting: &'static str,
     paths: [PathBuf; N],
-    parse: fn(&[Vec<u8>; N]) -> anyhow::Result<T>,
+    parse: impl Fn(&[Vec<u8>; N]) -> anyhow::Result<T> + Send + 'static,
     share: fn(T) -> Shared,
     replace: fn(&Shared, T),
 ) -> anyhow::Result<Shared> {

@@ -181,7 +181,7 @@ impl Settings {
         Ok(Self {
             node_id: NodeId(values.take_value("node.id")?.unwrap_or(1)),
             data_directory: values.take_value("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
-            zone: values.take_value("node.zone")?.unwrap_or_else(|| "default".into()),
+            zone: values.take_nonempty_text("node.zone")?.unwrap_or_else(|| "default".into()),
             worker_count: values
                 .take_value("node.threads")?
                 .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes))),

@@ -13,7 +13,7 @@ use tailwater_server::{ClusterStatus, NodeState};
 use ureq::http::{Response, StatusCode};
 use ureq::{Agent, Body};
 
-use self::members::EvacuationArgs;
+use self::members::MemberArgs;
 use self::table::format_status;
 use crate::credentials::{CredentialArgs, build_agent};
 use crate::progress::Progress;
@@ -67,15 +67,11 @@ enum Operation {
         json: bool,
     },
     /// Move all replicas off nodes, which stay members
-    Drain(EvacuationArgs),
+    Drain(MemberArgs),
     /// Let drained nodes hold replicas again
-    Undrain {
-        /// Node IDs
-        #[arg(required = true, value_name = "NODE")]
-        nodes: Vec<u32>,
-    },
+    Undrain(MemberArgs),
     /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
-    Remove(EvacuationArgs),
+    Remove(MemberArgs),
     /// Force a new quorum on groups that have permanently lost theirs. May lose acknowledged data
     Recover(recover::RecoverArgs),
 }
@@ -107,15 +103,14 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
         Operation::Drain(args) => {
-            format_status(&client.evacuate_nodes("drain", &args, Some(NodeState::Drained))?)
+            format_status(&client.change_members("drain", &args, |state| state == NodeState::Drained)?)
         }
-        Operation::Undrain { nodes } => {
-            client.change_members("undrain", &nodes)?;
-            format_status(&client.get_status()?)
-        }
+        Operation::Undrain(args) => format_status(&client.change_members("undrain", &args, |state| {
+            !matches!(state, NodeState::Draining | NodeState::Drained)
+        })?),
         Operation::Recover(args) if args.export => return client.export_unconfirmed(),
         Operation::Recover(args) => client.recover_groups(args)?,
-        Operation::Remove(args) => format_status(&client.evacuate_nodes("remove", &args, None)?),
+        Operation::Remove(args) => format_status(&client.change_members("remove", &args, |_| false)?),
     };
     Ok(writeln!(std::io::stdout(), "{output}")?)
 }

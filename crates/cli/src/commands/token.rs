@@ -18,6 +18,9 @@ pub struct Args {
     /// JWK Set whose first secret signs the token, from `tailwater keys generate`
     #[arg(long, env = "TAILWATER_AUTH_KEYS_FILE", value_name = "FILE")]
     keys: PathBuf,
+    /// The token's iss claim, for nodes with auth.issuer
+    #[arg(long, env = "TAILWATER_AUTH_ISSUER")]
+    issuer: Option<String>,
     #[command(flatten)]
     selection: Selection,
     /// Operations, separated by commas: read, write, close, delete, admin, metrics, routes
@@ -50,15 +53,24 @@ pub fn print_token(args: Args) -> anyhow::Result<()> {
     let streams = streams.iter().map(|name| Selector::Stream(name.as_str().to_owned()));
     let prefixes = prefixes.into_iter().chain(all.then(String::new)).map(Selector::Prefix);
     let scopes = streams.chain(prefixes).map(|selector| Scope { selector, actions: args.allow.clone() });
-    Ok(writeln!(std::io::stdout(), "{}", sign_token(&args.keys, scopes.collect(), args.ttl)?)?)
+    Ok(writeln!(
+        std::io::stdout(),
+        "{}",
+        sign_token(&args.keys, args.issuer.as_deref(), scopes.collect(), args.ttl)?
+    )?)
 }
 
 /// Returns a token that is valid for at least `ttl`.
-pub fn sign_token(keys_path: &Path, scopes: Vec<Scope>, ttl: Duration) -> anyhow::Result<String> {
+pub fn sign_token(
+    keys_path: &Path,
+    issuer: Option<&str>,
+    scopes: Vec<Scope>,
+    ttl: Duration,
+) -> anyhow::Result<String> {
     let expiry_time =
         SystemTime::now().duration_since(UNIX_EPOCH)?.checked_add(ttl).context("--ttl is too long")?;
     let sign = || {
-        let keys = KeySet::parse(&std::fs::read(keys_path)?)?;
+        let keys = KeySet::parse(&std::fs::read(keys_path)?)?.with_issuer(issuer);
         anyhow::Ok(keys.sign_token(scopes, expiry_time.as_secs_f64().ceil() as u64)?)
     };
     sign().with_context(|| format!("cannot sign with {keys_path:?}"))

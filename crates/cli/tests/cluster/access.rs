@@ -318,3 +318,14 @@ fn refuse_to_listen_beyond_loopback_without_authentication() {
             .assert_failure(&[key, "--insecure"]);
     }
 }
+
+#[test]
+fn require_configured_issuer() {
+    let keys = KeyDirectory::generate();
+    let cluster = start_cluster(keys.build_options(&["auth"]).with_setting("auth.issuer", "login"));
+    for (option, expected_status) in [(" --issuer login", 200), (" --issuer other", 401), ("", 401)] {
+        let token = keys.sign_token(&format!("--all --allow admin{option}"));
+        let url = format!("{}/v1/cluster/status?token={token}", cluster.get_node_url(0));
+        assert_eq!(send_once("GET", &url, &[], &[]).status, expected_status, "{option:?}");
+    }
+}

@@ -272,6 +272,7 @@ fn drain_node_and_undrain_it() {
     assert_eq!(get_readiness(&cluster, 2), 503);
 
     run_cluster_command(&cluster, &["undrain", "3"]).unwrap();
+    run_cluster_command(&cluster, &["undrain", "--no-wait", "3"]).unwrap();
     wait_until("the node holds replicas", || cluster.get_metric(2, "tailwater_replicas") > 0.0);
     let counts = list_node_values(&wait_until_settled(&cluster, 4), "replica_count");
     assert!(counts.iter().all(|count| count.as_u64() >= Some(17)), "{counts:?}");

@@ -67,6 +67,16 @@ impl RawValues {
         text.trim().parse().map(Some).map_err(build_error)
     }
 
+    /// An empty value usually comes from a variable that a template left undefined.
+    pub(super) fn take_nonempty_text(&mut self, key: &'static str) -> Result<Option<String>, SettingsError> {
+        match self.take_value::<String>(key)? {
+            Some(text) if text.is_empty() => {
+                Err(SettingsError::Value { key, cause: "it is set but empty".into() })
+            }
+            text => Ok(text),
+        }
+    }
+
     pub(super) fn take_duration(
         &mut self,
         key: &'static str,

@@ -10,6 +10,7 @@ use super::{RawValues, Settings, SettingsError};
 #[derive(Clone)]
 pub(crate) struct SecuritySettings {
     pub token_keys_file: Option<PathBuf>,
+    pub token_issuer: Option<String>,
     /// The certificate chain and its key.
     pub http_tls_files: Option<[PathBuf; 2]>,
     /// The certificate chain, its key and the certificate authorities.
@@ -21,8 +22,15 @@ pub(crate) struct SecuritySettings {
 
 impl SecuritySettings {
     pub(super) fn parse(values: &mut RawValues) -> Result<Self, SettingsError> {
+        let token_keys_file = values.take_value("auth.keys_file")?;
+        let token_issuer = values.take_nonempty_text("auth.issuer")?;
+        if token_issuer.is_some() && token_keys_file.is_none() {
+            let cause = "required because auth.issuer is set".into();
+            return Err(SettingsError::Value { key: "auth.keys_file", cause });
+        }
         Ok(Self {
-            token_keys_file: values.take_value("auth.keys_file")?,
+            token_keys_file,
+            token_issuer,
             http_tls_files: take_all_or_none(values, ["http.tls_certificate", "http.tls_key"])?,
             peer_tls_files: take_all_or_none(
                 values,
@@ -57,6 +65,11 @@ impl Settings {
     /// Returns `auth.keys_file`.
     pub fn get_token_keys_file(&self) -> Option<&Path> {
         self.security.token_keys_file.as_deref()
+    }
+
+    /// Returns `auth.issuer`.
+    pub fn get_token_issuer(&self) -> Option<&str> {
+        self.security.token_issuer.as_deref()
     }
 
     /// Returns whether the client port uses TLS.
@@ -118,6 +131,18 @@ mod tests {
             }
             settings.allow_insecure_access();
             settings.check_exposure().unwrap();
+        }
+    }
+
+    #[test]
+    fn refuse_empty_values_and_issuer_without_keys() {
+        for (assignment, expected) in [
+            ("auth.issuer=login", "auth.keys_file: required because auth.issuer"),
+            ("auth.issuer=", "auth.issuer: it is set but empty"),
+            ("node.zone= ", "node.zone: it is set but empty"),
+        ] {
+            let error = Settings::load(None, [], &[assignment.into()]).err().unwrap();
+            assert!(error.to_string().contains(expected), "{error}");
         }
     }
 

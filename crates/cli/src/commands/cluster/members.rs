@@ -11,9 +11,9 @@ use crate::progress::Progress;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// The nodes whose replicas move away.
+/// The nodes whose state changes.
 #[derive(clap::Args)]
-pub(super) struct EvacuationArgs {
+pub(super) struct MemberArgs {
     /// Node IDs. Name all nodes in one command, so that no replica moves twice
     #[arg(required = true, value_name = "NODE")]
     nodes: Vec<u32>,
@@ -26,37 +26,32 @@ pub(super) struct EvacuationArgs {
 }
 
 impl ClusterClient {
-    /// `operation` is the last part of the path.
-    pub(super) fn change_members(&self, operation: &str, nodes: &[u32]) -> anyhow::Result<()> {
+    /// `operation` is the last part of the path. Returns once each node has a final state, or is no longer listed.
+    pub(super) fn change_members(
+        &self,
+        operation: &str,
+        args: &MemberArgs,
+        is_final: fn(NodeState) -> bool,
+    ) -> anyhow::Result<ClusterStatus> {
         let url = format!("{}/{operation}", self.base_url);
         let result = self
             .agent
             .post(&url)
             .content_type("application/json")
-            .send(json!({ "nodes": nodes }).to_string());
-        read_body(result).map(drop).with_context(|| format!("POST {url} failed"))
-    }
-
-    /// Returns once each node has `final_state`, or is no longer listed.
-    pub(super) fn evacuate_nodes(
-        &self,
-        operation: &str,
-        args: &EvacuationArgs,
-        final_state: Option<NodeState>,
-    ) -> anyhow::Result<ClusterStatus> {
-        self.change_members(operation, &args.nodes)?;
+            .send(json!({ "nodes": args.nodes }).to_string());
+        read_body(result).map(drop).with_context(|| format!("POST {url} failed"))?;
         let (start_time, mut progress) = (Instant::now(), Progress::start());
         loop {
             let status = self.get_status()?;
             let nodes = status.nodes.iter().filter(|node| args.nodes.contains(&node.id));
             let pending_nodes: Vec<_> =
-                nodes.filter(|node| Some(node.state) != final_state).map(|node| node.id).collect();
+                nodes.filter(|node| !is_final(node.state)).map(|node| node.id).collect();
             if args.no_wait || pending_nodes.is_empty() {
                 return Ok(status);
             }
             ensure!(
                 start_time.elapsed() < args.timeout,
-                "nodes {pending_nodes:?} still hold replicas after {:?}; {} groups are unavailable and {} are unknown",
+                "nodes {pending_nodes:?} have not finished `{operation}` after {:?}; {} groups are unavailable and {} are unknown",
                 args.timeout,
                 status.groups_unavailable,
                 status.groups_unknown

@@ -134,7 +134,8 @@ impl Layout {
         let mut credentials = args.credentials.load_credentials()?;
         if let (None, Some(path)) = (&credentials.token, settings.get_token_keys_file()) {
             let scope = Scope { selector: Selector::Prefix(String::new()), actions: vec![Action::Admin] };
-            credentials.token = Some(sign_token(path, vec![scope], Duration::from_hours(1))?);
+            credentials.token =
+                Some(sign_token(path, settings.get_token_issuer(), vec![scope], Duration::from_hours(1))?);
         }
         Ok(credentials)
     }
