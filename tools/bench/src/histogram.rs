@@ -25,7 +25,8 @@ impl LatencyHistogram {
         self.0.record_n(latency_us.min(1 << 40), count).expect("histogram resizes automatically");
     }
 
-    pub(crate) fn merge(&mut self, other: &Self) {
+    /// Adds the samples of `other`.
+    pub fn merge(&mut self, other: &Self) {
         other.get_buckets().for_each(|(latency_us, count)| self.record_many(latency_us, count));
     }
 

@@ -45,6 +45,8 @@ enum Command {
     },
     /// Starts a local cluster, injects faults while it records, and checks the history
     Run(run::RunOptions),
+    /// Measures a local cluster with network latency, before, during and after a fault
+    Latency(run::latency::LatencyOptions),
 }
 
 fn main() -> anyhow::Result<()> {
@@ -59,6 +61,7 @@ fn main() -> anyhow::Result<()> {
         }),
         Command::Check { history } => check::check_history(&history),
         Command::Show { history, stream } => history::print_stream_entries(&history, stream),
+        Command::Latency(options) => run::latency::measure_latency(&options),
         Command::Run(options) => run::run_scenario(&options, runtime.handle()),
     }
 }

@@ -12,7 +12,7 @@ use tailwater_client::Credentials;
 use crate::credentials::CredentialArgs;
 
 #[derive(clap::Args)]
-#[command(args_conflicts_with_subcommands = true)]
+#[command(args_conflicts_with_subcommands = true, args_override_self = true)]
 pub struct Args {
     #[command(subcommand)]
     command: Option<Command>,

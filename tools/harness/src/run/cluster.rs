@@ -37,6 +37,10 @@ pub struct ClusterConfig {
     pub replica_count: u8,
     /// `KEY=VALUE` for every node. A later one wins.
     pub settings: Vec<String>,
+    /// A node's index, and `KEY=VALUE` for only that node.
+    pub node_settings: Vec<(usize, String)>,
+    /// Added to every link.
+    pub round_trip: Duration,
 }
 
 pub struct Cluster {
@@ -58,7 +62,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn start(config: ClusterConfig, runtime: &Handle) -> anyhow::Result<Self> {
         let mut cluster = Self {
-            network: Network::new(runtime),
+            network: Network::new(runtime, config.round_trip),
             nodes: (0..config.node_count).map(|_| None).collect(),
             node_ids: (1..=config.node_count as u32).collect(),
             object_store: None,
@@ -153,6 +157,8 @@ impl Cluster {
         command.args(["server", "--insecure"]);
         command
             .args(node_settings.iter().chain(&self.config.settings).flat_map(|setting| ["--set", setting]));
+        let own_settings = self.config.node_settings.iter().filter(|(index, _)| *index == node);
+        command.args(own_settings.flat_map(|(_, setting)| ["--set", setting]));
         let process = Process::start(&mut command, &data_directory.with_extension("log"))?;
         self.network.register_node(node, process.get_pid());
         self.nodes[node] = Some(process);
@@ -352,7 +358,7 @@ impl Drop for Cluster {
     }
 }
 
-fn fetch_text(base_url: &str, path: &str) -> Option<String> {
+pub fn fetch_text(base_url: &str, path: &str) -> Option<String> {
     let response = send_request("GET", &format!("{base_url}{path}"), &[], &[]).ok()?;
     (response.status == 200).then(|| response.get_text())
 }

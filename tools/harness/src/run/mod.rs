@@ -2,8 +2,10 @@
 
 mod bench;
 mod cluster;
+mod delay_line;
 mod disk;
 mod faults;
+pub mod latency;
 mod network;
 mod process;
 mod scenarios;
@@ -93,6 +95,8 @@ fn run_cluster(
         group_count: options.groups.unwrap_or(options.scenario.get_default_group_count()),
         replica_count: options.replicas,
         settings: scenario_settings.chain(options.settings.clone()).collect(),
+        node_settings: Vec::new(),
+        round_trip: Duration::ZERO,
     };
     let mut cluster = Cluster::start(config, runtime)?;
     let recorder = Recorder::create(&cluster.list_urls(), options.workload.clone(), history_path)?;

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -15,12 +16,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use super::delay_line::{DelayLine, Ticker};
 use super::socket_owner::{find_socket_inode, has_socket};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Host {
     Node(usize),
     ObjectStore,
+    Client,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -31,22 +34,42 @@ pub enum LinkFault {
     Reset,
     /// Each read of up to 64 KiB is delayed, which also limits the bandwidth.
     Delay(Duration),
+    /// Added to the one-way latency, without a limit on the bandwidth.
+    Latency(Duration),
 }
 
 /// The host that opened a connection. `None` if its process has ended.
 type Source = Shared<BoxFuture<'static, Option<Host>>>;
 
+/// What the proxies have read, in both directions.
+#[derive(Default)]
+pub struct Traffic {
+    pub byte_count: AtomicU64,
+    pub read_count: AtomicU64,
+}
+
 pub struct Network {
+    pub peer_traffic: Traffic,
+    pub client_traffic: Traffic,
     runtime: Handle,
+    one_way_latency: Duration,
+    ticker: Ticker,
     /// Keyed by sender and receiver.
     faults: watch::Sender<HashMap<(Host, Host), LinkFault>>,
     node_pids: Mutex<HashMap<usize, u32>>,
 }
 
 impl Network {
-    pub fn new(runtime: &Handle) -> Arc<Self> {
-        let faults = watch::Sender::default();
-        Arc::new(Self { runtime: runtime.clone(), faults, node_pids: Mutex::default() })
+    pub fn new(runtime: &Handle, round_trip: Duration) -> Arc<Self> {
+        Arc::new(Self {
+            peer_traffic: Traffic::default(),
+            client_traffic: Traffic::default(),
+            runtime: runtime.clone(),
+            one_way_latency: round_trip / 2,
+            ticker: Ticker::default(),
+            faults: watch::Sender::default(),
+            node_pids: Mutex::default(),
+        })
     }
 
     pub fn register_node(&self, node: usize, pid: u32) {
@@ -131,8 +154,13 @@ impl Network {
         get_link: impl Fn(Host) -> (Host, Host),
     ) -> io::Result<()> {
         let (mut buffer, mut faults) = (vec![0; 64 << 10], self.faults.subscribe());
+        let mut delay_line = DelayLine::new(&self.ticker);
+        // With latency, the source is identified at once: many lookups at a fault's onset would stall all links.
+        let link = if self.one_way_latency.is_zero() { None } else { source.clone().await.map(&get_link) };
+        let traffic = link.and_then(|link| self.get_traffic(link));
         loop {
-            let result = reader.read(&mut buffer).await;
+            let result = delay_line.write_during(&mut writer, reader.read(&mut buffer)).await?;
+            let mut latency = self.one_way_latency;
             while !faults.borrow_and_update().is_empty() {
                 let link = get_link(source.clone().await.ok_or(io::ErrorKind::ConnectionReset)?);
                 let fault = faults.borrow_and_update().get(&link).copied();
@@ -140,16 +168,33 @@ impl Network {
                     None => break,
                     Some(LinkFault::Hold) => faults.changed().await.expect("self has the sender"),
                     Some(LinkFault::Reset) => return Err(io::ErrorKind::ConnectionReset.into()),
+                    Some(LinkFault::Latency(extra_latency)) => {
+                        latency += extra_latency;
+                        break;
+                    }
                     Some(LinkFault::Delay(delay)) => {
                         tokio::time::sleep(delay).await;
                         break;
                     }
                 }
             }
-            match result? {
-                0 => return writer.shutdown().await,
-                length => writer.write_all(&buffer[..length]).await?,
+            let Ok(length @ 1..) = result else {
+                delay_line.flush(&mut writer).await.and(result)?;
+                return writer.shutdown().await;
+            };
+            if let Some(traffic) = traffic {
+                traffic.byte_count.fetch_add(length as u64, Ordering::Relaxed);
+                traffic.read_count.fetch_add(1, Ordering::Relaxed);
             }
+            delay_line.send_bytes(&mut writer, &buffer[..length], latency).await?;
+        }
+    }
+
+    fn get_traffic(&self, link: (Host, Host)) -> Option<&Traffic> {
+        match link {
+            (Host::Node(_), Host::Node(_)) => Some(&self.peer_traffic),
+            (Host::Client, _) | (_, Host::Client) => Some(&self.client_traffic),
+            _ => None,
         }
     }
 }
@@ -165,7 +210,7 @@ mod tests {
     #[test]
     fn hold_one_direction_of_the_identified_link() {
         let (runtime, ports) = (tokio::runtime::Runtime::new().unwrap(), PortRange::reserve());
-        let (network, port) = (Network::new(runtime.handle()), ports.get_first_port());
+        let (network, port) = (Network::new(runtime.handle(), Duration::ZERO), ports.get_first_port());
         let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port + 1)).unwrap();
         network.register_node(0, std::process::id());
         network.start_proxy((None, port), (Host::Node(1), port + 1)).unwrap();

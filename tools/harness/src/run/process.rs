@@ -56,6 +56,14 @@ impl Process {
         line.and_then(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).unwrap_or(0) << 10
     }
 
+    /// Returns the user and system time of all threads.
+    pub fn get_cpu_time(&self) -> Duration {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", self.get_pid())).unwrap_or_default();
+        let fields = stat.rsplit(") ").next().unwrap_or_default().split(' ');
+        let tick_count: u64 = fields.skip(11).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
+        Duration::from_secs(tick_count) / rustix::param::clock_ticks_per_second() as u32
+    }
+
     pub fn read_log_tail(&self) -> String {
         let log = fs::read_to_string(&self.log_path).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
