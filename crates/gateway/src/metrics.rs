@@ -66,6 +66,12 @@ pub struct GatewayMetrics {
     pub denied_requests: Metric,
     /// From an append's complete body to its result.
     pub append_duration: LatencyHistogram,
+    /// The part of that before the last attempt: the wait for credit or for a leader.
+    pub queue_duration: LatencyHistogram,
+    /// The part on the way to the leader and back.
+    pub forward_duration: LatencyHistogram,
+    /// Responses and batch items with a 5xx status, by their `code`.
+    pub refusals: parking_lot::Mutex<std::collections::BTreeMap<&'static str, u64>>,
     /// From the arrival of committed bytes at this worker to their SSE event for one reader.
     pub delivery_delay: LatencyHistogram,
 }

@@ -5,6 +5,7 @@ use std::task::Waker;
 
 use parking_lot::Mutex;
 use tailwater_types::{Message, NodeId, WorkerIndex};
+use tokio::time::Instant;
 
 type ShardCall = Box<dyn FnOnce(&mut crate::worker::ShardContext) + Send>;
 
@@ -29,6 +30,8 @@ struct Queue {
     events: Vec<Event>,
     /// Encoded size of the queued messages from other nodes. Local senders have their own budgets.
     byte_count: usize,
+    /// When the first of `events` was queued.
+    first_event_time: Option<Instant>,
     /// Present while the worker waits for input.
     waker: Option<Waker>,
 }
@@ -58,13 +61,20 @@ impl Mailboxes {
         self.push_event(worker.into(), Event::SendFailure(destination));
     }
 
-    /// Moves `worker`'s events into the empty vector `events`. If there are none, the next one wakes `waker`.
-    pub fn take_events(&self, worker: WorkerIndex, events: &mut Vec<Event>, waker: &Waker) {
+    /// Moves `worker`'s events into the empty vector `events`, and returns when the first one was queued.
+    /// The next one wakes `waker`.
+    pub fn take_events(
+        &self,
+        worker: WorkerIndex,
+        events: &mut Vec<Event>,
+        waker: &Waker,
+    ) -> Option<Instant> {
         debug_assert!(events.is_empty());
         let mut queue = self.0[usize::from(worker)].0.lock();
         std::mem::swap(&mut queue.events, events);
         queue.byte_count = 0;
         queue.waker.get_or_insert_with(|| waker.clone()).clone_from(waker);
+        queue.first_event_time.take()
     }
 
     pub(crate) fn push_event(&self, worker: usize, event: Event) {
@@ -91,6 +101,7 @@ impl Mailboxes {
     fn update_queue<T>(&self, worker: usize, update: impl FnOnce(&mut Queue) -> T) -> T {
         let mut queue = self.0[worker].0.lock();
         let result = update(&mut queue);
+        queue.first_event_time.get_or_insert_with(Instant::now);
         let waker = queue.waker.take();
         drop(queue);
         if let Some(waker) = waker {

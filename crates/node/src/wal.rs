@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tailwater_replication::WalSink;
 use tailwater_storage::{WalQueue, WalWriter};
+use tailwater_types::LatencyHistogram;
+use tokio::time::Instant;
 
 use crate::mailbox::Event;
 use crate::{Mailboxes, NodeError};
@@ -16,6 +18,7 @@ pub(crate) struct SharedWal {
     pub recovered_sequence: u64,
     pub synced_sequence: AtomicU64,
     pub sync_count: AtomicU64,
+    pub sync_durations: LatencyHistogram,
     /// For each worker, whether it may have an unsynced batch. A sync wakes only those workers.
     waiting_workers: Vec<AtomicBool>,
 }
@@ -28,6 +31,7 @@ impl SharedWal {
             recovered_sequence,
             synced_sequence: AtomicU64::new(recovered_sequence),
             sync_count: AtomicU64::new(0),
+            sync_durations: LatencyHistogram::default(),
             waiting_workers: (0..worker_count).map(|_| AtomicBool::new(false)).collect(),
             queue,
         })
@@ -82,12 +86,14 @@ impl WalCommitter {
 
     /// Writes and syncs all pending batches. Blocks on disk.
     pub fn commit_pending(&mut self) -> Result<(), NodeError> {
+        let start_time = Instant::now();
         let Some(sequence) =
             self.writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?
         else {
             return Ok(());
         };
         self.shared.synced_sequence.store(sequence, Ordering::Release);
+        self.shared.sync_durations.record_duration(start_time.elapsed());
         self.shared.sync_count.fetch_add(1, Ordering::Relaxed);
         for (worker, is_waiting) in self.shared.waiting_workers.iter().enumerate() {
             if is_waiting.load(Ordering::Relaxed) {

@@ -42,6 +42,8 @@ pub struct ShardContext {
     /// Accepted snapshots that wait for the next checkpoint.
     pub(crate) staged_snapshots: BTreeMap<GroupId, StagedSnapshot>,
     pub(crate) proposals: Proposals,
+    /// From the arrival of each turn's oldest input to the end of the turn.
+    pub(crate) queue_delays: tailwater_types::LatencyHistogram,
 }
 
 /// The recovered state of a worker, which can move to the worker's thread.
@@ -130,6 +132,7 @@ impl Worker {
             router,
             staged_snapshots: BTreeMap::new(),
             proposals: Proposals::default(),
+            queue_delays: Default::default(),
         };
         for (group, placement) in node.get_map().iter_groups() {
             context.set_placement(group, placement, group.get_worker(worker_count) == index);
@@ -164,7 +167,7 @@ impl Worker {
         let mut tick_timer = pin!(sleep_until(Instant::now()));
         self.context.router.set_waker(poll_fn(|task| Poll::Ready(task.waker().clone())).await);
         poll_fn(|task| {
-            self.node.mailboxes.take_events(self.index, &mut events, task.waker());
+            let first_event_time = self.node.mailboxes.take_events(self.index, &mut events, task.waker());
             let turn_time = Instant::now();
             let now = turn_time - self.start_time;
             self.handle_events(&mut events, now, &mut outbox);
@@ -174,6 +177,9 @@ impl Worker {
                 outbox.remote.handle_tick(now);
             }
             self.flush_output(now, &mut events, &mut outbox);
+            let queue_delay = first_event_time.unwrap_or(turn_time).elapsed();
+            self.context.shard.record_queue_delay(queue_delay);
+            self.context.queue_delays.record_duration(queue_delay);
             if self.context.shard.has_pending_work() {
                 task.waker().wake_by_ref();
             }

@@ -7,10 +7,11 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, get_entry_bytes, is_voter};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
-    Entry, Fitness, GroupId, LogIndex, Membership, Message, NodeId, QuorumTime, RaftMessage, Reply, Term,
-    WorkerIndex,
+    Entry, Fitness, GroupId, LatencyHistogram, LogIndex, Membership, Message, NodeId, QuorumTime,
+    RaftMessage, Reply, Term, WorkerIndex,
 };
 
+use crate::admission::Admission;
 use crate::catch_up::{CatchUp, ReservationSlot};
 use crate::checkpoint::Replacement;
 use crate::disk_speed::DiskSpeed;
@@ -39,6 +40,9 @@ pub(crate) struct Context {
     pub(crate) config: ShardConfig,
     pub(crate) condition: NodeCondition,
     pub(crate) disk: DiskSpeed,
+    pub(crate) admission: Admission,
+    /// From the proposal of a write to its application.
+    pub(crate) commit_durations: LatencyHistogram,
     /// Whether a memory budget is exhausted, so that writes are refused.
     pub(crate) is_overloaded: bool,
     /// Whether the disk is so far behind that followers drop new entries. The backlog drains without

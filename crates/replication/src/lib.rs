@@ -12,6 +12,7 @@
 //! last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
 
 mod ack_delay;
+mod admission;
 mod apply;
 mod catch_up;
 mod checkpoint;

@@ -116,6 +116,7 @@ impl Shard {
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
         self.context.parking_budget.handle_tick();
+        self.context.admission.handle_tick();
         let wait_starts = [self.wal.get_oldest_submit_time(), self.liveness.row_loads.get_wait_start()];
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
         self.context.disk.handle_tick(disk_wait, self.context.peers.get_min_disk_delay());

@@ -22,9 +22,9 @@ use crate::{Job, NodeCondition, RecoveredGroup, ShardConfig, WalSink};
 /// A flush applies about this many entries, shared by its groups, so that a backlog cannot delay other work.
 const APPLY_ENTRIES_PER_FLUSH: usize = 4096;
 const MIN_APPLY_ENTRIES_PER_GROUP: usize = 8;
-/// New entries are refused while this much waits for a WAL sync.
+/// Writes wait while this much waits for a WAL sync.
 const MAX_UNSYNCED_BYTES: usize = 24 << 20;
-/// Writes are refused while more rows than this are loading, so that they do not queue until they time out.
+/// Writes wait while more rows than this are loading.
 const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
 const MAX_SAMPLED_APPEND_BYTES: usize = 64 << 10;
 
@@ -73,6 +73,8 @@ impl Shard {
             context: Context {
                 condition: NodeCondition::default(),
                 disk: Default::default(),
+                admission: Default::default(),
+                commit_durations: Default::default(),
                 is_overloaded: false,
                 is_backlogged: false,
                 received_entry_bytes: 0,
@@ -169,7 +171,7 @@ impl Shard {
         };
         group.add_load(&request);
         match request {
-            Request::Write(command) => group.handle_write(requester, command, &mut self.context),
+            Request::Write(command) => self.admit_write(id, requester, command),
             Request::Query(query) => group.handle_query(requester, query, &mut self.context),
             Request::Read(request) => group.handle_read(requester, request, &mut self.context),
         }
@@ -208,6 +210,7 @@ impl Shard {
     /// Submits the changes of all groups to the WAL, applies committed entries, and emits messages.
     pub fn flush_output(&mut self, now: Duration, wal: &mut impl WalSink, outbox: &mut impl Outbox) {
         self.context.now = now;
+        self.release_waiting_writes();
         let mut ids =
             std::mem::replace(&mut self.groups.ready_groups, std::mem::take(&mut self.flushed_groups));
         ids.iter().for_each(|&id| self.replicate_group(id, wal));
@@ -356,6 +359,11 @@ impl Shard {
         }
     }
 
+    /// Returns the times from the proposal of a write to its application.
+    pub fn get_commit_durations(&self) -> tailwater_types::LatencyHistogram {
+        self.context.commit_durations.clone()
+    }
+
     /// Takes the jobs that the owner must start.
     pub fn take_jobs(&mut self) -> impl Iterator<Item = Job> {
         self.context.jobs.drain(..)
@@ -363,6 +371,8 @@ impl Shard {
 
     /// Returns whether another [`Shard::flush_output`] would make progress without new input.
     pub fn has_pending_work(&self) -> bool {
-        !self.groups.ready_groups.is_empty() || !self.context.messages.is_empty()
+        !self.groups.ready_groups.is_empty()
+            || !self.context.messages.is_empty()
+            || self.context.admission.has_due_write(self.context.is_overloaded, self.context.now)
     }
 }

@@ -1,5 +1,7 @@
 //! Admits writes, proposes them, and answers them from what was applied.
 
+use std::time::Duration;
+
 use tailwater_raft::has_quorum;
 use tailwater_streams::{ApplyResult, Command, LogRecord};
 use tailwater_types::limits::MAX_APPEND_BYTES;
@@ -38,6 +40,7 @@ pub(crate) struct Proposal {
     pub(crate) index: LogIndex,
     pub(crate) record: LogRecord,
     proposer: Proposer,
+    proposed_at: Duration,
     byte_count: usize,
 }
 
@@ -106,7 +109,7 @@ impl Group {
         let index = self.replica.propose_command(Bytes::copy_from_slice(&context.encode_buffer));
         let index = index.expect("the caller checked that the replica accepts proposals");
         self.pending_bytes += byte_count;
-        self.proposals.push_back(Proposal { index, record, proposer, byte_count });
+        self.proposals.push_back(Proposal { index, record, proposer, proposed_at: context.now, byte_count });
         index
     }
 
@@ -132,7 +135,13 @@ impl Group {
                 if !self.parked_writes.is_empty() && matches!(outcome, Outcome::Appended(_)) {
                     self.propose_successors(&command, context);
                 }
-                let reply = Reply::Applied { outcome, index };
+                let commit_time = context.now.saturating_sub(proposal.proposed_at);
+                context.commit_durations.record_duration(commit_time);
+                let reply = Reply::Applied {
+                    outcome,
+                    index,
+                    feedback: context.admission.build_feedback(commit_time),
+                };
                 if is_out_of_order && may_park {
                     self.park_write(command, requester, Some(reply), context);
                 } else {
@@ -207,7 +216,11 @@ impl Shard {
     ) {
         self.context.stored_read_bytes -= RECEIPT_LOOKUP_BYTES;
         let reply = match result {
-            Ok(outcome) => Reply::Applied { outcome, index: ticket.index },
+            Ok(outcome) => Reply::Applied {
+                outcome,
+                index: ticket.index,
+                feedback: self.context.admission.build_feedback(Duration::ZERO),
+            },
             Err(_)
                 if self
                     .groups

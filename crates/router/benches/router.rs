@@ -27,7 +27,9 @@ fn build_name(index: usize) -> StreamName {
 }
 
 fn build_reply(request: Request) -> Reply {
-    let Request::Read(read) = request else { return Reply::Applied { outcome: Outcome::Deleted, index: 1 } };
+    let Request::Read(read) = request else {
+        return Reply::Applied { outcome: Outcome::Deleted, index: 1, feedback: Default::default() };
+    };
     let info = StreamInfo {
         writer_timeout_seconds: None,
         lineage: tailwater_types::Lineage::EMPTY,

@@ -5,7 +5,7 @@ use std::task::{Context, Poll, ready};
 
 use tailwater_types::{Reply, StreamError};
 
-use crate::{RouteError, RouterHandle, Tail};
+use crate::{RequestTiming, RouteError, RouterHandle, Tail};
 
 pub(crate) struct ReplyFuture<F> {
     handle: RouterHandle,
@@ -21,14 +21,17 @@ impl<T, F: Fn(Reply) -> T> ReplyFuture<F> {
 }
 
 impl<T, F: Fn(Reply) -> T + Unpin> Future for ReplyFuture<F> {
-    type Output = Result<T, RouteError>;
+    type Output = (Result<T, RouteError>, RequestTiming);
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        let slot = self.slot.expect("future was polled after completion")?;
-        let result =
+        let slot = match self.slot.expect("future was polled after completion") {
+            Ok(slot) => slot,
+            Err(error) => return Poll::Ready((Err(error), RequestTiming::default())),
+        };
+        let (result, timing) =
             ready!(self.handle.update_router(|router| router.tails.requests.poll_result(slot, context)));
         self.slot = None;
-        Poll::Ready(result.map(&self.convert_reply))
+        Poll::Ready((result.map(&self.convert_reply), timing))
     }
 }
 

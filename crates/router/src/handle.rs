@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use futures::FutureExt;
 use tailwater_types::{
     Answer, GroupId, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest, ReadResult, ReadStart,
     Reply, StreamError, StreamName,
@@ -13,7 +14,7 @@ use tailwater_types::{
 use crate::futures::{JoinFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
-use crate::{ClientClass, RouteError, RouterConfig, RouterStats, Tail, TailPolicy};
+use crate::{ClientClass, RequestTiming, RouteError, RouterConfig, RouterStats, Tail, TailPolicy};
 
 /// A reference to one worker's router.
 ///
@@ -144,16 +145,16 @@ impl RouterHandle {
         name: StreamName,
         operation: Operation,
     ) -> impl Future<Output = Result<Outcome, RouteError>> + Unpin + use<> {
-        self.submit_client_write(name, operation, ClientClass::Busy)
+        self.submit_client_write(name, operation, ClientClass::Busy).map(|(result, _)| result)
     }
 
-    /// Like [`Self::submit_write`], but waits in the queue of `class` if the leader's window is full.
+    /// Like [`Self::submit_write`], but waits in the queue of `class` for credit, and also returns the timing.
     pub fn submit_client_write(
         &self,
         name: StreamName,
         operation: Operation,
         class: ClientClass,
-    ) -> impl Future<Output = Result<Outcome, RouteError>> + Unpin + use<> {
+    ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
         let slot = self.update_router(|router| router.tails.requests.submit_write(name, operation, class));
         ReplyFuture::new(self.clone(), slot, |reply| match reply {
             Reply::Applied { outcome, .. } => outcome,
@@ -174,6 +175,7 @@ impl RouterHandle {
             Reply::Read(result) => result,
             other => unreachable!("a read finished with {other:?}"),
         })
+        .map(|(result, _)| result)
     }
 
     /// Returns the cluster's group count, or zero before the node has joined a cluster.
@@ -192,6 +194,7 @@ impl RouterHandle {
             Reply::Answer(answer) => *answer,
             other => unreachable!("a query finished with {other:?}"),
         })
+        .map(|(result, _)| result)
     }
 
     /// Opens a tail that sees every append acknowledged before this call, and all later ones.

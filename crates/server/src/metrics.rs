@@ -1,11 +1,12 @@
 //! Renders `/metrics` in the Prometheus text format.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_gateway::{GatewayMetrics, Metric};
-use tailwater_node::{NodeStats, RouterStats, ShardStats};
+use tailwater_node::{Impairment, NodeStats, RouterStats, ShardStats};
 use tailwater_types::LatencyHistogram;
 
 use crate::admin::check_readiness;
@@ -17,10 +18,22 @@ use crate::transport::TransportMetrics;
 struct Exposition(String);
 
 impl Exposition {
-    /// A name that ends in `_total` is a counter; any other is a gauge.
     fn add_metric(&mut self, name: &str, help: &str, value: u64) {
-        self.add_header(name, help, if name.ends_with("_total") { "counter" } else { "gauge" });
+        self.add_header(name, help, get_metric_type(name));
         self.add_sample(name, value);
+    }
+
+    fn add_labelled_metric(
+        &mut self,
+        name: &str,
+        help: &str,
+        label: &str,
+        samples: impl IntoIterator<Item = (impl Display, impl Display)>,
+    ) {
+        self.add_header(name, help, get_metric_type(name));
+        for (label_value, value) in samples {
+            self.add_sample(&format!("{name}{{{label}=\"{label_value}\"}}"), value);
+        }
     }
 
     fn add_header(&mut self, name: &str, help: &str, kind: &str) {
@@ -46,6 +59,10 @@ impl Exposition {
     }
 }
 
+fn get_metric_type(name: &str) -> &'static str {
+    if name.ends_with("_total") { "counter" } else { "gauge" }
+}
+
 fn format_float(value: f64) -> String {
     if value.is_infinite() { "+Inf".into() } else { value.to_string() }
 }
@@ -54,7 +71,7 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     let mut output = Exposition::default();
     add_node_metrics(&mut output, &server.node.get_stats().await);
     add_gateway_metrics(&mut output, server);
-    add_latency_metrics(&mut output, server);
+    add_latency_metrics(&mut output, server).await;
     add_forecast_metrics(&mut output, server);
     output.add_metric(
         "ready",
@@ -190,17 +207,75 @@ fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     add_sum("delivered_bytes_total", "Stream bytes sent to readers.", |m| &m.delivered_bytes);
 }
 
-fn add_latency_metrics(output: &mut Exposition, server: &Server) {
-    let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
-    let (appends, deliveries): (Vec<_>, Vec<_>) =
-        workers.map(|m| (&m.append_duration, &m.delivery_delay)).unzip();
-    output.add_histogram(
-        "append_duration_seconds",
-        "From an append's complete body to its result.",
-        &appends,
+async fn add_latency_metrics(output: &mut Exposition, server: &Server) {
+    let stats = server.node.get_latency_stats().await;
+    let gateways: Vec<_> =
+        server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics()).collect();
+    let collect =
+        |select: fn(&GatewayMetrics) -> &LatencyHistogram| gateways.iter().copied().map(select).collect();
+    for (name, help, histograms) in [
+        ("wal_sync_seconds", "Writing and syncing the WAL.", vec![&stats.sync_durations]),
+        (
+            "append_duration_seconds",
+            "From an append's complete body to its result.",
+            collect(|m| &m.append_duration),
+        ),
+        (
+            "append_queue_seconds",
+            "An append's wait for credit or for a leader.",
+            collect(|m| &m.queue_duration),
+        ),
+        (
+            "append_forward_seconds",
+            "An append's way to its leader and back.",
+            collect(|m| &m.forward_duration),
+        ),
+        (
+            "append_commit_seconds",
+            "From a proposal on this node to its application.",
+            stats.commit_durations.iter().collect(),
+        ),
+        (
+            "worker_queue_seconds",
+            "From the arrival of a turn's oldest input to its end.",
+            stats.queue_delays.iter().collect(),
+        ),
+        (
+            "delivery_delay_seconds",
+            "From the arrival of committed bytes at this node to their SSE event.",
+            collect(|m| &m.delivery_delay),
+        ),
+    ] {
+        output.add_histogram(name, help, &histograms);
+    }
+    let delays = stats.peer_delays.iter().map(|(node, delay)| (node, delay.as_secs_f64()));
+    output.add_labelled_metric(
+        "peer_ack_delay_seconds",
+        "A follower's recent time to acknowledge entries.",
+        "peer",
+        delays,
     );
-    let help = "From the arrival of committed bytes at this node to their SSE event.";
-    output.add_histogram("delivery_delay_seconds", help, &deliveries);
+    let help = "Groups led here with a voter that is down, unverified or catching up.";
+    output.add_metric("under_replicated_groups", help, stats.under_replicated_group_count as u64);
+
+    let impairment = server.node.get_impairment();
+    let causes = [
+        ("cut_off", Impairment::CutOff),
+        ("catching_up", Impairment::CatchingUp),
+        ("slow", Impairment::Slow),
+    ];
+    let causes = causes.map(|(label, cause)| (label, u8::from(impairment == Some(cause))));
+    output.add_labelled_metric("impaired", "1 while the node cannot serve at normal speed.", "cause", causes);
+    let mut refusals = BTreeMap::from([("overloaded", 0)]);
+    for (code, count) in gateways.iter().flat_map(|metrics| metrics.refusals.lock().clone()) {
+        *refusals.entry(code).or_default() += count;
+    }
+    output.add_labelled_metric(
+        "refusals_total",
+        "Requests and batch items with a 5xx status.",
+        "cause",
+        refusals,
+    );
 }
 
 fn add_forecast_metrics(output: &mut Exposition, server: &Server) {

@@ -46,6 +46,16 @@ impl LatencyHistogram {
     }
 }
 
+impl Clone for LatencyHistogram {
+    fn clone(&self) -> Self {
+        let copy_counter = |counter: &AtomicU64| AtomicU64::new(counter.load(Ordering::Relaxed));
+        Self {
+            buckets: self.buckets.each_ref().map(copy_counter),
+            total_microseconds: copy_counter(&self.total_microseconds),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

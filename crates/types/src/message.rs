@@ -37,6 +37,28 @@ pub enum Unavailability {
     GroupOverloaded,
 }
 
+/// What a leader tells a router with each applied write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderFeedback {
+    /// How many small writes the router may have unanswered at this node.
+    pub credit: u16,
+    /// From the write's proposal to its application.
+    pub commit_microseconds: u32,
+}
+
+impl LeaderFeedback {
+    /// The credit of a congested leader.
+    pub const MIN_CREDIT: u16 = 16;
+    /// The credit of a leader without a queue.
+    pub const MAX_CREDIT: u16 = 4096;
+}
+
+impl Default for LeaderFeedback {
+    fn default() -> Self {
+        Self { credit: Self::MAX_CREDIT, commit_microseconds: 0 }
+    }
+}
+
 /// The answer to one attempt of a [`Request`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
@@ -46,6 +68,8 @@ pub enum Reply {
         outcome: Outcome,
         /// Its log index.
         index: LogIndex,
+        /// The leader's flow control and timing.
+        feedback: LeaderFeedback,
     },
     /// The read's result.
     Read(ReadResult),

@@ -82,3 +82,30 @@ fn print_completions_for_nested_commands() {
         assert!(script.contains("undrain") && script.contains("ca-file"), "{shell}");
     }
 }
+
+#[test]
+fn attribute_a_slow_append_to_its_stages_and_its_trace() {
+    const TRACEPARENT: &str = "00-0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-01";
+    let cluster = start_cluster(ClusterOptions::default());
+    let url = RecordedStream::create(&cluster, 0, "chat").get_url(0).to_owned();
+    let headers = [
+        ("content-type", "application/octet-stream"),
+        ("traceparent", TRACEPARENT),
+        ("prefer", "x, Server-Timing"),
+    ];
+    assert_eq!(send_with_retries("POST", &url, &headers[..1], b"a").get_header("server-timing"), None);
+    wait_until("a slow append is logged with its trace", || {
+        [1, 2].into_iter().for_each(|index| cluster.pause_node(index));
+        std::thread::scope(|scope| {
+            let append = scope.spawn(|| send_with_retries("POST", &url, &headers, b"b"));
+            std::thread::sleep(std::time::Duration::from_millis(400));
+            [1, 2].into_iter().for_each(|index| cluster.resume_node(index));
+            let response = append.join().unwrap();
+            let stages = response.get_header("server-timing").unwrap().split(", ");
+            let names: Vec<_> = stages.map(|stage| stage.split_once(";dur=").unwrap().0).collect();
+            assert_eq!(names, ["queue", "forward", "commit", "total"]);
+        });
+        cluster.read_node_log(0).contains(TRACEPARENT)
+    });
+    assert!(cluster.get_metric(0, "tailwater_append_duration_seconds_sum") >= 0.25);
+}

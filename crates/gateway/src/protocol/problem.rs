@@ -98,6 +98,10 @@ struct ProblemBody<'a> {
 }
 
 impl Problem {
+    pub fn get_code_name(&self) -> &'static str {
+        self.0.code.get_status_and_code().1
+    }
+
     pub fn is_overload(&self) -> bool {
         matches!(self.0.code, ErrorCode::Overloaded)
     }

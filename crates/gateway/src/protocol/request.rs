@@ -67,6 +67,7 @@ pub struct AppendHead {
     pub name: StreamName,
     pub append: Append,
     pub precondition: Option<Box<Precondition>>,
+    pub trace: Option<std::rc::Rc<crate::service::timing::TraceOptions>>,
     /// False if the token may close the stream, but not append to it.
     pub allows_body: bool,
     /// Reported only if there is a body: a close without bytes ignores `Content-Type`.
@@ -158,7 +159,14 @@ impl AppendHead {
             stream_sequence: headers.parse_stream_sequence()?.map(Bytes::copy_from_slice),
             close: headers.parse_close()?,
         };
-        Ok(Self { name: parse_name()?, append, precondition: None, allows_body: true, content_type_problem })
+        Ok(Self {
+            name: parse_name()?,
+            append,
+            precondition: None,
+            trace: None,
+            allows_body: true,
+            content_type_problem,
+        })
     }
 
     /// Completes the append with the request's `body`.

@@ -53,6 +53,7 @@ define_headers! {
     RetryAfter = "retry-after",
     RetryAfterMillis = "retry-after-ms",
     RouteKey = "stream-route",
+    ServerTiming = "server-timing",
     StartOffset = "stream-start-offset",
     Ttl = "stream-ttl",
     UpToDate = "stream-up-to-date",
@@ -85,7 +86,7 @@ static EXPOSED_HEADERS: LazyLock<String> = LazyLock::new(|| {
     let is_exposed = |name: &&str| {
         name.starts_with("stream-")
             || name.starts_with("producer-")
-            || ["etag", "location", "retry-after", "retry-after-ms"].contains(name)
+            || ["etag", "location", "retry-after", "retry-after-ms", "server-timing"].contains(name)
     };
     Header::NAMES.iter().copied().filter(is_exposed).collect::<Vec<_>>().join(", ")
 });
@@ -112,6 +113,7 @@ pub struct ResponseHead {
     pub cache_policy: Option<CachePolicy>,
     pub entity_tag: Option<String>,
     pub location: Option<String>,
+    pub server_timing: Option<Box<str>>,
     pub next_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
     pub is_up_to_date: bool,
@@ -220,6 +222,9 @@ impl ResponseHead {
         write_number(sink, Header::ReceivedSequence, self.received_sequence);
         write_number(sink, Header::WriterTimeout, self.writer_timeout_seconds.map(u64::from));
         write_number(sink, Header::HeartbeatInterval, self.heartbeat_seconds.map(u64::from));
+        if let Some(timing) = &self.server_timing {
+            sink.add_bytes(Header::ServerTiming, timing.as_bytes());
+        }
         if let Some(hint) = &self.route_hint {
             sink.add_bytes(Header::RouteKey, hint.key.as_bytes());
             if self.reveals_endpoint {

@@ -99,7 +99,7 @@ impl Dispatcher {
 
     fn record_result(&self, index: usize, result: Result<ResponseHead, Problem>, lines: &mut Vec<u8>) {
         if let Err(problem) = &result {
-            self.count_errors(problem.get_status());
+            self.count_problem(problem);
         }
         write_result(index, result, lines);
     }

@@ -11,6 +11,7 @@ use tailwater_types::{ByteString, ClusterId};
 use super::authorization::{authorize_batch, authorize_route};
 use super::routes::ROUTES_PATH;
 use super::shedding::classify_client;
+use super::timing::TraceOptions;
 use super::{Response, ResponseBody, StreamService};
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
@@ -45,6 +46,7 @@ pub struct ParsedRequest {
     is_event_source: bool,
     /// Whether the response may name a node's URL.
     allows_routes: bool,
+    trace: Option<Rc<TraceOptions>>,
 }
 
 pub(super) enum Route {
@@ -76,6 +78,7 @@ impl From<Problem> for ParsedRequest {
             client_class: ClientClass::Busy,
             is_event_source: false,
             allows_routes: false,
+            trace: None,
         }
     }
 }
@@ -106,6 +109,7 @@ impl Dispatcher {
         let is_sse =
             matches!(&route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode == ReadMode::Sse);
         ParsedRequest {
+            trace: TraceOptions::parse(headers.clone()),
             is_event_source: is_sse && is_event_source(headers),
             route,
             allows_routes,
@@ -133,13 +137,20 @@ impl Dispatcher {
         let mut group = None;
         let result = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => Err(problem),
-            (Ok(Route::Stream(stream_request)), Ok(body)) => {
+            (Ok(Route::Stream(mut stream_request)), Ok(body)) => {
+                if let StreamRequest::Append(head) = &mut stream_request {
+                    head.trace = request.trace;
+                }
                 group = stream_request.get_name().and_then(|name| self.service.router.find_group(name));
                 self.service.execute_request(stream_request, body, request.client_class).await
             }
             (Ok(Route::Batch(grant)), Ok(body)) => {
-                Box::pin(async { self.execute_batch(authorize_batch(grant, parse_batch(&body)?)?).await })
-                    .await
+                Box::pin(async {
+                    let mut items = authorize_batch(grant, parse_batch(&body)?)?;
+                    items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&request.trace));
+                    self.execute_batch(items).await
+                })
+                .await
             }
             (Ok(Route::Routes(conditions)), Ok(_)) => {
                 self.service.route_map_cache.build_response(self.service.router.get_route_map(), &conditions)
@@ -151,8 +162,11 @@ impl Dispatcher {
         if result.as_ref().is_err_and(Problem::is_overload) {
             self.service.refusal_pacer.pace_refusals(1).await;
         }
+        match &result {
+            Ok(response) => self.count_errors(response.head.status),
+            Err(problem) => self.count_problem(problem),
+        }
         let mut response = result.unwrap_or_else(Response::from);
-        self.count_errors(response.head.status);
         if let Some(group) = group.filter(|_| response.head.status < 400) {
             response.head.route_hint = self.service.router.find_hint(group);
             response.head.reveals_endpoint = request.allows_routes;
@@ -164,7 +178,14 @@ impl Dispatcher {
         response
     }
 
-    pub(super) fn count_errors(&self, status: u16) {
+    pub(super) fn count_problem(&self, problem: &Problem) {
+        self.count_errors(problem.get_status());
+        if problem.get_status() >= 500 {
+            *self.service.metrics.refusals.lock().entry(problem.get_code_name()).or_default() += 1;
+        }
+    }
+
+    fn count_errors(&self, status: u16) {
         match status {
             400..500 => {
                 self.service.metrics.client_errors.add(1);

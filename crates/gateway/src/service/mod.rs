@@ -12,6 +12,7 @@ mod page_stream;
 mod read_ahead;
 mod routes;
 pub mod shedding;
+pub mod timing;
 mod write;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub struct StreamService {
     listing_permits: tokio::sync::Semaphore,
     refusal_pacer: shedding::RefusalPacer,
     route_map_cache: routes::RouteMapCache,
+    slow_log: timing::SlowLog,
 }
 
 impl StreamService {
@@ -55,6 +57,7 @@ impl StreamService {
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             refusal_pacer: Default::default(),
             route_map_cache: Default::default(),
+            slow_log: Default::default(),
             guard: AccessGuard::new(&config.access),
             config,
             metrics,

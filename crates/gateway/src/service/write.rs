@@ -21,7 +21,7 @@ impl StreamService {
         body: Bytes,
         class: ClientClass,
     ) -> Result<impl Future<Output = Result<ResponseHead, Problem>> + Unpin, Problem> {
-        let precondition = head.precondition.take();
+        let (precondition, trace) = (head.precondition.take(), head.trace.take());
         let (name, append) = head.attach_body(body)?;
         let byte_count = append.data.len();
         let sequence = append.producer.as_ref().map(|producer| producer.sequence);
@@ -31,9 +31,9 @@ impl StreamService {
             Mutation::Append(append).into_operation(precondition),
             class,
         );
-        Ok(outcome.map(move |outcome| {
-            self.metrics.append_duration.record_duration(start_time.elapsed());
-            self.describe_append(outcome?, byte_count, sequence)
+        Ok(outcome.map(move |(outcome, timing)| {
+            let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
+            self.describe_append(outcome?, byte_count, sequence, server_timing)
         }))
     }
 
@@ -42,6 +42,7 @@ impl StreamService {
         outcome: Outcome,
         byte_count: usize,
         sequence: Option<u64>,
+        server_timing: Option<Box<str>>,
     ) -> Result<ResponseHead, Problem> {
         let (status, acknowledgement) = match outcome {
             Outcome::Appended(acknowledgement) => {
@@ -58,6 +59,7 @@ impl StreamService {
             outcome => unreachable!("an append had outcome {outcome:?}"),
         };
         Ok(ResponseHead {
+            server_timing,
             next_offset: Some(acknowledgement.end),
             close_reason: acknowledgement.close_reason,
             producer_epoch: acknowledgement.producer.map(|producer| producer.epoch),
@@ -79,7 +81,8 @@ impl StreamService {
         respond_to_creation(
             self.router
                 .submit_client_write(name, Mutation::Create(create).into_operation(precondition), class)
-                .await?,
+                .await
+                .0?,
             location,
         )
     }

@@ -166,7 +166,9 @@ impl Leader {
             self.output.push(Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event });
         }
         match applied.result {
-            ApplyResult::Outcome(outcome) => Reply::Applied { outcome, index: self.index },
+            ApplyResult::Outcome(outcome) => {
+                Reply::Applied { outcome, index: self.index, feedback: Default::default() }
+            }
             result => panic!("expected an outcome, got {result:?}"),
         }
     }

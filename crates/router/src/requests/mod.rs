@@ -1,12 +1,12 @@
 //! The table of unfinished requests: admission, attempts and results.
 
+mod credits;
+mod fair_queue;
 mod peers;
 mod retry;
 mod route;
 mod search;
-mod shedding;
 mod warm_up;
-mod windows;
 
 use std::collections::BTreeMap;
 use std::task::{Context, Poll, Waker};
@@ -20,10 +20,10 @@ use tailwater_types::{
     StreamCommand, StreamName,
 };
 
+pub use self::credits::ClientClass;
+use self::credits::Credits;
 use self::peers::Peers;
 use self::route::{Route, Search};
-pub use self::windows::ClientClass;
-use self::windows::Windows;
 use crate::config::Millis;
 use crate::tails::TailRead;
 use crate::{RouteError, RouterConfig, UnavailableCause};
@@ -41,6 +41,17 @@ const MAX_ADMITTED_COUNT: usize = 1 << (SLOT_BITS - 1);
 const REQUEST_OVERHEAD_BYTES: usize = 1024;
 /// The page size limit while more than half of the budget is in use.
 const REDUCED_PAGE_BYTES: usize = 8 << 10;
+
+/// Where a request has spent its time.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct RequestTiming {
+    /// The node of the last attempt.
+    pub leader: NodeId,
+    /// Until the last attempt was sent: the wait for credit or for a leader, and earlier attempts.
+    pub queue_milliseconds: u32,
+    /// From a write's proposal to its application.
+    pub commit_microseconds: u32,
+}
 
 /// Who receives a request's result.
 pub(crate) enum Owner {
@@ -79,8 +90,10 @@ struct Entry {
     attempt_timeout: Millis,
     /// Whether an earlier attempt of this write may have been, or may yet be, executed.
     is_ambiguous: bool,
-    /// What the current attempt takes of its node's window.
-    window_unit_count: u16,
+    /// What the current attempt takes of its node's credit.
+    credit_unit_count: u16,
+    /// The node of the last attempt, and when that was sent.
+    last_attempt: (NodeId, Millis),
     client_class: ClientClass,
 }
 
@@ -107,9 +120,7 @@ pub(crate) struct Requests {
     reserved_bytes: usize,
     /// Unfinished writes.
     write_count: usize,
-    windows: Windows,
-    /// Whether writes to any node are shed.
-    is_shedding: bool,
+    credits: Credits,
     session_id: u64,
     last_sequence: u64,
     /// Starts at a random value, so that replies to an earlier process run match no attempt.
@@ -148,8 +159,7 @@ impl Requests {
             searches: BTreeMap::new(),
             reserved_bytes: 0,
             write_count: 0,
-            windows: Windows::default(),
-            is_shedding: false,
+            credits: Credits::default(),
             session_id: random.random(),
             last_sequence: 0,
             last_attempt_number: random.random::<u64>() >> SLOT_BITS,
@@ -300,7 +310,8 @@ impl Requests {
             deadline: self.now + REQUEST_TIMEOUT,
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
-            window_unit_count: 0,
+            credit_unit_count: 0,
+            last_attempt: (self.config.node_id, self.now),
             client_class: ClientClass::Busy,
         });
         assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
@@ -322,6 +333,7 @@ impl Requests {
         let number = self.last_attempt_number;
         let entry = &mut self.entries[slot];
         entry.state = State::InFlight(Attempt { node, number, deadline: self.now + entry.attempt_timeout });
+        entry.last_attempt = (node, self.now);
         self.peers.add_attempt(node, self.now);
         let message = Message::Request {
             group: entry.group,
@@ -334,11 +346,11 @@ impl Requests {
 
     /// Stops waiting for the reply to the current attempt, if there is one.
     fn end_attempt(&mut self, slot: usize) -> Option<Attempt> {
-        let Entry { state, window_unit_count, .. } = &mut self.entries[slot];
+        let Entry { state, credit_unit_count, .. } = &mut self.entries[slot];
         let State::InFlight(attempt) = *state else { return None };
         *state = State::Waiting;
         self.peers.remove_attempt(attempt.node);
-        self.windows.release_units(attempt.node, window_unit_count, false);
+        self.credits.release_units(attempt.node, credit_unit_count, None);
         Some(attempt)
     }
 
@@ -381,7 +393,11 @@ impl Requests {
     }
 
     /// Frees the slot when it returns `Ready`.
-    pub fn poll_result(&mut self, slot: usize, context: &Context<'_>) -> Poll<Result<Reply, RouteError>> {
+    pub fn poll_result(
+        &mut self,
+        slot: usize,
+        context: &Context<'_>,
+    ) -> Poll<(Result<Reply, RouteError>, RequestTiming)> {
         let entry = &mut self.entries[slot];
         if !matches!(entry.state, State::Finished(_)) {
             if !matches!(&entry.owner, Owner::Client(Some(waker)) if waker.will_wake(context.waker())) {
@@ -389,9 +405,16 @@ impl Requests {
             }
             return Poll::Pending;
         }
-        match self.remove_entry(slot).state {
-            State::Finished(result) => Poll::Ready(result),
-            _ => unreachable!("request in slot {slot} is finished"),
-        }
+        let Entry { state: State::Finished(result), last_attempt: (leader, sent_at), deadline, .. } =
+            self.remove_entry(slot)
+        else {
+            unreachable!("request in slot {slot} is finished")
+        };
+        let commit_microseconds = match &result {
+            Ok(Reply::Applied { feedback, .. }) => feedback.commit_microseconds,
+            _ => 0,
+        };
+        let queue_milliseconds = (sent_at + REQUEST_TIMEOUT - deadline) as u32;
+        Poll::Ready((result, RequestTiming { leader, queue_milliseconds, commit_microseconds }))
     }
 }

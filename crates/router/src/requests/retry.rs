@@ -1,8 +1,10 @@
 //! What follows an attempt: a result or another attempt.
 
-use tailwater_types::{NodeId, Outcome, Reply, Request, StreamCommand, StreamError, Unavailability};
+use tailwater_types::{
+    LeaderFeedback, NodeId, Outcome, Reply, Request, StreamCommand, StreamError, Unavailability,
+};
 
-use super::windows::WINDOW_TIMEOUT;
+use super::credits::CREDIT_TIMEOUT;
 use super::{Attempt, Entry, MAX_ATTEMPT_TIMEOUT, Owner, Requests, SLOT_BITS, State, build_request_id};
 use crate::config::Millis;
 use crate::{RouteError, UnavailableCause};
@@ -55,10 +57,14 @@ impl Requests {
         );
         match reply {
             Reply::Parked => {
-                self.windows.release_units(sender, &mut self.entries[slot].window_unit_count, false)
+                self.credits.release_units(sender, &mut self.entries[slot].credit_unit_count, None)
             }
-            Reply::Applied { index, .. } if is_write => {
-                self.windows.release_units(sender, &mut self.entries[slot].window_unit_count, true);
+            Reply::Applied { index, feedback, .. } if is_write => {
+                self.credits.release_units(
+                    sender,
+                    &mut self.entries[slot].credit_unit_count,
+                    Some(feedback.credit),
+                );
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);
                 self.confirm_leader(group, sender);
@@ -71,7 +77,11 @@ impl Requests {
             }
             Reply::Refused(refusal) => {
                 if is_write && refusal == Unavailability::Overloaded {
-                    self.windows.close_window(sender);
+                    self.credits.release_units(
+                        sender,
+                        &mut self.entries[slot].credit_unit_count,
+                        Some(LeaderFeedback::MIN_CREDIT),
+                    );
                 }
                 self.fail_request(slot, convert_refusal(refusal));
                 self.confirm_leader(group, sender);
@@ -145,7 +155,7 @@ impl Requests {
     }
 
     /// `error` describes the current attempt, if any, which must have had no effect.
-    fn fail_request(&mut self, slot: usize, error: RouteError) {
+    pub(super) fn fail_request(&mut self, slot: usize, error: RouteError) {
         self.end_attempt(slot);
         let error = if self.entries[slot].is_ambiguous { RouteError::Unknown } else { error };
         self.finish_request(slot, Err(error));
@@ -173,7 +183,7 @@ impl Requests {
 
     pub fn advance_timers(&mut self) {
         if self.now >= self.next_timeout_check {
-            self.update_shedding(self.now + TIMEOUT_CHECK_INTERVAL - self.next_timeout_check);
+            self.credits.advance_time(self.now + TIMEOUT_CHECK_INTERVAL - self.next_timeout_check);
             self.next_timeout_check = self.now + TIMEOUT_CHECK_INTERVAL;
             self.check_timeouts();
         }
@@ -186,8 +196,8 @@ impl Requests {
             let deadline = match entry.state {
                 State::Waiting => entry.deadline,
                 State::InFlight(attempt) => {
-                    if self.now + entry.attempt_timeout >= attempt.deadline + WINDOW_TIMEOUT {
-                        self.windows.release_units(attempt.node, &mut entry.window_unit_count, false);
+                    if self.now + entry.attempt_timeout >= attempt.deadline + CREDIT_TIMEOUT {
+                        self.credits.release_units(attempt.node, &mut entry.credit_unit_count, None);
                     }
                     entry.deadline.min(attempt.deadline)
                 }

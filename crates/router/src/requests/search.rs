@@ -48,7 +48,7 @@ impl Requests {
         }
     }
 
-    fn is_waiting(&self, waiter: WaitingRequest) -> bool {
+    pub(super) fn is_waiting(&self, waiter: WaitingRequest) -> bool {
         let entry = self.entries.get(waiter.slot);
         entry.is_some_and(|entry| entry.sequence == waiter.sequence && matches!(entry.state, State::Waiting))
     }

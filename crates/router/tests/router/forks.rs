@@ -35,7 +35,7 @@ fn answer_request(request: &Request) -> Reply {
             }))
         }
         Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) => {
-            Reply::Applied { outcome: answer_step(step), index: 1 }
+            Reply::Applied { outcome: answer_step(step), index: 1, feedback: Default::default() }
         }
         other => panic!("unexpected request {other:?}"),
     }

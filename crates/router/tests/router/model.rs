@@ -129,7 +129,11 @@ impl Cluster {
             self.receipts.insert(key, end_offset);
         }
         let outcome = Outcome::Appended(build_acknowledgement(self.receipts[&key]));
-        if random.random_bool(0.05) { Reply::Unknown } else { Reply::Applied { outcome, index: 1 } }
+        if random.random_bool(0.05) {
+            Reply::Unknown
+        } else {
+            Reply::Applied { outcome, index: 1, feedback: Default::default() }
+        }
     }
 
     fn execute_read(&mut self, read: &ReadRequest, random: &mut SmallRng) -> Reply {

@@ -1,9 +1,10 @@
-//! Windows and shedding.
+//! Credit, fair queues and refusals.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
+use std::time::Duration;
 
-use tailwater_router::{ClientClass, RouteError};
+use tailwater_router::{ClientClass, RouteError, UnavailableCause};
 use tailwater_types::*;
 
 use crate::harness::*;
@@ -22,45 +23,70 @@ fn start_writes(harness: &Harness, count: usize) -> Vec<Write> {
 }
 
 fn acknowledge_request(harness: &Harness, request: &SentRequest) {
-    let outcome = Outcome::Appended(build_acknowledgement(1));
-    harness.send_reply(request, Reply::Applied { outcome, index: 1 });
+    grant_credit(harness, request, WINDOW_SIZE as u16);
 }
 
-/// A leader that acknowledges 100 writes in each tick, and clients that offer twice as many.
+fn grant_credit(harness: &Harness, request: &SentRequest, credit: u16) {
+    let outcome = Outcome::Appended(build_acknowledgement(1));
+    let feedback = LeaderFeedback { credit, commit_microseconds: 0 };
+    harness.send_reply(request, Reply::Applied { outcome, index: 1, feedback });
+}
+
+/// A leader that acknowledges 100 writes in each tick.
 struct Overload {
     harness: Harness,
-    /// Finished writes are dropped, as the gateway does.
-    writes: VecDeque<Write>,
+    /// The unfinished writes, with their names and start times.
+    writes: Vec<(String, Duration, Task<Write>)>,
     requests: VecDeque<SentRequest>,
+}
+
+struct FinishedWrite {
+    name: String,
+    is_stored: bool,
+    delay_ms: u128,
 }
 
 impl Overload {
     fn new() -> Self {
         let harness = Harness::with_config(GROUP_COUNT, 1 << 30, 1);
-        Self { harness, writes: VecDeque::new(), requests: VecDeque::new() }
+        Self { harness, writes: Vec::new(), requests: VecDeque::new() }
     }
 
-    /// Offers one write to each of `names`, and returns which were admitted.
-    fn run_tick(&mut self, names: impl Iterator<Item = String>) -> Vec<bool> {
-        let harness = &mut self.harness;
-        harness.advance_time(20);
-        harness.router.set_wall_time(harness.now.as_millis() as u64);
-        let offer_write = |name: String| {
-            let is_admitted = !harness.router.sheds_write(&build_name(&name), ClientClass::Busy);
-            self.writes.extend(is_admitted.then(|| start_write(harness, &name, 1)));
-            is_admitted
-        };
-        let admissions = names.map(offer_write).collect();
-        self.requests.extend(harness.take_requests());
-        for request in self.requests.drain(..self.requests.len().min(100)) {
-            acknowledge_request(harness, &request);
-            self.writes.pop_front();
+    /// Offers one write to each of `names` in each tick, and returns the writes that finish.
+    fn run_ticks(
+        &mut self,
+        tick_count: usize,
+        names: impl Iterator<Item = String> + Clone,
+    ) -> Vec<FinishedWrite> {
+        let (harness, mut finished_writes) = (&mut self.harness, Vec::new());
+        for _ in 0..tick_count {
+            harness.advance_time(20);
+            for name in names.clone() {
+                assert!(!harness.router.sheds_write(&build_name(&name), ClientClass::Busy));
+                let write = Task::new(start_write(harness, &name, 1));
+                self.writes.push((name, harness.now, write));
+            }
+            self.requests.extend(harness.take_requests());
+            for request in self.requests.drain(..self.requests.len().min(100)) {
+                acknowledge_request(harness, &request);
+            }
+            self.writes.retain_mut(|(name, start_time, write)| {
+                let Some(result) = write.poll_output() else { return true };
+                assert!(matches!(result, Ok(_) | Err(RouteError::Unavailable(UnavailableCause::Overloaded))));
+                let delay_ms = (harness.now - *start_time).as_millis();
+                finished_writes.push(FinishedWrite {
+                    name: name.clone(),
+                    is_stored: result.is_ok(),
+                    delay_ms,
+                });
+                false
+            });
         }
-        admissions
+        finished_writes
     }
 }
 
-fn list_names(count: usize) -> impl Iterator<Item = String> {
+fn list_names(count: usize) -> impl Iterator<Item = String> + Clone {
     (0..count).map(|index| format!("s{index}"))
 }
 
@@ -87,19 +113,17 @@ fn send_one_window_and_continue_in_order() {
 }
 
 #[test]
-fn restart_slowly_after_leader_exhausts_its_budget() {
+fn follow_the_granted_credit_after_leader_exhausts_its_budget() {
     let mut harness = Harness::new();
     harness.advance_time(20);
-    let _writes = start_writes(&harness, 2 * WINDOW_SIZE);
+    let _writes = start_writes(&harness, 20 * WINDOW_SIZE);
     for request in harness.take_requests() {
         harness.send_reply(&request, Reply::Refused(Unavailability::Overloaded));
     }
-    assert!(harness.take_requests().is_empty());
-    harness.advance_time(100);
-    for expected_count in [16, 32, 64] {
+    for (expected_count, credit) in [(16, 64), (64, 4096), (4096, 32), (32, 32)] {
         let requests = harness.take_requests();
         assert_eq!(requests.len(), expected_count);
-        requests.iter().for_each(|request| acknowledge_request(&harness, request));
+        requests.iter().for_each(|request| grant_credit(&harness, request, credit));
     }
 }
 
@@ -129,46 +153,66 @@ fn move_queued_writes_to_new_leader_in_order() {
 }
 
 #[test]
-fn shed_nothing_while_leader_is_stopped() {
+fn pass_bulk_writes_only_with_small_writes_to_other_groups() {
     let mut harness = Harness::with_config(GROUP_COUNT, 1 << 30, 1);
-    let _writes = start_writes(&harness, 20 * WINDOW_SIZE);
-    harness.advance_time(2500);
-    assert!(list_names(100).all(|name| !harness.router.sheds_write(&build_name(&name), ClientClass::Busy)));
+    let mut writes: Vec<_> = (0..3).map(|_| start_write(&harness, "busy", 1 << 20)).collect();
+    writes.extend(["busy", "quiet"].map(|name| start_write(&harness, name, name.len())));
+    let list_sizes = |requests: &[SentRequest]| -> Vec<_> {
+        let get_size = |sent: &SentRequest| match &sent.request {
+            Request::Write(command) => command.operation.get_byte_count(),
+            other => panic!("expected a write: {other:?}"),
+        };
+        requests.iter().map(get_size).collect()
+    };
+    let requests = harness.take_requests();
+    assert_eq!(list_sizes(&requests), [1 << 20, 1 << 20, "quiet".len()]);
+    acknowledge_request(&harness, &requests[0]);
+    assert_eq!(list_sizes(&harness.take_requests()), [1 << 20, "busy".len()]);
 }
 
 #[test]
-fn shed_whole_streams_in_turn_and_keep_leader_busy() {
+fn refuse_nothing_for_a_pause_of_the_leader() {
     let mut overload = Overload::new();
-    for _ in 0..50 {
-        assert_eq!(overload.run_tick(list_names(200)), [true; 200], "a burst of 1 s is shed");
-    }
-    (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
-    let ticks: Vec<_> = (0..820).map(|_| overload.run_tick(list_names(200))).collect();
-    assert!((WINDOW_SIZE..WINDOW_SIZE + 2000).contains(&overload.writes.len()));
-    for tick in &ticks {
-        let admitted_count = tick.iter().filter(|is_admitted| **is_admitted).count();
-        assert!((50..150).contains(&admitted_count), "shedding oscillates: {admitted_count} of 200 writes");
-    }
-    let mut change_count = 0;
-    for index in 0..200 {
-        let admitted_count = ticks.iter().filter(|tick| tick[index]).count();
-        assert!((330..490).contains(&admitted_count), "stream {index}: {admitted_count} of 820 writes");
-        change_count += ticks.windows(2).filter(|pair| pair[0][index] != pair[1][index]).count();
-    }
-    // Random refusals would give 410 changes for each stream.
-    assert!(change_count < 200 * 30, "{change_count} changes between admission and refusal");
+    overload.run_ticks(1, list_names(20 * WINDOW_SIZE));
+    overload.harness.advance_time(2500);
+    let writes = overload.run_ticks(300, list_names(0));
+    assert!(writes.iter().all(|write| write.is_stored) && overload.writes.is_empty());
+}
 
-    (0..100).for_each(|_| drop(overload.run_tick(list_names(0))));
-    for _ in 0..20 {
-        assert_eq!(overload.run_tick(list_names(1000)), [true; 1000], "shedding has not ended");
+#[test]
+fn refuse_only_lasting_excess_and_keep_leader_busy() {
+    let mut overload = Overload::new();
+    assert!(
+        overload.run_ticks(100, list_names(200)).iter().all(|write| write.is_stored),
+        "a burst of 2 s is refused"
+    );
+    overload.run_ticks(200, list_names(200));
+    let (stored_writes, refused_writes): (Vec<_>, Vec<_>) =
+        overload.run_ticks(820, list_names(200)).into_iter().partition(|write| write.is_stored);
+    assert_eq!(stored_writes.len(), 820 * 100);
+    assert!(refused_writes.len() > 800 * 100, "the queue grows");
+    assert!(refused_writes.iter().all(|write| (2000..2300).contains(&write.delay_ms)));
+    let mut stored_counts = std::collections::BTreeMap::<_, usize>::new();
+    for write in stored_writes {
+        *stored_counts.entry(build_name(&write.name).get_group(GROUP_COUNT)).or_default() += 1;
     }
+    for name in list_names(200) {
+        let stored_count = stored_counts[&build_name(&name).get_group(GROUP_COUNT)];
+        assert!((810..1640).contains(&stored_count), "the group of {name} stored {stored_count} writes");
+    }
+
+    overload.run_ticks(120, list_names(0));
+    assert!(overload.writes.is_empty());
+    assert!(
+        overload.run_ticks(20, list_names(1000)).iter().all(|write| write.is_stored),
+        "refusals have not ended"
+    );
 }
 
 #[test]
 fn neither_shed_nor_delay_quiet_client() {
     let mut overload = Overload::new();
-    (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
-    assert!(overload.run_tick(list_names(200)).contains(&false));
+    assert!(overload.run_ticks(300, list_names(200)).iter().any(|write| !write.is_stored));
     let harness = &mut overload.harness;
     assert!(list_names(200).all(|name| !harness.router.sheds_write(&build_name(&name), ClientClass::Quiet)));
     let _write =
@@ -178,17 +222,23 @@ fn neither_shed_nor_delay_quiet_client() {
 }
 
 #[test]
-fn shed_only_the_busy_group() {
+fn delay_and_refuse_only_the_hot_group() {
     let mut overload = Overload::new();
     let busy_group = build_name("busy").get_group(GROUP_COUNT);
     let quiet_names = list_names(20).filter(|name| build_name(name).get_group(GROUP_COUNT) != busy_group);
-    let quiet_names: Vec<_> = quiet_names.collect();
-    for tick_index in 0..400 {
-        let names = quiet_names.iter().cloned().chain(std::iter::repeat_n("busy".to_owned(), 200));
-        let admissions = overload.run_tick(names);
-        assert!(tick_index < 200 || admissions[..quiet_names.len()].iter().all(|is_admitted| *is_admitted));
-    }
-    assert!(overload.writes.len() < 2 * WINDOW_SIZE);
+    let writes = overload.run_ticks(400, quiet_names.chain(std::iter::repeat_n("busy".to_owned(), 200)));
+    assert!(writes.iter().all(|write| write.name == "busy" || (write.is_stored && write.delay_ms <= 120)));
+    assert!(writes.iter().any(|write| !write.is_stored) && writes.iter().all(|write| write.delay_ms < 2400));
+}
+
+#[test]
+fn keep_memory_for_quiet_clients() {
+    let harness = Harness::with_config(GROUP_COUNT, 1 << 20, 1);
+    let is_shed = |name: &String, class| harness.router.sheds_write(&build_name(name), class);
+    let admitted_names = list_names(1000).take_while(|name| !is_shed(name, ClientClass::Busy));
+    let writes: Vec<_> = admitted_names.map(|name| start_write(&harness, &name, 1)).collect();
+    assert!(writes.len() < 700, "busy clients have taken the whole budget");
+    assert!(!is_shed(&"quiet".into(), ClientClass::Quiet));
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn start_write(
 }
 
 fn build_applied(outcome: Outcome, index: LogIndex) -> Reply {
-    Reply::Applied { outcome, index }
+    Reply::Applied { outcome, index, feedback: Default::default() }
 }
 
 /// Loses the outstanding attempt in a link reset, and returns the retry on the second node.
@@ -237,8 +237,14 @@ fn repeat_procedure_step_while_leader_is_overloaded() {
             result = result.or_else(|| procedure.poll_output());
         }
         for request in harness.take_requests() {
-            harness
-                .send_reply(&request, Reply::Applied { outcome: Outcome::Fork(ForkOutcome::Done), index: 1 });
+            harness.send_reply(
+                &request,
+                Reply::Applied {
+                    outcome: Outcome::Fork(ForkOutcome::Done),
+                    index: 1,
+                    feedback: Default::default(),
+                },
+            );
             result = procedure.poll_output();
         }
         assert_eq!(result, Some(expected));
@@ -255,6 +261,9 @@ fn report_unknown_when_retry_of_producer_meets_closed_stream() {
     // The first attempt may be stored in an earlier stream with the same name.
     let rejection = StreamError::Closed { end: build_token(2, 0), reason: CloseReason::Completed };
     let second_attempt = harness.take_request();
-    harness.send_reply(&second_attempt, Reply::Applied { outcome: Outcome::Rejected(rejection), index: 1 });
+    harness.send_reply(
+        &second_attempt,
+        Reply::Applied { outcome: Outcome::Rejected(rejection), index: 1, feedback: Default::default() },
+    );
     assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));
 }
