@@ -47,3 +47,16 @@ export class RetryTimeoutError extends TailwaterError {
     super("retry_timeout", `no attempt succeeded in ${timeoutMs} ms; the last error was ${cause}`, { cause });
   }
 }
+
+/** The body of a node's error response. */
+export interface Problem {
+  code?: string;
+  detail?: string;
+}
+
+export function buildResponseError(status: number, headers: Headers, problem: Problem): ResponseError {
+  const { code = "http_error", detail = `status ${status}` } = problem;
+  if (code === "stream_closed") return new StreamClosedError(code, detail, status, headers);
+  if (code === "stale_epoch") return new FencedError(code, detail, status, headers);
+  return new ResponseError(code, detail, status, headers);
+}

@@ -1,6 +1,14 @@
-export { Client, type CreateOptions, Stream } from "./client.js";
-export type { ClientOptions, TokenProvider } from "./connection.js";
-export * from "./errors.js";
+export { Client } from "./client.js";
+export {
+  FencedError,
+  ResponseError,
+  RetryTimeoutError,
+  StreamClosedError,
+  TailwaterError,
+} from "./errors.js";
+export type { ListOptions, StreamMetadata } from "./metadata.js";
+export type { ClientOptions, ConnectionState, TokenProvider } from "./options.js";
 export { Producer, type ProducerOptions } from "./producer.js";
 export type { CloseReason, Closure } from "./protocol.js";
 export type { Chunk, ReadOptions } from "./reader.js";
+export { type CreateOptions, type ForkOptions, Stream } from "./stream.js";

@@ -8,14 +8,17 @@ export interface Closure {
   closeReason: CloseReason;
 }
 
+/** The headers of a response, or of one result in the response to a batch. Names are in lower case. */
+export type ResultHeaders = Pick<Headers, "get">;
+
 export const MAX_APPEND_BYTES = 8 * 1024 * 1024 - 1;
 
-export function buildStreamPath(name: string): string {
+export function buildStreamPath(name: string, resource: "stream" | "trim" = "stream"): string {
   const segments = name.split("/");
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new TypeError(`stream name ${JSON.stringify(name)} has a dot segment, which URL parsers remove`);
   }
-  return `/v1/stream/${segments.map(encodeURIComponent).join("/")}`;
+  return `/v1/${resource}/${segments.map(encodeURIComponent).join("/")}`;
 }
 
 export function buildCloseHeaders(reason: CloseReason): Record<string, string> {
@@ -23,14 +26,17 @@ export function buildCloseHeaders(reason: CloseReason): Record<string, string> {
 }
 
 /** Throws a retryable error if the header is absent: such a response, a login page for example, is not a node's. */
-export function parseOffset(headers: Headers): string {
-  const offset = headers.get("Stream-Next-Offset");
-  if (offset === null) throw new Error("the response has no Stream-Next-Offset header");
+function getOffsetHeader(headers: ResultHeaders, headerName: string): string {
+  const offset = headers.get(headerName);
+  if (offset === null) throw new Error(`the response has no ${headerName} header`);
   return offset;
 }
 
-export function parseClosure(headers: Headers): Closure {
-  const closeReason = (headers.get("Stream-Close-Reason") ?? "completed") as CloseReason;
+export const parseOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-next-offset");
+export const parseStartOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-start-offset");
+
+export function parseClosure(headers: ResultHeaders): Closure {
+  const closeReason = (headers.get("stream-close-reason") ?? "completed") as CloseReason;
   return { offset: parseOffset(headers), closeReason };
 }
 
@@ -39,14 +45,4 @@ export function rewindOffset(offset: string, byteCount: number): string {
   return offset.replace(/\d+$/, (digits) =>
     `${BigInt(digits) - BigInt(byteCount)}`.padStart(digits.length, "0"),
   );
-}
-
-export function concatenateBytes(parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
-  const result = new Uint8Array(parts.reduce((byteCount, part) => byteCount + part.length, 0));
-  let position = 0;
-  for (const part of parts) {
-    result.set(part, position);
-    position += part.length;
-  }
-  return result;
 }

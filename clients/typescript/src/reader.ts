@@ -3,9 +3,14 @@
  * so a connection can end at any byte without a loss or a repetition.
  */
 
-import { type Attempt, type Connection, RetryState, type StreamRequest } from "./connection.js";
+import type { Attempt } from "./attempt.js";
+import type { Connection } from "./connection.js";
+import { encodeContents } from "./encoding.js";
 import { TailwaterError } from "./errors.js";
-import { type CloseReason, concatenateBytes, rewindOffset } from "./protocol.js";
+import { buildStreamPath, type CloseReason, rewindOffset } from "./protocol.js";
+import { RetryState } from "./retry.js";
+
+const HEARTBEAT_INTERVAL_SECONDS = 2;
 
 export interface ReadOptions {
   /** A saved `Chunk.offset`, a byte position, `"-1"` for the start (default) or `"now"` for the tail. */
@@ -36,18 +41,11 @@ async function* parseEvents(response: Response, attempt: Attempt): AsyncGenerato
   if (!response.body || !response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
     throw new Error("the response is not an event stream");
   }
-  const body = response.body.getReader();
-  const decoder = new TextDecoder();
-  let partialLine = "";
+  const readLines = attempt.createLineReader(response);
   let eventType = "";
   let dataLines: string[] = [];
   const payloads: string[] = [];
-  for (;;) {
-    const { done, value } = await attempt.waitFor(body.read());
-    if (done) return;
-    const lines = decoder.decode(value, { stream: true }).split("\n");
-    lines[0] = partialLine + lines[0];
-    partialLine = lines.pop() ?? "";
+  for (let lines = await readLines(); lines; lines = await readLines()) {
     for (const line of lines) {
       if (line.startsWith("event:")) eventType = line.slice("event:".length).trim();
       if (line.startsWith("data:")) dataLines.push(line.slice("data:".length));
@@ -66,18 +64,32 @@ async function* readPayloads(
   { offset = "-1", live = true, signal }: ReadOptions,
   encodingQuery: Record<string, string>,
 ): AsyncGenerator<Chunk<string[]>> {
-  const query = { live: "sse", offset: `${offset}`, ...encodingQuery };
-  const request: StreamRequest = { method: "GET", query, signal };
-  let retryState = new RetryState();
+  const { transport } = connection;
+  const query = {
+    live: "sse",
+    offset: `${offset}`,
+    heartbeat: `${HEARTBEAT_INTERVAL_SECONDS}`,
+    ...encodingQuery,
+  };
+  const request = { method: "GET", path: buildStreamPath(connection.name), query };
+  let retryState = new RetryState(connection, signal);
+  // A tail that has connected once outlasts any outage.
+  const resetRetryState = () => {
+    retryState = new RetryState(connection, signal, undefined, live ? Number.POSITIVE_INFINITY : undefined);
+  };
   for (;;) {
-    const attempt = connection.startAttempt(request);
+    const endpoint = transport.endpoints.current;
+    let attempt: Attempt | undefined;
     let hasProgress = false;
     try {
-      const response = await connection.fetchResponse(request, attempt);
+      await connection.loadToken(signal);
+      attempt = transport.startAttempt(retryState.timeoutCount, 0, signal);
+      const response = await transport.fetchResponse(endpoint, request, connection.token, attempt);
+      const heartbeatTimeoutMs = Math.max(attempt.idleTimeoutMs, getHeartbeatTimeoutMs(response.headers));
+      attempt.idleTimeoutMs = Math.min(heartbeatTimeoutMs, transport.maxIdleTimeoutMs);
       for await (const [data, control] of parseEvents(response, attempt)) {
+        if (!hasProgress) retryState.reportSuccess();
         hasProgress = true;
-        // A tail that has connected once outlasts any outage.
-        if (live) request.retryTimeoutMs = Number.POSITIVE_INFINITY;
         query.offset = control.streamNextOffset;
         const closeReason = control.streamClosed ? (control.closeReason ?? "completed") : undefined;
         signal?.throwIfAborted();
@@ -85,14 +97,22 @@ async function* readPayloads(
         if (closeReason || (!live && control.upToDate)) return;
       }
       if (!hasProgress) throw new Error("the event stream ended before its first control event");
-      retryState = new RetryState();
+      resetRetryState();
     } catch (error) {
-      if (hasProgress) retryState = new RetryState();
-      await connection.prepareRetry(error, request, attempt, retryState);
+      if (attempt) transport.recordError(endpoint, error, signal);
+      attempt?.release();
+      if (hasProgress) resetRetryState();
+      await retryState.prepareRetry(error, endpoint);
     } finally {
-      attempt.release();
+      attempt?.release();
     }
   }
+}
+
+/** Allows for one lost heartbeat. A server that does not confirm the interval uses a longer one. */
+function getHeartbeatTimeoutMs(headers: Headers): number {
+  const intervalSeconds = Number(headers.get("Stream-Heartbeat-Interval")) || Number.POSITIVE_INFINITY;
+  return (2 * intervalSeconds + 1) * 1000;
 }
 
 function decodeBase64(payload: string): Uint8Array {
@@ -108,7 +128,7 @@ export async function* readBytes(
 ): AsyncGenerator<Chunk<Uint8Array>> {
   // Text events would turn CR into LF.
   for await (const chunk of readPayloads(connection, options, { encoding: "base64" })) {
-    yield { ...chunk, data: concatenateBytes(chunk.data.map(decodeBase64)) };
+    yield { ...chunk, data: encodeContents(chunk.data.map(decodeBase64)) };
   }
 }
 
@@ -126,7 +146,7 @@ export async function* readText(connection: Connection, options: ReadOptions): A
   const decoder = new TextDecoder("utf-8", { ignoreBOM: true });
   let incompleteBytes = new Uint8Array();
   for await (const { data, offset, closeReason } of readBytes(connection, options)) {
-    const bytes = concatenateBytes([incompleteBytes, data]);
+    const bytes = encodeContents([incompleteBytes, data]);
     const endIndex = bytes.length - (closeReason ? 0 : countIncompleteBytes(bytes));
     incompleteBytes = bytes.slice(endIndex);
     const text = decoder.decode(bytes.subarray(0, endIndex));

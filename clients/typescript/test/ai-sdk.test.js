@@ -2,35 +2,17 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, StreamClosedError } from "@tailwater/client";
 import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
-import { AbstractChat } from "ai";
+import * as sdk from "ai";
 import { FaultProxy } from "./fault-proxy.js";
+import { createMemoryChat } from "./memory-chat.js";
 import { startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
-
-/** The SDK's chat logic, which `useChat` wraps, with its state in memory. */
-class MemoryChat extends AbstractChat {
-  constructor(options) {
-    const messages = [];
-    const state = {
-      status: "ready",
-      messages,
-      pushMessage: (message) => messages.push(message),
-      replaceMessage: (index, message) => messages.splice(index, 1, message),
-      snapshot: (value) => structuredClone(value),
-    };
-    super({ ...options, state });
-  }
-
-  getResponseText() {
-    return this.messages.find(({ role }) => role === "assistant")?.parts[0]?.text;
-  }
-}
 
 test("AI SDK transport", TEST_OPTIONS, async (context) => {
   const { endpoints } = await startCluster(context);
   const proxy = await FaultProxy.start(context, endpoints[0]);
   const createChat = (id, fetch = async () => Response.json({ stream: id })) => {
     const transport = new TailwaterChatTransport({ client: new Client({ endpoints: [proxy.url] }), fetch });
-    return new MemoryChat({ id, transport });
+    return createMemoryChat(sdk, { id, transport });
   };
   const createDelta = (delta) => ({ type: "text-delta", id: "text", delta });
   const startResponse = async (chatId) => {

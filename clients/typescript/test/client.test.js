@@ -1,7 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, FencedError, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
-import { collectChunks, collectText, readNextData, startCluster, TEST_OPTIONS } from "./support.js";
+import {
+  collectChunks,
+  collectText,
+  readNextData,
+  startCluster,
+  TEST_OPTIONS,
+  waitUntil,
+} from "./support.js";
 
 test("client", TEST_OPTIONS, async (context) => {
   const { endpoints } = await startCluster(context);
@@ -159,6 +166,68 @@ test("client", TEST_OPTIONS, async (context) => {
     const stream = new Client({ endpoints, fetch: refuseRequest }).getStream("refused");
     await assert.rejects(stream.createProducer().append("a"), RetryTimeoutError);
     assert.equal(requestCount, endpoints.length);
+  });
+
+  await context.test("prefers Retry-After-Ms to Retry-After", async () => {
+    const refusals = [
+      new Response("", { status: 503, headers: { "Retry-After": "3600", "Retry-After-Ms": "5" } }),
+    ];
+    const refuseOnce = async (url, request) => refusals.pop() ?? fetch(url, request);
+    await new Client({ endpoints: [endpoints[0]], fetch: refuseOnce }).getStream("milliseconds").create();
+    assert.equal(refusals.length, 0);
+  });
+
+  await context.test("retries a proxy's errors, but not storage_corrupt", async () => {
+    for (const status of [500, 520, 521, 522, 524]) {
+      let requestCount = 0;
+      const failAlternately = async (url, request) =>
+        requestCount++ % 2 === 0 ? new Response("<html>", { status }) : fetch(url, request);
+      const stream = new Client({ endpoints, fetch: failAlternately }).getStream(`proxy/${status}`);
+      await stream.create();
+      await stream.createProducer().pipeFrom(["a", "b"]);
+      assert.equal(await collectText(stream.readText()), "ab");
+    }
+    const headers = { "Content-Type": "application/problem+json" };
+    const reportCorruption = async () => new Response('{"code":"storage_corrupt"}', { status: 500, headers });
+    const reader = new Client({ endpoints, fetch: reportCorruption }).getStream("corrupt").readText();
+    await assert.rejects(collectText(reader), { code: "storage_corrupt" });
+  });
+
+  await context.test("joins a surrogate pair that two values split", async () => {
+    const stream = await createStream("surrogates");
+    await stream.createProducer().pipeFrom(["Hi \ud83d", "", "\ude00\ud83d", "\ude01 \ud83d"]);
+    const chunks = await collectChunks(stream.readText());
+    assert.equal(chunks.map(({ data }) => data).join(""), "Hi 😀😁 \ufffd");
+    assert.equal(chunks.at(-1).closeReason, "completed");
+  });
+
+  await context.test("aborts the signal of an idle producer after a closure", async () => {
+    const stream = await createStream("idle");
+    const { signal } = stream.createProducer();
+    await stream.close("cancelled");
+    await waitUntil("the signal is aborted", () => signal.aborted);
+    assert.equal(signal.reason.closure.closeReason, "cancelled");
+  });
+
+  await context.test("forks, trims, and returns equal metadata from HEAD and from a listing", async () => {
+    const source = await createStream("tree/ü %", { ttlSeconds: 600, writerTimeoutSeconds: 500 });
+    await source.createProducer().pipeFrom(["Hello world"]);
+    const fork = await source.fork("tree/fork", { offset: 3, subOffset: 2, ttlSeconds: 900 });
+    const nextOffset = await fork.createProducer().append("!");
+    const startOffset = await fork.trim(1);
+    assert.equal(await collectText(fork.readText({ live: false })), "ello!");
+    const expected = { name: fork.name, contentType: "text/plain", startOffset, nextOffset, ttlSeconds: 900 };
+    const absentFields = { closeReason: undefined, expiresAt: undefined, writerTimeoutSeconds: undefined };
+    assert.deepEqual(await fork.getMetadata(), { ...expected, ...absentFields });
+    assert.match(await source.trim("now"), /_0*11$/);
+    const metadata = [await fork.getMetadata(), await source.getMetadata()];
+    assert.deepEqual([metadata[1].closeReason, metadata[1].writerTimeoutSeconds], ["completed", 500]);
+    assert.deepEqual(await collectChunks(client.listStreams({ prefix: "tree/", pageSize: 1 })), metadata);
+    assert.deepEqual(await collectChunks(client.listStreams({ prefix: "tree/", after: fork.name })), [
+      metadata[1],
+    ]);
+    assert.equal(await client.getStream("tree/absent").getMetadata(), undefined);
+    await assert.rejects(client.getStream("tree/absent").trim("now"), { code: "stream_not_found" });
   });
 
   await context.test("aborts a waiting reader", async () => {

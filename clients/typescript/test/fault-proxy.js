@@ -7,6 +7,8 @@ export class FaultProxy {
   getByteLimit = () => Number.POSITIVE_INFINITY;
   cutCount = 0;
   isRefusing = false;
+  /** Whether new connections are silent. */
+  isSilencing = false;
   #connections = new Set();
 
   static async start(context, targetUrl) {
@@ -37,7 +39,7 @@ export class FaultProxy {
   #forwardConnection(client, port) {
     if (this.isRefusing) return client.destroy();
     const node = connect({ port, host: "127.0.0.1", noDelay: true });
-    const connection = { client, isSilent: false };
+    const connection = { client, isSilent: this.isSilencing };
     let remainingByteCount = this.getByteLimit();
     this.#connections.add(connection);
     client.setNoDelay().pipe(node);

@@ -71,6 +71,42 @@ test("replaces silent connections", TEST_OPTIONS, async (context) => {
   assert.equal(await collectText(reader), " after");
 });
 
+test(
+  "detects silent connections within seconds by default, and reports its state",
+  TEST_OPTIONS,
+  async (context) => {
+    const { endpoints } = await startCluster(context);
+    const proxy = await FaultProxy.start(context, endpoints[0]);
+    const [writer, reader] = [0, 1].map(() => {
+      const observed = { errors: [], states: [] };
+      const client = new Client({
+        endpoints: [proxy.url],
+        // Far above the test's timeout, so that only the default detection can end a silent wait.
+        idleTimeoutMs: 3_600_000,
+        onRetry: (error) => observed.errors.push(error.name),
+        onConnectionStateChange: (state) => observed.states.push(state),
+      });
+      assert.equal(client.connectionState, "connecting");
+      return { ...observed, stream: client.getStream("state") };
+    });
+    await writer.stream.create();
+    const chunks = reader.stream.readText();
+    await chunks.next();
+    proxy.isSilencing = true;
+    proxy.silenceConnections();
+    const results = Promise.all([collectText(chunks), writer.stream.createProducer().pipeFrom(["text"])]);
+    await waitUntil("both reconnect", () =>
+      [writer, reader].every(({ states }) => states.at(-1) === "reconnecting"),
+    );
+    proxy.isSilencing = false;
+    assert.equal((await results)[0], "text");
+    for (const { errors, states } of [writer, reader]) {
+      assert.ok(errors.includes("IdleTimeoutError"));
+      assert.deepEqual(states.slice(-3), ["connected", "reconnecting", "connected"]);
+    }
+  },
+);
+
 test("refreshes expired tokens", TEST_OPTIONS, async (context) => {
   const directory = await mkdtemp(join(tmpdir(), "tailwater-keys-"));
   context.after(() => rm(directory, { recursive: true }));

@@ -36,3 +36,12 @@ export async function readNextData(reader) {
     if (value.data.length > 0) return value.data;
   }
 }
+
+/** Returns a promise with its `resolve` function as a property. */
+export function createGate() {
+  let resolve;
+  const gate = new Promise((resolveGate) => {
+    resolve = resolveGate;
+  });
+  return Object.assign(gate, { resolve });
+}

@@ -1,0 +1,76 @@
+export class IdleTimeoutError extends Error {
+  override name = "IdleTimeoutError";
+}
+
+/** One HTTP exchange. It is aborted if a single wait exceeds `idleTimeoutMs`. */
+export class Attempt {
+  readonly #controller = new AbortController();
+  readonly signal = this.#controller.signal;
+  readonly #forwardAbort = () => this.abortExchange(this.callerSignal?.reason);
+  #rejectWait: ((reason: unknown) => void) | undefined;
+  /** Whether the response body has been read to its end, so that there is nothing to abort. */
+  #isComplete = false;
+
+  constructor(
+    public idleTimeoutMs: number,
+    private readonly callerSignal?: AbortSignal | undefined,
+  ) {
+    if (callerSignal?.aborted) this.#forwardAbort();
+    callerSignal?.addEventListener("abort", this.#forwardAbort);
+  }
+
+  /** The timer runs only during this call, so a slow consumer does not cause a timeout. */
+  async waitFor<T>(operation: T | Promise<T>): Promise<T> {
+    const abortIdle = () => this.abortExchange(new IdleTimeoutError(`no data for ${this.idleTimeoutMs} ms`));
+    const timer = setTimeout(abortIdle, this.idleTimeoutMs);
+    try {
+      return await new Promise<T>((resolve, reject) => {
+        this.#rejectWait = reject;
+        if (this.signal.aborted) reject(this.signal.reason);
+        Promise.resolve(operation).then(resolve, reject);
+      });
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  async readText(response: Response): Promise<string> {
+    const parts: string[] = [];
+    const readPart = this.#createTextReader(response);
+    for (let part = await readPart(); part !== undefined; part = await readPart()) parts.push(part);
+    return parts.join("");
+  }
+
+  /** Returns a function that reads the next complete lines, or `undefined` at the end of the body. */
+  createLineReader(response: Response): () => Promise<string[] | undefined> {
+    const readPart = this.#createTextReader(response);
+    let partialLine = "";
+    return async () => {
+      const lines = (await readPart())?.split("\n");
+      if (!lines) return undefined;
+      lines[0] = partialLine + lines[0];
+      partialLine = lines.pop() ?? "";
+      return lines;
+    };
+  }
+
+  abortExchange(reason: unknown): void {
+    this.#rejectWait?.(reason);
+    this.#controller.abort(reason);
+  }
+
+  release(): void {
+    this.callerSignal?.removeEventListener("abort", this.#forwardAbort);
+    if (!this.#isComplete) this.#controller.abort();
+  }
+
+  #createTextReader(response: Response): () => Promise<string | undefined> {
+    const body = response.body?.getReader();
+    const decoder = new TextDecoder();
+    return async () => {
+      const bytes = body && (await this.waitFor(body.read())).value;
+      this.#isComplete = bytes === undefined;
+      return bytes && decoder.decode(bytes, { stream: true });
+    };
+  }
+}

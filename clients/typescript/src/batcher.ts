@@ -1,0 +1,240 @@
+/**
+ * Sends the appends of all producers of a client, and retries each until it has a final result. While only
+ * one producer is active, each append is a request of its own. Otherwise they are batched by leader and token.
+ */
+
+import {
+  type Append,
+  type AppendSource,
+  BatchResult,
+  buildBatchRequest,
+  buildSingleRequest,
+} from "./append.js";
+import type { Endpoint } from "./endpoints.js";
+import { ResponseError } from "./errors.js";
+import { parseOffset, type ResultHeaders } from "./protocol.js";
+import { isRetryable, RetryState } from "./retry.js";
+import { RouteTable } from "./routes.js";
+import { sleep } from "./signals.js";
+import type { Transport } from "./transport.js";
+
+/** A larger append is a request of its own. */
+export const MAX_ITEM_BYTES = 64 * 1024;
+/** The server's limit. */
+const MAX_ITEM_COUNT = 1000;
+/** With one more item, a batch stays below the 1 MiB that proxies commonly accept by default. */
+const MAX_BATCH_BYTES = 512 * 1024;
+/** The interval between a queue's batches, for each of its unfinished batches. */
+const BATCH_INTERVAL_MS = 3;
+const DELAYED_BATCH_INTERVAL_MS = 20;
+/** Time for which appends are sent singly after a refusal of `/v1/batch`, for example by a proxy. */
+const BATCH_SUSPENSION_MS = 60_000;
+
+/** Appends that can share a request. */
+interface Queue {
+  readonly endpoint: Endpoint;
+  readonly token: string | undefined;
+  readonly intervalMs: number;
+  readonly appends: Append[];
+  /** The map that contains this queue until it is idle. */
+  readonly owner: QueuesByToken;
+  requestCount: number;
+  isDraining: boolean;
+}
+
+type QueuesByToken = Map<string | undefined, Queue>;
+
+function takeBatch({ appends }: Queue): Append[] {
+  let itemCount = 0;
+  let batchByteCount = 0;
+  for (const { byteCount, source } of appends) {
+    batchByteCount += byteCount + (source.linePrefix?.length ?? 0);
+    if (++itemCount === MAX_ITEM_COUNT || batchByteCount >= MAX_BATCH_BYTES) break;
+  }
+  return appends.splice(0, itemCount);
+}
+
+function removeIdleQueue(queue: Queue): void {
+  if (!queue.isDraining && queue.requestCount === 0) queue.owner.delete(queue.token);
+}
+
+export class Batcher {
+  readonly #routes: RouteTable;
+  readonly #queues = new WeakMap<Endpoint, QueuesByToken>();
+  /** A batch occupies its connection until its last result, so these appends share fewer requests. */
+  readonly #delayedQueues = new WeakMap<Endpoint, QueuesByToken>();
+  #pendingCount = 0;
+  #suspensionEndTime = 0;
+
+  constructor(private readonly transport: Transport) {
+    this.#routes = new RouteTable(transport);
+  }
+
+  hasOtherProducers(source: AppendSource): boolean {
+    return this.#pendingCount > source.pendingCount;
+  }
+
+  /** Later calls either `append.onSuccess` or `append.onFailure`, once. */
+  submitAppend(append: Append): void {
+    this.#pendingCount++;
+    append.source.pendingCount++;
+    this.#dispatchAppend(append);
+  }
+
+  #dispatchAppend(append: Append): void {
+    const { source } = append;
+    const { endpoints } = this.transport;
+    if (source.connection.needsToken) {
+      source.connection.loadToken(source.signal).then(
+        () => this.#dispatchAppend(append),
+        (error) => this.#retryAppend(append, error, endpoints.current),
+      );
+      return;
+    }
+    const endpoint = append.retryState ? endpoints.current : this.#routes.selectEndpoint(source);
+    const { token } = source.connection;
+    const isBatchable = source.linePrefix !== undefined && append.byteCount <= MAX_ITEM_BYTES;
+    if (isBatchable && this.hasOtherProducers(source) && append.startTime >= this.#suspensionEndTime) {
+      this.#enqueueAppend(append, endpoint, token);
+    } else {
+      this.transport
+        .runWithPermit(endpoint, endpoint.appendPermits, source.signal, () =>
+          this.#sendSingle(append, endpoint, token),
+        )
+        .catch((error) => this.#retryAppend(append, error, endpoint));
+    }
+  }
+
+  #enqueueAppend(append: Append, endpoint: Endpoint, token: string | undefined): void {
+    const queues = append.mayBeDelayed ? this.#delayedQueues : this.#queues;
+    let owner = queues.get(endpoint);
+    if (!owner) {
+      owner = new Map();
+      queues.set(endpoint, owner);
+    }
+    let queue = owner.get(token);
+    if (!queue) {
+      const intervalMs = append.mayBeDelayed ? DELAYED_BATCH_INTERVAL_MS : BATCH_INTERVAL_MS;
+      queue = { endpoint, token, intervalMs, appends: [], owner, requestCount: 0, isDraining: false };
+      owner.set(token, queue);
+    }
+    queue.appends.push(append);
+    if (!queue.isDraining) void this.#drainQueue(queue);
+  }
+
+  /** The interval grows with the unfinished batches, so a slow node or process gets fewer, larger ones. */
+  async #drainQueue(queue: Queue): Promise<void> {
+    queue.isDraining = true;
+    while (queue.appends.length > 0) {
+      const isBatchFull = await new Promise<boolean>((onStart) => this.#sendQueuedAppends(queue, onStart));
+      if (!isBatchFull) await sleep(queue.intervalMs * (queue.requestCount + 1), undefined);
+    }
+    queue.isDraining = false;
+    removeIdleQueue(queue);
+  }
+
+  /** Takes the appends only when it has a permit, so that the batch includes those that arrived meanwhile. */
+  async #sendQueuedAppends(queue: Queue, onStart: (isBatchFull: boolean) => void): Promise<void> {
+    const { endpoint, token } = queue;
+    let unanswered: (Append | undefined)[] | undefined;
+    queue.requestCount++;
+    try {
+      await this.transport.runWithPermit(endpoint, endpoint.appendPermits, undefined, () => {
+        const appends = takeBatch(queue);
+        unanswered = appends;
+        onStart(queue.appends.length > 0);
+        const [first, second] = appends;
+        return first && !second
+          ? this.#sendSingle(first, endpoint, token)
+          : this.#sendBatch(appends, endpoint, token);
+      });
+    } catch (error) {
+      for (const append of unanswered ?? queue.appends.splice(0)) {
+        if (append) this.#retryAppend(append, error, endpoint);
+      }
+      onStart(false);
+    }
+    queue.requestCount--;
+    removeIdleQueue(queue);
+  }
+
+  async #sendSingle(append: Append, endpoint: Endpoint, token: string | undefined): Promise<void> {
+    const { retryState, byteCount, source } = append;
+    const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, byteCount, source.signal);
+    try {
+      const response = await this.transport.fetchResponse(
+        endpoint,
+        buildSingleRequest(append),
+        token,
+        attempt,
+      );
+      // Reading the empty body lets the connection be reused.
+      await attempt.readText(response);
+      this.#acknowledgeAppend(append, response.headers);
+    } finally {
+      attempt.release();
+    }
+  }
+
+  /** Clears each element of `appends` whose result it has handled. If it throws, the others need a retry. */
+  async #sendBatch(appends: Append[], endpoint: Endpoint, token: string | undefined): Promise<void> {
+    this.#routes.refreshRoutes(token);
+    const request = buildBatchRequest(appends);
+    const timeoutCount = appends.reduce(
+      (count, { retryState }) => Math.max(count, retryState?.timeoutCount ?? 0),
+      0,
+    );
+    const attempt = this.transport.startAttempt(timeoutCount, request.body?.length ?? 0);
+    const unanswered: (Append | undefined)[] = appends;
+    try {
+      const response = await this.transport.fetchResponse(endpoint, request, token, attempt);
+      const readLines = attempt.createLineReader(response);
+      for (let lines = await readLines(); lines; lines = await readLines()) {
+        for (const line of lines) this.#handleResult(new BatchResult(line), unanswered, endpoint);
+      }
+      if (unanswered.some(Boolean)) throw new Error("the response to a batch ended before its last result");
+    } catch (error) {
+      if (!(error instanceof ResponseError) || isRetryable(error) || error.code.startsWith("token_"))
+        throw error;
+      this.#suspensionEndTime = performance.now() + BATCH_SUSPENSION_MS;
+      for (const append of appends) this.#dispatchAppend(append);
+    } finally {
+      attempt.release();
+    }
+  }
+
+  #handleResult(result: BatchResult, unanswered: (Append | undefined)[], endpoint: Endpoint): void {
+    const { index, status } = result.line;
+    const append = unanswered[index];
+    if (!append) throw new Error(`the response to a batch has the unexpected index ${index}`);
+    if (status < 300) this.#acknowledgeAppend(append, result);
+    else this.#retryAppend(append, result.buildError(), endpoint);
+    unanswered[index] = undefined;
+  }
+
+  /** Throws, without any effect, if `headers` are not a node's. */
+  #acknowledgeAppend(append: Append, headers: ResultHeaders): void {
+    parseOffset(headers);
+    this.transport.reportState(append.retryState ?? append, "connected");
+    this.#finishAppend(append);
+    append.onSuccess(headers);
+  }
+
+  #retryAppend(append: Append, error: unknown, endpoint: Endpoint): void {
+    const { connection, signal } = append.source;
+    append.mayBeDelayed = true;
+    append.retryState ??= new RetryState(connection, signal, append.startTime);
+    append.retryState.prepareRetry(error, endpoint).then(
+      () => this.#dispatchAppend(append),
+      (finalError) => {
+        this.#finishAppend(append);
+        append.onFailure(finalError);
+      },
+    );
+  }
+
+  #finishAppend({ source }: Append): void {
+    this.#pendingCount--;
+    source.pendingCount--;
+  }
+}

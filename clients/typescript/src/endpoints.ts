@@ -1,0 +1,94 @@
+/** The destinations of requests, with their health and their limits of concurrent requests. */
+
+/** Limit for appends, and separately for other requests, so that a burst of one does not delay the other. */
+const MAX_REQUEST_COUNT = 32;
+/** Time for which failover prefers other endpoints to one that has failed. */
+const FAILURE_PENALTY_MS = 10_000;
+
+/** Grants permits in the order of the requests. */
+export class Semaphore {
+  #availableCount = MAX_REQUEST_COUNT;
+  readonly #waiters = new Set<() => void>();
+
+  acquirePermit(signal?: AbortSignal): Promise<void> {
+    return new Promise((resolve, reject) => {
+      signal?.throwIfAborted();
+      if (this.#availableCount > 0) {
+        this.#availableCount--;
+        return resolve();
+      }
+      const cancelWait = () => {
+        this.#waiters.delete(grantPermit);
+        reject(signal?.reason);
+      };
+      const grantPermit = () => {
+        signal?.removeEventListener("abort", cancelWait);
+        resolve();
+      };
+      signal?.addEventListener("abort", cancelWait);
+      this.#waiters.add(grantPermit);
+    });
+  }
+
+  releasePermit(): void {
+    const [grantPermit] = this.#waiters;
+    if (grantPermit) {
+      this.#waiters.delete(grantPermit);
+      grantPermit();
+    } else {
+      this.#availableCount++;
+    }
+  }
+}
+
+/** A node, a load balancer, or the node that a load balancer selects for `routeKey`. */
+export class Endpoint {
+  readonly appendPermits = new Semaphore();
+  readonly requestPermits = new Semaphore();
+  /** The last failure of the endpoint as a whole. A successful response clears it. */
+  failure: { time: number; error: unknown } | undefined;
+
+  constructor(
+    readonly url: string,
+    readonly routeKey?: string,
+  ) {}
+
+  buildUrl(path: string, query: Record<string, string> | undefined): string {
+    const parameters = this.routeKey ? { ...query, route: this.routeKey } : query;
+    return `${this.url}${path}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`;
+  }
+
+  recordFailure(error: unknown): void {
+    // The requests that were queued during a failure repeat its error.
+    if (error !== this.failure?.error) this.failure = { time: performance.now(), error };
+  }
+}
+
+export function normalizeUrl(endpoint: string): string {
+  const url = new URL(endpoint);
+  if (!/^https?:$/.test(url.protocol)) throw new TypeError(`endpoint ${endpoint} is not an HTTP URL`);
+  return url.href.replace(/\/+$/, "");
+}
+
+/** The configured endpoints. Requests without a route use the current one until it fails. */
+export class EndpointList {
+  readonly all: Endpoint[];
+  current: Endpoint;
+
+  constructor(urls: readonly string[]) {
+    this.all = urls.map((url) => new Endpoint(normalizeUrl(url)));
+    const current = this.all[Math.floor(Math.random() * urls.length)];
+    if (!current) throw new TypeError("endpoints must contain at least one URL");
+    this.current = current;
+  }
+
+  /** Selects the next endpoint without a recent failure. Concurrent failures advance the list only once. */
+  advanceFrom(endpoint: Endpoint): void {
+    if (endpoint !== this.current) return;
+    const index = this.all.indexOf(endpoint);
+    const oldestTime = performance.now() - FAILURE_PENALTY_MS;
+    const getFailureTime = ({ failure }: Endpoint) => Math.max(failure?.time ?? oldestTime, oldestTime);
+    const others = [...this.all.slice(index + 1), ...this.all.slice(0, index)];
+    this.current = others.sort((left, right) => getFailureTime(left) - getFailureTime(right))[0] ?? endpoint;
+  }
+}

@@ -1,0 +1,36 @@
+/**
+ * Returns a new token for a stream, or for the prefix of a listing. It is called before the stream's first
+ * request, and after each 401. An error is retried like a network error, unless it is a `TailwaterError`.
+ */
+export type TokenProvider = (streamName: string, signal: AbortSignal) => string | Promise<string>;
+
+/**
+ * - `connecting`: no request has a result yet.
+ * - `connected`: no request is being retried, and the last one had a response.
+ * - `reconnecting`: at least one request or reader is being retried.
+ * - `disconnected`: the last retried request was aborted, or exceeded `retryTimeoutMs`.
+ */
+export type ConnectionState = "connecting" | "connected" | "reconnecting" | "disconnected";
+
+export interface ClientOptions {
+  /** Base URLs of nodes or load balancers, such as `http://127.0.0.1:4437`. */
+  endpoints: readonly string[];
+  token?: string | TokenProvider;
+  /**
+   * Returns whether requests, with their tokens, may be sent to a node URL from the cluster's route map.
+   * By default, requests are sent only to `endpoints`.
+   */
+  isNodeAllowed?: (url: URL) => boolean;
+  /** Time after which a failing request is no longer retried. Default: 60 s. */
+  retryTimeoutMs?: number;
+  /** Upper limit of the time without received bytes after which a connection is replaced. Default: 30 s. */
+  idleTimeoutMs?: number;
+  /** Called after each failed attempt that will be retried. */
+  onRetry?: (error: unknown) => void;
+  /** Called when `Client.connectionState` changes. */
+  onConnectionStateChange?: (state: ConnectionState) => void;
+  fetch?: typeof fetch;
+}
+
+export const DEFAULT_RETRY_TIMEOUT_MS = 60_000;
+export const DEFAULT_IDLE_TIMEOUT_MS = 30_000;

@@ -1,0 +1,86 @@
+/** The retry policy. */
+
+import { IdleTimeoutError } from "./attempt.js";
+import type { Connection } from "./connection.js";
+import type { Endpoint } from "./endpoints.js";
+import { ResponseError, RetryTimeoutError, TailwaterError } from "./errors.js";
+import { DEFAULT_RETRY_TIMEOUT_MS } from "./options.js";
+import { sleep } from "./signals.js";
+
+const MIN_BACKOFF_MS = 50;
+const MAX_BACKOFF_MS = 1000;
+
+/** Proxies report transient failures with 500 and with statuses of their own, such as 520 to 524. */
+export function isRetryable(error: unknown): boolean {
+  if (!(error instanceof ResponseError)) return !(error instanceof TailwaterError);
+  const { status, code } = error;
+  if (status < 500) return status === 408 || status === 429;
+  return status !== 501 && status !== 505 && code !== "storage_corrupt";
+}
+
+function parseRetryAfterMs(headers: Headers): number {
+  const milliseconds = headers.get("Retry-After-Ms") ?? "";
+  if (/^\d+$/.test(milliseconds)) return Number(milliseconds);
+  const value = headers.get("Retry-After") ?? "";
+  return (/^\d+$/.test(value) ? Number(value) * 1000 : Date.parse(value) - Date.now()) || 0;
+}
+
+/** Consecutive failures of one operation. */
+export class RetryState {
+  timeoutCount = 0;
+  #failureCount = 0;
+  #retryAfterMs = 0;
+  #hasRefreshedToken = false;
+
+  constructor(
+    private readonly connection: Connection,
+    private readonly signal: AbortSignal | undefined,
+    private readonly startTime = performance.now(),
+    private readonly timeoutMs = connection.transport.options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS,
+  ) {}
+
+  reportSuccess(): void {
+    this.connection.transport.reportState(this, "connected");
+  }
+
+  /** Throws if `error` is permanent. Otherwise selects the next endpoint or token, and waits if necessary. */
+  async prepareRetry(error: unknown, endpoint: Endpoint): Promise<void> {
+    const { transport } = this.connection;
+    try {
+      this.signal?.throwIfAborted();
+      const isTokenRefused = error instanceof ResponseError && error.status === 401;
+      if (isTokenRefused && this.connection.discardToken() && !this.#hasRefreshedToken) {
+        this.#hasRefreshedToken = true;
+        return;
+      }
+      if (!isRetryable(error)) throw error;
+      // A refreshed token can expire during an outage.
+      this.#hasRefreshedToken = false;
+      if (error instanceof IdleTimeoutError) this.timeoutCount++;
+      transport.endpoints.advanceFrom(endpoint);
+      const delayMs = this.#takeDelayMs(error);
+      if (performance.now() + delayMs - this.startTime > this.timeoutMs) {
+        throw new RetryTimeoutError(this.timeoutMs, error);
+      }
+      transport.reportState(this, "reconnecting");
+      transport.options.onRetry?.(error);
+      if (delayMs > 0) await sleep(delayMs, this.signal);
+    } catch (finalError) {
+      if (finalError instanceof ResponseError && !this.signal?.aborted) this.reportSuccess();
+      else if (this.#failureCount > 0) transport.reportState(this, "disconnected");
+      throw finalError;
+    }
+  }
+
+  /** There is no delay until every endpoint has failed, or one reports that the cluster is overloaded. */
+  #takeDelayMs(error: unknown): number {
+    const refusal = error instanceof ResponseError ? error : undefined;
+    if (refusal) this.#retryAfterMs = Math.max(this.#retryAfterMs, parseRetryAfterMs(refusal.headers));
+    const roundCount = ++this.#failureCount / this.connection.transport.endpoints.all.length;
+    if (!Number.isInteger(roundCount) && refusal?.code !== "overloaded") return 0;
+    const backoffMs = Math.min(MAX_BACKOFF_MS, MIN_BACKOFF_MS * 2 ** (roundCount - 1));
+    const delayMs = this.#retryAfterMs * (1 + Math.random() / 2) + backoffMs * (0.5 + Math.random() / 2);
+    this.#retryAfterMs = 0;
+    return delayMs;
+  }
+}

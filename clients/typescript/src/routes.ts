@@ -1,0 +1,143 @@
+/** The cluster's route map. A missing or stale route costs one hop, because any node serves any stream. */
+
+import { Endpoint, normalizeUrl } from "./endpoints.js";
+import { ResponseError } from "./errors.js";
+import { isRetryable } from "./retry.js";
+import type { Transport } from "./transport.js";
+
+const POLL_INTERVAL_MS = 1000;
+/** Applies after a refusal, as by a server without routes or for a token without the operation `routes`. */
+const REFUSED_POLL_INTERVAL_MS = 30_000;
+
+interface NodeDescription {
+  id: number;
+  url: string;
+  ready: boolean;
+  route: string;
+}
+
+interface RouteMap {
+  group_count: number;
+  nodes: NodeDescription[];
+  /** The node ID for each group. */
+  leaders: number[];
+}
+
+/** The caller keeps this object, so that the name is hashed once. */
+export interface RoutedStream {
+  readonly name: string;
+  groupIndex: number | undefined;
+}
+
+/** The import is dynamic, so that a page that writes to one stream at a time does not load it. */
+async function loadHashFunction(): Promise<(name: string) => bigint> {
+  const hasher = await (await import("hash-wasm")).createXXHash3();
+  return (name) => BigInt(`0x${hasher.init().update(name).digest()}`);
+}
+
+export class RouteTable {
+  #hashName: ((name: string) => bigint) | undefined;
+  /** The endpoint of each group's leader, if that node is ready. */
+  #leaders: (Endpoint | undefined)[] = [];
+  /** For each ready node, its endpoints in order of preference. The key is its route key and URL. */
+  #nodeEndpoints = new Map<string, Endpoint[]>();
+  #routeMap: { content: RouteMap; entityTag: string | null } | undefined;
+  #nextPollTime = 0;
+  readonly #polledEndpoints = new Set<Endpoint>();
+
+  constructor(private readonly transport: Transport) {}
+
+  /** Returns the endpoint of the stream's leader, or the current one if that is unknown or has failed. */
+  selectEndpoint(stream: RoutedStream): Endpoint {
+    if (this.#hashName && this.#leaders.length > 0) {
+      // Nodes ignore one trailing slash.
+      stream.groupIndex ??= Number(
+        this.#hashName(stream.name.replace(/\/$/, "")) % BigInt(this.#leaders.length),
+      );
+      const endpoint = this.#leaders[stream.groupIndex];
+      if (endpoint && !endpoint.failure) return endpoint;
+    }
+    return this.transport.endpoints.current;
+  }
+
+  /**
+   * Starts a poll if one is due. There is no timer, so an idle client sends nothing. A failed endpoint is
+   * polled too, and receives appends again only after it has responded.
+   */
+  refreshRoutes(token: string | undefined): void {
+    if (performance.now() < this.#nextPollTime) return;
+    this.#nextPollTime = performance.now() + POLL_INTERVAL_MS;
+    const failedEndpoints = [...this.#nodeEndpoints.values()].flat().filter(({ failure }) => failure);
+    for (const endpoint of [this.transport.endpoints.current, ...failedEndpoints]) {
+      if (!this.#polledEndpoints.has(endpoint)) void this.#pollEndpoint(endpoint, token);
+    }
+  }
+
+  async #pollEndpoint(endpoint: Endpoint, token: string | undefined): Promise<void> {
+    this.#polledEndpoints.add(endpoint);
+    try {
+      const routeMap = await this.#fetchRouteMap(endpoint, token);
+      this.#hashName ??= await loadHashFunction().catch((error) => {
+        // This runtime has no WebAssembly compiler, or cannot resolve the package.
+        this.#nextPollTime = Number.POSITIVE_INFINITY;
+        throw error;
+      });
+      this.#applyRouteMap(routeMap);
+    } catch (error) {
+      if (!isRetryable(error) && endpoint === this.transport.endpoints.current) {
+        this.#leaders = [];
+        this.#nextPollTime = performance.now() + REFUSED_POLL_INTERVAL_MS;
+      }
+    } finally {
+      this.#polledEndpoints.delete(endpoint);
+    }
+  }
+
+  async #fetchRouteMap(endpoint: Endpoint, token: string | undefined): Promise<RouteMap> {
+    const entityTag = this.#routeMap?.entityTag;
+    const headers: Record<string, string> = entityTag ? { "If-None-Match": entityTag } : {};
+    const request = { method: "GET", path: "/v1/routes", headers };
+    const attempt = this.transport.startAttempt(0, 0);
+    try {
+      const response = await this.transport.fetchResponse(endpoint, request, token, attempt);
+      const content = JSON.parse(await attempt.readText(response));
+      this.#routeMap = { content, entityTag: response.headers.get("ETag") };
+    } catch (error) {
+      if (!(error instanceof ResponseError && error.status === 304 && this.#routeMap)) throw error;
+      endpoint.failure = undefined;
+    } finally {
+      attempt.release();
+    }
+    return this.#routeMap.content;
+  }
+
+  #applyRouteMap({ nodes, leaders }: RouteMap): void {
+    const nodeEndpoints = new Map<string, Endpoint[]>();
+    const endpointsById = new Map<number, Endpoint | undefined>();
+    for (const node of nodes.filter(({ ready }) => ready)) {
+      const key = `${node.route} ${node.url}`;
+      const endpoints = this.#nodeEndpoints.get(key) ?? this.#createEndpoints(node);
+      nodeEndpoints.set(key, endpoints);
+      endpointsById.set(
+        node.id,
+        endpoints.find(({ failure }) => !failure),
+      );
+    }
+    this.#nodeEndpoints = nodeEndpoints;
+    this.#leaders = leaders.map((nodeId) => endpointsById.get(nodeId));
+  }
+
+  /** A URL that the user has neither configured nor allowed never becomes an endpoint. */
+  #createEndpoints({ id, url, route }: NodeDescription): Endpoint[] {
+    const { endpoints, options } = this.transport;
+    const nodeUrl = /^https?:\/\//.test(url) ? normalizeUrl(url) : undefined;
+    const configuredEndpoint = endpoints.all.find((endpoint) => endpoint.url === nodeUrl);
+    if (configuredEndpoint) return [configuredEndpoint];
+    const balancer = endpoints.all[id % endpoints.all.length] ?? endpoints.current;
+    const balancedEndpoint = new Endpoint(balancer.url, route);
+    if (!nodeUrl || !options.isNodeAllowed?.(new URL(nodeUrl))) return [balancedEndpoint];
+    const directEndpoint = new Endpoint(nodeUrl);
+    directEndpoint.recordFailure(new Error(`${nodeUrl} has not responded yet`));
+    return [directEndpoint, balancedEndpoint];
+  }
+}

@@ -1,0 +1,151 @@
+import type { Batcher } from "./batcher.js";
+import { Connection } from "./connection.js";
+import { ByteEncoding, JSON_ENCODING } from "./encoding.js";
+import { ResponseError } from "./errors.js";
+import { fetchMetadata, type StreamMetadata } from "./metadata.js";
+import { Producer, type ProducerOptions } from "./producer.js";
+import {
+  buildCloseHeaders,
+  buildStreamPath,
+  type CloseReason,
+  type Closure,
+  parseClosure,
+  parseOffset,
+  parseStartOffset,
+} from "./protocol.js";
+import { type Chunk, type ReadOptions, readBytes, readMessages, readText } from "./reader.js";
+import type { Transport } from "./transport.js";
+
+const DEFAULT_CONTENT_TYPE = "text/plain";
+
+export interface CreateOptions {
+  /** Default: `text/plain`. Messages need `application/json`. */
+  contentType?: string;
+  /** Deletes the stream after this time without a read or a write. */
+  ttlSeconds?: number;
+  /** Closes the stream as `failed` after this time without an append. */
+  writerTimeoutSeconds?: number;
+}
+
+export interface ForkOptions extends Omit<CreateOptions, "contentType"> {
+  /** The end of the inherited bytes: a token or a byte position. Default: the source's tail. */
+  offset?: string | number;
+  /** The number of further JSON messages, or bytes, to inherit after `offset`. */
+  subOffset?: number;
+}
+
+function buildTimeoutHeaders({ ttlSeconds, writerTimeoutSeconds }: CreateOptions): Record<string, string> {
+  const headers: Record<string, string> = {};
+  if (ttlSeconds !== undefined) headers["Stream-TTL"] = `${ttlSeconds}`;
+  if (writerTimeoutSeconds !== undefined) headers["Stream-Writer-Timeout"] = `${writerTimeoutSeconds}`;
+  return headers;
+}
+
+export class Stream {
+  private readonly connection: Connection;
+  readonly #path: string;
+
+  /** @internal */
+  constructor(
+    readonly name: string,
+    transport: Transport,
+    private readonly batcher: Batcher,
+  ) {
+    this.connection = new Connection(name, transport);
+    this.#path = buildStreamPath(name);
+  }
+
+  /** Creates the stream, or confirms that it has this configuration. Returns its tail offset. */
+  create(options: CreateOptions = {}): Promise<string> {
+    const headers = {
+      "Content-Type": options.contentType ?? DEFAULT_CONTENT_TYPE,
+      ...buildTimeoutHeaders(options),
+    };
+    return this.connection.sendRequest({ method: "PUT", path: this.#path, headers }, parseOffset);
+  }
+
+  /** Sends a `HEAD` request, which does not renew the TTL. Returns `undefined` if the stream does not exist. */
+  getMetadata({ signal }: { signal?: AbortSignal } = {}): Promise<StreamMetadata | undefined> {
+    return fetchMetadata(this.connection, signal);
+  }
+
+  /**
+   * Creates the stream `name`, which starts with this stream's bytes, or confirms that it exists. The token for
+   * `name` must also allow reading this stream.
+   */
+  async fork(name: string, options: ForkOptions = {}): Promise<Stream> {
+    const fork = new Stream(name, this.connection.transport, this.batcher);
+    const headers: Record<string, string> = {
+      "Stream-Forked-From": this.#path,
+      ...buildTimeoutHeaders(options),
+    };
+    if (options.offset !== undefined) headers["Stream-Fork-Offset"] = `${options.offset}`;
+    if (options.subOffset !== undefined) headers["Stream-Fork-Sub-Offset"] = `${options.subOffset}`;
+    await fork.connection.sendRequest(
+      { method: "PUT", path: fork.#path, headers, isLongRunning: true },
+      parseOffset,
+    );
+    return fork;
+  }
+
+  /** Discards the bytes before `offset`: a token, a byte position or `"now"`. Returns the first retained offset. */
+  async trim(offset: string | number): Promise<string> {
+    const query = { offset: `${offset}` };
+    if (offset === "now") {
+      // A retry with "now" would also discard the bytes that were appended since the first attempt.
+      const metadata = await this.getMetadata();
+      query.offset = metadata?.nextOffset ?? "0";
+    }
+    return this.connection.sendRequest(
+      { method: "POST", path: buildStreamPath(this.name, "trim"), query },
+      parseStartOffset,
+    );
+  }
+
+  /** Closes the stream, which stops its producers. A closed stream keeps its first reason. */
+  close(reason: CloseReason = "completed"): Promise<Closure> {
+    return this.connection.sendRequest(
+      { method: "POST", path: this.#path, headers: buildCloseHeaders(reason) },
+      parseClosure,
+    );
+  }
+
+  /** Also succeeds if the stream does not exist, which a retry cannot distinguish from its own deletion. */
+  async delete(): Promise<void> {
+    try {
+      await this.connection.sendRequest({ method: "DELETE", path: this.#path }, () => {});
+    } catch (error) {
+      const isAbsent = error instanceof ResponseError && /^stream_(not_found|soft_deleted)$/.test(error.code);
+      if (!isAbsent) throw error;
+    }
+  }
+
+  /** Returns a producer of text or bytes. `contentType` must be the stream's, by default `text/plain`. */
+  createProducer(options: ProducerOptions & { contentType?: string } = {}): Producer<string | Uint8Array> {
+    const encoding = new ByteEncoding(options.contentType ?? DEFAULT_CONTENT_TYPE);
+    if (/^application\/json\s*(;|$)/i.test(encoding.contentType)) {
+      throw new TypeError("contentType application/json requires createMessageProducer");
+    }
+    return new Producer(this.connection, this.batcher, encoding, options);
+  }
+
+  /** Returns a producer for an `application/json` stream. Each value, an array too, is one message. */
+  createMessageProducer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
+    return new Producer<T>(this.connection, this.batcher, JSON_ENCODING, options);
+  }
+
+  /** Not for `application/json` streams, whose chunks would each be a JSON array. */
+  readBytes(options: ReadOptions = {}): AsyncGenerator<Chunk<Uint8Array>> {
+    return readBytes(this.connection, options);
+  }
+
+  /** Chunks and their offsets end between characters. Invalid UTF-8 becomes U+FFFD. */
+  readText(options: ReadOptions = {}): AsyncGenerator<Chunk<string>> {
+    return readText(this.connection, options);
+  }
+
+  /** Reads an `application/json` stream. The messages are not validated against `T`. */
+  readMessages<T = unknown>(options: ReadOptions = {}): AsyncGenerator<Chunk<T[]>> {
+    return readMessages<T>(this.connection, options);
+  }
+}

@@ -1,0 +1,118 @@
+/** Single HTTP exchanges, and the state that all requests of a client share. */
+
+import { Attempt } from "./attempt.js";
+import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
+import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
+import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
+
+export interface HttpRequest {
+  method: string;
+  path: string;
+  query?: Record<string, string>;
+  headers?: Record<string, string>;
+  body?: Uint8Array<ArrayBuffer>;
+}
+
+/** Above the longest pause of a leader change, and the 1 s for which a node holds an out-of-order append. */
+const MIN_IDLE_TIMEOUT_MS = 2500;
+/** The first attempt allows for an upload at this rate, because `fetch` reports no upload progress. */
+const UPLOAD_BYTES_PER_MS = 100;
+/** Error codes that concern the responding node, and not the stream's group or the cluster. */
+const ENDPOINT_ERROR_CODES = ["not_ready", "not_initialized", "shutting_down"];
+
+function isEndpointFailure(error: unknown): boolean {
+  if (!(error instanceof ResponseError)) return !(error instanceof TailwaterError);
+  return error.code === "http_error" ? error.status >= 500 : ENDPOINT_ERROR_CODES.includes(error.code);
+}
+
+export class Transport {
+  readonly endpoints: EndpointList;
+  readonly maxIdleTimeoutMs: number;
+  connectionState: ConnectionState = "connecting";
+  readonly #retriedOperations = new Set<object>();
+  #lastResponseTimeMs = 0;
+
+  constructor(readonly options: ClientOptions) {
+    this.endpoints = new EndpointList(options.endpoints);
+    this.maxIdleTimeoutMs = options.idleTimeoutMs ?? DEFAULT_IDLE_TIMEOUT_MS;
+  }
+
+  /**
+   * The idle timeout doubles after every second of the operation's `timeoutCount` timeouts, so that a silent
+   * connection is replaced early and a slow one still completes the request.
+   */
+  startAttempt(timeoutCount: number, byteCount: number, signal?: AbortSignal): Attempt {
+    const responseTimeoutMs = Math.max(MIN_IDLE_TIMEOUT_MS, 2 * this.#lastResponseTimeMs);
+    const timeoutMs =
+      (responseTimeoutMs + byteCount / UPLOAD_BYTES_PER_MS) * 2 ** Math.floor(timeoutCount / 2);
+    return new Attempt(Math.min(Math.round(timeoutMs), this.maxIdleTimeoutMs), signal);
+  }
+
+  /**
+   * Runs `exchange` with one of `permits`. If `endpoint` fails in the meantime, it throws that error without
+   * running `exchange`, so that the queued requests fail over together.
+   */
+  async runWithPermit<T>(
+    endpoint: Endpoint,
+    permits: Semaphore,
+    signal: AbortSignal | undefined,
+    exchange: () => Promise<T>,
+  ): Promise<T> {
+    const earlierFailure = endpoint.failure;
+    await permits.acquirePermit(signal);
+    try {
+      if (endpoint.failure && endpoint.failure !== earlierFailure) throw endpoint.failure.error;
+      return await exchange();
+    } catch (error) {
+      this.recordError(endpoint, error, signal);
+      throw error;
+    } finally {
+      permits.releasePermit();
+    }
+  }
+
+  recordError(endpoint: Endpoint, error: unknown, signal: AbortSignal | undefined): void {
+    if (!signal?.aborted && isEndpointFailure(error)) endpoint.recordFailure(error);
+  }
+
+  /** Returns a 2xx response, and throws otherwise. */
+  async fetchResponse(
+    endpoint: Endpoint,
+    { method, path, query, headers, body }: HttpRequest,
+    token: string | undefined,
+    attempt: Attempt,
+  ): Promise<Response> {
+    attempt.signal.throwIfAborted();
+    const { fetch: sendFetch = fetch } = this.options;
+    const startTime = performance.now();
+    const response = await attempt.waitFor(
+      sendFetch(endpoint.buildUrl(path, query), {
+        method,
+        headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
+        body: body ?? null,
+        signal: attempt.signal,
+        // A followed redirect can turn an append into a successful GET.
+        redirect: "error",
+      }),
+    );
+    if (!response.ok) {
+      const text = await attempt.readText(response);
+      const hasProblem = text !== "" && response.headers.get("Content-Type") === "application/problem+json";
+      throw buildResponseError(response.status, response.headers, hasProblem ? JSON.parse(text) : {});
+    }
+    this.#lastResponseTimeMs = performance.now() - startTime;
+    endpoint.failure = undefined;
+    return response;
+  }
+
+  /** Updates `connectionState` with the state of one request or reader. */
+  reportState(operation: object, operationState: ConnectionState): void {
+    if (operationState === "reconnecting") this.#retriedOperations.add(operation);
+    else if (this.#retriedOperations.size > 0) this.#retriedOperations.delete(operation);
+    const state = this.#retriedOperations.size > 0 ? "reconnecting" : operationState;
+    if (state === this.connectionState) return;
+    this.connectionState = state;
+    // An exception of the callback must not become the result of a request.
+    queueMicrotask(() => this.options.onConnectionStateChange?.(state));
+  }
+}

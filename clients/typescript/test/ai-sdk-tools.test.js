@@ -1,0 +1,147 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import * as sdk6 from "ai";
+import * as sdk7 from "ai-7";
+import { ChatBackend } from "./chat-backend.js";
+import { createMemoryChat } from "./memory-chat.js";
+import { createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+
+const cloneJson = (value) => JSON.parse(JSON.stringify(value));
+const findToolPart = (chat) => chat.lastMessage?.parts.find(({ type }) => type === "tool-lookUp");
+const waitForText = (chat, text) => waitUntil(`the text is ${text}`, () => chat.getResponseText() === text);
+
+test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const client = new Client({ endpoints });
+
+  for (const [version, sdk] of Object.entries({ 6: sdk6, 7: sdk7 })) {
+    const runTest = (name, body) => context.test(`version ${version}: ${name}`, body);
+    const createChat = ({ fetch, sharesMessages, addsOutput, ...options }) => {
+      const getMessages = sharesMessages ? () => chat.messages : undefined;
+      const chat = createMemoryChat(sdk, {
+        id: "tools",
+        transport: new TailwaterChatTransport({ client, fetch, getMessages }),
+        onToolCall({ toolCall: { toolCallId } }) {
+          chat.toolCallCount++;
+          if (addsOutput) chat.addToolOutput({ tool: "lookUp", toolCallId, output: -5 });
+        },
+        ...options,
+      });
+      chat.toolCallCount = 0;
+      return chat;
+    };
+
+    for (const kind of ["an approval", "a denial", "a client tool's output"]) {
+      await runTest(`a reload or a stop after ${kind} gives the same message`, async () => {
+        const addsOutput = kind.endsWith("output");
+        const tool = addsOutput ? {} : { needsApproval: true, execute: async () => -5 };
+        const backend = new ChatBackend(sdk, client, { tool });
+        const { fetch } = backend;
+        backend.gates[1] = createGate();
+        const chat = createChat({ fetch, addsOutput });
+        await chat.sendMessage({ text: "Weather?" });
+        if (!addsOutput) {
+          const { id } = findToolPart(chat).approval;
+          await chat.addToolApprovalResponse({ id, approved: kind === "an approval", reason: "test" });
+        }
+        const completion = chat.sendMessage();
+        await waitForText(chat, "Checking. It is");
+        const reloadedChat = createChat({ fetch, addsOutput, messages: backend.savedMessages });
+        reloadedChat.resumeStream();
+        await waitForText(reloadedChat, "Checking. It is");
+        await reloadedChat.stop();
+        backend.gates[1].resolve();
+        await Promise.all([completion, reloadedChat.resumeStream()]);
+        assert.deepEqual([chat.messages.length, chat.getResponseText()], [2, "Checking. It is cold."]);
+        assert.deepEqual([reloadedChat.error, reloadedChat.toolCallCount], [undefined, 0]);
+        assert.deepEqual(cloneJson(reloadedChat.messages), cloneJson(chat.messages));
+      });
+    }
+
+    for (const scenario of [
+      { addsOutput: true },
+      { addsOutput: true, sharesMessages: true, textAfterCall: " Wait." },
+      { addsOutput: false, textAfterCall: " Wait." },
+    ]) {
+      await runTest(`stop and resume call a client tool once: ${JSON.stringify(scenario)}`, async () => {
+        const { addsOutput, sharesMessages, textAfterCall = "" } = scenario;
+        const backend = new ChatBackend(sdk, client, { textAfterCall, includesMessage: false });
+        backend.gates[0] = createGate();
+        const chat = createChat({ fetch: backend.fetch, addsOutput, sharesMessages });
+        const completion = chat.sendMessage({ text: "Weather?" });
+        const expectedState = addsOutput ? "output-available" : "input-available";
+        await waitUntil(`the call is ${expectedState}`, () => findToolPart(chat)?.state === expectedState);
+        const expectedPart = cloneJson(findToolPart(chat));
+        await Promise.all([chat.stop(), completion]);
+        backend.gates[0].resolve();
+        await chat.resumeStream();
+        assert.deepEqual([chat.error, chat.toolCallCount, chat.messages.length], [undefined, 1, 2]);
+        assert.equal(chat.getResponseText(), `Checking.${textAfterCall}`);
+        assert.deepEqual(cloneJson(findToolPart(chat)), expectedPart);
+      });
+    }
+
+    const expectCancellation = async ({ responses }) =>
+      assert.equal((await responses.at(-1).outcome).closure?.closeReason, "cancelled");
+
+    for (const isReloaded of [false, true]) {
+      await runTest(`cancelResponse after a failed resumption, isReloaded = ${isReloaded}`, async () => {
+        const backend = new ChatBackend(sdk, client);
+        backend.gates[0] = createGate();
+        let failureCount = isReloaded ? 1 : Number.POSITIVE_INFINITY;
+        const fetch = async (url, request) =>
+          request.method === "GET" && failureCount-- > 0
+            ? new Response("", { status: 502 })
+            : backend.fetch(url, request);
+        let chat = createChat({ fetch });
+        chat.sendMessage({ text: "Weather?" });
+        await waitForText(chat, "Checking.");
+        await chat.stop();
+        if (isReloaded) chat = createChat({ fetch });
+        await chat.resumeStream();
+        assert.equal(chat.status, "error");
+        await chat.transport.cancelResponse(chat.id);
+        await expectCancellation(backend);
+      });
+    }
+
+    await runTest("cancelResponse with stop before the route has answered", async () => {
+      const backend = new ChatBackend(sdk, client);
+      backend.gates[0] = createGate();
+      const answerGate = createGate();
+      const fetch = async (url, request) => {
+        const response = await backend.fetch(url, request);
+        await Promise.race([answerGate, ...(request.signal ? [once(request.signal, "abort")] : [])]);
+        request.signal?.throwIfAborted();
+        return response;
+      };
+      const chat = createChat({ fetch });
+      chat.sendMessage({ text: "Weather?" });
+      await waitUntil("the response starts", () => backend.responses.length === 1);
+      await chat.stop();
+      const cancellation = chat.transport.cancelResponse(chat.id);
+      answerGate.resolve();
+      await cancellation;
+      await expectCancellation(backend);
+    });
+
+    await runTest("cancelResponse aborts a running tool", async () => {
+      const toolStart = createGate();
+      const execute = (_, { abortSignal }) => {
+        toolStart.resolve(abortSignal);
+        return createGate();
+      };
+      const backend = new ChatBackend(sdk, client, { tool: { execute } });
+      const chat = createChat({ fetch: backend.fetch });
+      const completion = chat.sendMessage({ text: "Weather?" });
+      const toolSignal = await toolStart;
+      await waitUntil("the call arrives", () => chat.toolCallCount === 1);
+      await chat.transport.cancelResponse(chat.id);
+      await Promise.all([completion, expectCancellation(backend)]);
+      assert.ok(toolSignal.aborted);
+    });
+  }
+});

@@ -1,0 +1,32 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdir, mkdtemp, readdir, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { TEST_OPTIONS } from "./support.js";
+
+const PACKAGE_DIRECTORY = fileURLToPath(new URL("..", import.meta.url));
+
+test("the package installs beside ai 6 and 7, with its README and license", TEST_OPTIONS, async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "tailwater-package-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const runNpm = (cwd, ...options) =>
+    execFileSync("npm", [...options, "--offline", "--ignore-scripts", "--loglevel=error"], {
+      cwd,
+      encoding: "utf8",
+    });
+  const packDirectory = (path) => join(directory, runNpm(directory, "pack", path).trim());
+  const archives = [PACKAGE_DIRECTORY, join(PACKAGE_DIRECTORY, "node_modules/hash-wasm")].map(packDirectory);
+  for (const version of ["6.0.0", "7.0.0"]) {
+    const projectDirectory = join(directory, version);
+    const sdkDirectory = join(projectDirectory, "sdk");
+    await mkdir(sdkDirectory, { recursive: true });
+    await writeFile(join(projectDirectory, "package.json"), "{}");
+    await writeFile(join(sdkDirectory, "package.json"), JSON.stringify({ name: "ai", version }));
+    runNpm(projectDirectory, "install", "--no-audit", packDirectory(sdkDirectory), ...archives);
+    const fileNames = await readdir(join(projectDirectory, "node_modules/@tailwater/client"));
+    assert.deepEqual(fileNames.sort(), ["LICENSE", "README.md", "dist", "package.json"]);
+  }
+});
