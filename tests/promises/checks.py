@@ -17,7 +17,6 @@ CODES_BY_STATUS = {
     400: {"epoch_must_start_at_zero"},
     403: {"stale_epoch"},
     404: {"stream_not_found"},
-    408: {"body_timeout"},
     409: {"stream_closed", "producer_seq_gap"},
     410: {"stream_soft_deleted", "stream_recreated", "offset_trimmed"},
     500: {"storage_corrupt"},

@@ -34,7 +34,6 @@ def check_erasure(cluster: Cluster, old_sample: bytes, live_sample: bytes) -> It
     """Deletes `old-canary`, which has been through the faults, and `new-canary`, which is still hot."""
     new_sample = create_canary(cluster, "new-canary")
     yield bool(find_files(cluster, [new_sample])), "the search misses a hot stream"
-    cluster.wait_until_replicated()
     for name in ["old-canary", "new-canary"]:
         url = f"{cluster.endpoints[0]}/v1/stream/{name}"
         yield fetch_body(url, "DELETE") is not None, f"DELETE of {name} failed"

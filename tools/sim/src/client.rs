@@ -12,7 +12,6 @@ use tokio::time::{Instant, timeout};
 
 use crate::cluster::Cluster;
 use crate::environment::CORRUPT_GET_PATH;
-use crate::faults::CORRUPT_FILE_PATH;
 use crate::model::{REFUSAL, Stream};
 use crate::process::Process;
 use crate::random::{draw_element, draw_magnitude, draw_option, draw_range};
@@ -147,7 +146,8 @@ impl Client {
     }
 }
 
-/// Counts `error`, and checks that a fault explains any corruption.
+/// Counts `error`, and checks that the store explains any corruption. A corrupt file does not, because a
+/// majority of the replicas is always intact.
 pub(crate) fn check_error(error: RouteError) {
     count_path(match error {
         RouteError::Unavailable(UnavailableCause::HotBudgetExhausted) => HOT_BUDGET_PATH,
@@ -157,7 +157,10 @@ pub(crate) fn check_error(error: RouteError) {
         RouteError::Corrupt => "refused: corrupt",
         _ => "refused: no leader",
     });
-    let is_explained = error != RouteError::Corrupt
-        || get_path_count(CORRUPT_GET_PATH) + get_path_count(CORRUPT_FILE_PATH) > 0;
-    verify!(crate::model::DURABILITY, is_explained, "stored bytes are corrupt, but no fault changed any");
+    let is_explained = error != RouteError::Corrupt || get_path_count(CORRUPT_GET_PATH) > 0;
+    verify!(
+        crate::model::DURABILITY,
+        is_explained,
+        "stored bytes are corrupt, but the store returned none that were"
+    );
 }

@@ -11,8 +11,6 @@ use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_magnitude, draw_range};
 use crate::run_state::count_path;
 
-pub(crate) const CORRUPT_FILE_PATH: &str = "file damaged";
-
 /// Returns whether the fault model allows `machine` to lose synced data now.
 fn can_corrupt(cluster: &Cluster, machine: &Machine) -> bool {
     let machines = cluster.list_machines();
@@ -99,7 +97,7 @@ fn corrupt_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
     let block_offset = draw_range(0..=last_offset) & !4095;
     let offset = last_offset.min(block_offset + draw_magnitude(0, 4095));
     tracing::info!(path, offset, "damaging");
-    count_path(CORRUPT_FILE_PATH);
+    count_path("file damaged");
     let result = if may_truncate && draw_chance(0.2) {
         file.set_length(offset).and_then(|()| file.sync())
     } else {

@@ -16,7 +16,6 @@ use std::rc::Rc;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
-pub(crate) use self::data_loss::CORRUPT_FILE_PATH;
 pub(crate) use self::disk::hang_disk;
 pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};
 pub(crate) use self::object_store::set_store_faults;
