@@ -30,7 +30,6 @@ async fn create_streams(process: &cluster::Process) {
 }
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
-    let _ = codec::decode::<Message>(bytes);
     cluster::run_test(async |mut launcher| {
         launcher.worker_count = 1;
         let (_machines, processes) = launcher.create_cluster().await;

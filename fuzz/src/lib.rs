@@ -16,6 +16,7 @@ const TEXTS: [&str; 7] = ["s0", "s1", "s2", "text/plain", "application/json", ""
 pub struct Input<'a>(pub &'a [u8]);
 
 impl Input<'_> {
+    /// Returns the next byte.
     pub fn take_byte(&mut self) -> u8 {
         self.0.split_off_first().copied().unwrap_or(0)
     }

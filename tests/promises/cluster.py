@@ -278,13 +278,12 @@ class Cluster:
         self.kill_process("bench")
         self.pin_nodes(cpus)
 
-    def inject_faults(self, duration_seconds: float) -> None:
-        """Injects every fault at least once, each together with a fault of the object store."""
-        names = [name for name in vars(Cluster) if name.startswith("inject_") and name != "inject_faults"]
-        names += ["inject_overload", "inject_pause", "inject_kill"]
+    def inject_faults(self, names: list[str], duration_seconds: float) -> None:
+        """Injects every named fault at least once, each together with a fault of the object store."""
         start_time, fault_count = time.monotonic(), 0
         while fault_count < len(names) or time.monotonic() < start_time + duration_seconds:
             if fault_count % len(names) == 0:
+                names = names.copy()
                 self.random.shuffle(names)
             name, store_faults = names[fault_count % len(names)], self.random.choice(STORE_FAULTS)
             # A node joins only after it has read the bucket.
@@ -296,3 +295,10 @@ class Cluster:
             self.wait_until_replicated()
             time.sleep(self.random.uniform(1, 3))
             fault_count += 1
+
+
+ALL_FAULTS = [name for name in vars(Cluster) if name.startswith("inject_") and name != "inject_faults"]
+ALL_FAULTS += ["inject_overload", "inject_pause", "inject_kill"]
+SHORT_FAULTS = [
+    f"inject_{name}" for name in ["kill", "pause", "reboot_of_all", "shutdown", "wipe", "rollback"]
+]

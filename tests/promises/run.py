@@ -17,7 +17,7 @@ from pathlib import Path
 
 from checks import CHECKS, Report, StreamChecker
 from client import Client
-from cluster import WAIT_TIMEOUT_SECONDS, Cluster
+from cluster import ALL_FAULTS, SHORT_FAULTS, WAIT_TIMEOUT_SECONDS, Cluster
 from erasure import check_erasure, create_canary
 from history import Stream
 from mutations import detect_mutation
@@ -54,13 +54,16 @@ def record_local_history(arguments: argparse.Namespace, directory: Path, report:
         cluster.start_cluster(arguments.groups)
         samples = create_canary(cluster, "old-canary"), create_canary(cluster, "live-canary")
         workload = Workload(Client(cluster.endpoints, LOCAL_TIMEOUT_SECONDS))
-        faults = asyncio.to_thread(cluster.inject_faults, arguments.duration)
+        schedule = (SHORT_FAULTS, 0) if arguments.short else (ALL_FAULTS, arguments.duration)
+        faults = asyncio.to_thread(cluster.inject_faults, *schedule)
         asyncio.run(record_history(workload, faults, arguments.concurrency, report))
         if not report.violations["recovery"]:
             report.add_results("erasure", "canary", check_erasure(cluster, *samples))
             cluster.wait_until_replicated()
     finally:
         cluster.stop_cluster()
+    if arguments.short:
+        return workload.streams
     codes = {operation.code for stream in workload.streams for operation in stream.operations}
     report.add_results(
         "refusals_provoked", "no request got", ((code in codes, code) for code in EXPECTED_CODES)
@@ -104,6 +107,7 @@ def parse_arguments() -> argparse.Namespace:
     target.add_argument("program", nargs="?", help="path of a release build of tailwater")
     target.add_argument("--endpoint", help="comma-separated URLs of nodes without TLS or tokens")
     parser.add_argument("--duration", type=int, default=170, help="seconds of faults")
+    parser.add_argument("--short", action="store_true", help="inject each brief fault once, and no overload")
     parser.add_argument("--concurrency", type=int, default=24, help="streams that are written at once")
     parser.add_argument("--groups", type=int, default=24)
     parser.add_argument("--seed", type=int, default=1, help="fixes the faults, but not their timing")

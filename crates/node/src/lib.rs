@@ -8,6 +8,8 @@
 //!    other nodes to a [`Dispatcher`];
 //! 4. stops all of them as soon as one returns an error.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod bootstrap;
 mod checkpoint;
 mod cluster;

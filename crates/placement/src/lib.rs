@@ -3,6 +3,8 @@
 //! Everything here is deterministic and free of I/O. The leader of the metadata group feeds
 //! [`NodeReport`]s to a [`Planner`], and commits each [`ClusterMap`] that it returns.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod assignment;
 mod descriptor;
 mod goal;

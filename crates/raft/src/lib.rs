@@ -27,6 +27,8 @@
 //! [`Trust::Verified`]: tailwater_types::Trust::Verified
 //! [`Trust::Lost`]: tailwater_types::Trust::Lost
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod election;
 mod follower;
 mod forced;

@@ -9,6 +9,8 @@
 //! snapshot is staged in two new generations and installed by pointing the group's record at them.
 //! A *delta* snapshot replaces only the fragments, and changes the existing rows.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod change_log;
 mod checkpoint;
 mod config;

@@ -11,6 +11,8 @@
 //! nothing, the owner's write, and [`Shard::finish_checkpoint`]. At startup, [`Recovery`] turns the
 //! last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod ack_delay;
 mod admission;
 mod apply;

@@ -8,6 +8,8 @@
 //! for the reads that open, refresh and catch up tails. `procedures` builds forks, purges and listings
 //! from several requests.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod chunk;
 mod config;
 mod error;

@@ -9,6 +9,8 @@
 //! * Read everything with [`Footer::decode_runs`], and combine segments with [`merge_runs`].
 //! * Rewrite objects in bounded memory with [`Merger`] and [`Eraser`].
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod block;
 mod error;
 mod footer;

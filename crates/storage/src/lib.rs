@@ -4,6 +4,8 @@
 //! All methods block and this crate starts no threads. Each trait has a production implementation
 //! and a deterministic in-memory one for tests and simulation.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod disk;
 mod error;
 mod file_format;

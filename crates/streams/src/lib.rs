@@ -7,6 +7,8 @@
 //! A group's rows and [`GroupHeader`] are a function of its log alone. They never depend on checkpoint
 //! timing, cache content or local settings. `docs/formats/rows.md` describes the layout.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod append;
 mod buffer;
 mod cache;

@@ -7,6 +7,8 @@
 //! decides whether an object counts, and the replica store trims from checkpointed state. Any step
 //! can therefore be repeated or abandoned, at the cost of an unreferenced object.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod backend;
 mod backoff;
 mod bucket;
@@ -16,6 +18,7 @@ mod confirmation;
 mod context;
 mod flush;
 mod host;
+#[allow(clippy::disallowed_methods, reason = "the simulator uses no real directory")]
 mod local_directory;
 mod maintenance;
 mod metrics;

@@ -3,6 +3,8 @@
 //! Every serializable type here is part of the wire or log format (see [`codec`]): enum variants
 //! and struct fields are encoded by position, so reordering them requires a new format version.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod codec;
 pub mod cpu_cache;
 pub mod limits;

@@ -8,6 +8,8 @@
 //! - `invariants`: checks of internal state, and conditions that must hold once faults have stopped.
 //! - `scenarios`: fixed settings and scripts.
 
+#![warn(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod client;
 mod cluster;
 mod environment;

@@ -92,6 +92,7 @@ impl Window {
         let byte_count = ENTRY_OVERHEAD_BYTES + data.len();
         while self.append_bytes + byte_count > max_bytes && self.evict_oldest() {}
         self.append_bytes += byte_count;
+        #[allow(clippy::disallowed_methods, reason = "only a metric uses the time")]
         self.first_unread_append.get_or_insert_with(|| (end_offset - data.len() as u64, Instant::now()));
         self.appends.push_back((end_offset - data.len() as u64, data));
         self.end_offset = end_offset;

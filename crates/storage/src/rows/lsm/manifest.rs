@@ -1,6 +1,6 @@
 //! The file that lists a row store's runs. Replacing it commits a change.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
@@ -72,7 +72,7 @@ pub fn recover_manifest(directory: &Path) -> io::Result<Manifest<TableId>> {
     let manifest = read_manifest(&path)?;
     File::open(directory)?.sync_all()?;
     File::open(directory.join(".."))?.sync_all()?;
-    let names: HashSet<_> = manifest.list_tables().map(TableId::to_string).collect();
+    let names: BTreeSet<_> = manifest.list_tables().map(TableId::to_string).collect();
     for entry in entries {
         if !names.contains(&*entry.file_name().to_string_lossy()) {
             fs::remove_file(entry.path())?;

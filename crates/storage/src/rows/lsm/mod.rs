@@ -10,7 +10,7 @@ mod run;
 mod snapshot;
 mod table;
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -57,7 +57,7 @@ pub struct LsmRowStore {
 struct State {
     manifest: Manifest,
     /// The runs whose merge a thread is advancing.
-    claimed_run_ids: HashSet<u64>,
+    claimed_run_ids: BTreeSet<u64>,
 }
 
 impl LsmRowStore {
@@ -74,7 +74,7 @@ impl LsmRowStore {
             directory,
             tables,
             table_bytes: config.table_bytes,
-            state: Mutex::new(State { manifest, claimed_run_ids: HashSet::new() }),
+            state: Mutex::new(State { manifest, claimed_run_ids: BTreeSet::new() }),
             latest_snapshot: Mutex::new(Arc::new(snapshot)),
         })
     }
@@ -141,7 +141,7 @@ impl LsmRowStore {
             let is_empty = next_run.list_tables().next().is_none();
             manifest.runs.splice(index..=index, (!is_empty).then(|| next_run.clone()));
         })?;
-        let remaining_ids: HashSet<_> = next_run.list_tables().map(|file| file.table.id()).collect();
+        let remaining_ids: BTreeSet<_> = next_run.list_tables().map(|file| file.table.id()).collect();
         let merged_files = run.list_tables().filter(|file| !remaining_ids.contains(&file.table.id()));
         merged_files.for_each(|file| file.mark_obsolete());
         Ok(())
