@@ -6,6 +6,7 @@ The load is open-loop: a token's latency runs from its scheduled time to its arr
 import argparse
 import asyncio
 import itertools
+import math
 import multiprocessing
 import os
 import random
@@ -13,6 +14,7 @@ import signal
 import statistics
 import tempfile
 import time
+import traceback
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -21,6 +23,7 @@ from support import collect_text, get_urls, run_tls_cluster
 
 from tailwater import AsyncClient
 
+TICK_SECONDS = 0.005
 TOKEN_COUNT = 4099
 generator = random.Random(1)
 WORDS = [generator.randbytes(3).hex() for _ in range(500)]
@@ -45,15 +48,26 @@ def generate_tokens(conversation_index, start_time, duration):
         yield scheduled_time, text
 
 
-async def produce_conversation(stream, tokens, method_name):
+class SharedTimers(dict):
+    """A future for each tick. With a timer for each token, the load generator alone needs most of a core."""
+
+    def __missing__(self, tick):
+        self[tick] = future = asyncio.Future()
+        delay = tick * TICK_SECONDS - time.monotonic()
+        future.get_loop().call_later(delay, lambda: self.pop(tick).set_result(None))
+        return future
+
+
+async def produce_conversation(stream, tokens, timers, options):
     """Each response has 20 to 500 tokens and a producer of its own."""
     scheduled_time = 0
     while scheduled_time is not None:
         producer, scheduled_time = stream.create_producer(), None
-        send_token = getattr(producer, method_name)
+        send_token = getattr(producer, options.method)
         for scheduled_time, text in itertools.islice(tokens, generator.randint(20, 500)):
             if (delay := scheduled_time - time.monotonic()) > 0:
-                await asyncio.sleep(delay)
+                tick = math.ceil(scheduled_time / TICK_SECONDS)
+                await (asyncio.sleep(delay) if options.timer_per_token else timers[tick])
             await send_token(text)
         await producer.flush()
     await producer.close()
@@ -73,10 +87,11 @@ async def verify_conversation(reader, tokens):
     return samples
 
 
-async def read_conversations(urls, token, indexes, barrier, start_time, options):
+async def read_conversations(barrier, urls, token, indexes, start_time, options):
     async with AsyncClient(urls, token=token) as client:
         readers = {index: client.get_stream(f"chat/{index}").read_text() for index in indexes}
         live_indexes = indexes[:: options.tail_every]
+        await asyncio.to_thread(barrier.wait)
         for index in live_indexes:
             await anext(readers[index])
         await asyncio.to_thread(barrier.wait)
@@ -94,8 +109,13 @@ async def read_conversations(urls, token, indexes, barrier, start_time, options)
         return list(itertools.chain(*samples))
 
 
-def run_readers(*arguments):
-    return asyncio.run(read_conversations(*arguments))
+def run_readers(barrier, *arguments):
+    try:
+        return asyncio.run(read_conversations(barrier, *arguments))
+    except Exception:
+        traceback.print_exc()
+        barrier.abort()
+        raise
 
 
 async def produce_conversations(nodes, token, barrier, start_time, options):
@@ -105,18 +125,19 @@ async def produce_conversations(nodes, token, barrier, start_time, options):
     ) as client:
         streams = [client.get_stream(f"chat/{index}") for index in range(options.conversations)]
         await asyncio.gather(*(stream.create() for stream in streams))
-        # The readers pass the barrier when they are connected, and again to read `start_time`.
+        # The barrier is passed when the streams exist, the readers are connected, and `start_time` is set.
+        await asyncio.to_thread(barrier.wait)
         await asyncio.to_thread(barrier.wait)
         start_time.value = first_time = time.monotonic() + 0.5
         await asyncio.to_thread(barrier.wait)
         if options.signal:
             arguments = (nodes[-1]["pid"], signal.Signals[f"SIG{options.signal}"])
             asyncio.get_running_loop().call_later(options.duration / 2, os.kill, *arguments)
-        initial_cpu_time = time.process_time()
+        initial_cpu_time, timers = time.process_time(), SharedTimers()
         async with asyncio.TaskGroup() as tasks:
             for index, stream in enumerate(streams):
                 tokens = generate_tokens(index, first_time, options.duration)
-                tasks.create_task(produce_conversation(stream, tokens, options.method))
+                tasks.create_task(produce_conversation(stream, tokens, timers, options))
         print(f"producer: {(time.process_time() - initial_cpu_time) / options.duration:.2f} cores,", end=" ")
         print(f"{len(os.listdir('/dev/fd'))} open files at the end")
 
@@ -153,6 +174,7 @@ def parse_options():
     parser.add_argument(
         "--tail-every", type=int, default=1, help="tail every Nth stream, and read the others later"
     )
+    parser.add_argument("--timer-per-token", action="store_true", help="call asyncio.sleep for each token")
     return parser.parse_args()
 
 
@@ -168,7 +190,7 @@ def run_benchmark(options, directory):
         barrier, start_time = manager.Barrier(process_count + 1, timeout=300), manager.Value("d", 0)
         shares = [range(first, options.conversations, process_count) for first in range(process_count)]
         results = [
-            executor.submit(run_readers, get_urls(nodes), token, indexes, barrier, start_time, options)
+            executor.submit(run_readers, barrier, get_urls(nodes), token, indexes, start_time, options)
             for indexes in shares
         ]
         try:

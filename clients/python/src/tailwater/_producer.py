@@ -25,8 +25,9 @@ T = TypeVar("T")
 
 MAX_IN_FLIGHT_COUNT = 4
 # With more unfinished appends in the client, values merge instead of being pipelined, which saves CPU time.
-MAX_PIPELINING_LOAD = 64
+BUSY_APPEND_COUNT = 64
 YIELD_INTERVAL_SECONDS = 0.001
+VALUES_PER_YIELD = 32
 MAX_SEQUENCE = 2**53 - 1
 SEQUENCE_GAP_CODES = ("producer_seq_gap", "epoch_must_start_at_zero")
 
@@ -70,6 +71,7 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
+        self._submitted_count = 0
         self._next_yield_time = 0.0
 
     async def append(self, value: T) -> str | None:
@@ -82,16 +84,19 @@ class AsyncProducer(Generic[T]):
 
         This is no acknowledgement: call `flush` or `close` for that.
         """
-        has_backlog = bool(self._appends)
         self._enqueue_value(value)
         if (excess_count := len(self._appends) - MAX_IN_FLIGHT_COUNT - 1) > 0:
             await self._wait_for_count(self._acknowledged_count + excess_count)
-        elif time.monotonic() >= self._next_yield_time:
-            # Requests must proceed even if the caller awaits nothing else. A yield after every value would
-            # keep a caller that is behind from merging its values.
-            if has_backlog or self._batcher.unfinished_count <= MAX_PIPELINING_LOAD:
+            return
+        # Requests must proceed even if the caller awaits nothing else. In a busy client, a yield after every
+        # value would keep a caller that is behind from merging its values.
+        self._submitted_count += 1
+        if self._batcher.unfinished_count < BUSY_APPEND_COUNT:
+            if time.monotonic() >= self._next_yield_time:
                 await asyncio.sleep(0)
-            self._next_yield_time = time.monotonic() + YIELD_INTERVAL_SECONDS
+                self._next_yield_time = time.monotonic() + YIELD_INTERVAL_SECONDS
+        elif self._submitted_count % VALUES_PER_YIELD == 0:
+            await asyncio.sleep(0)
 
     async def flush(self) -> str | None:
         """Returns `acknowledged_offset` when all earlier values are durable."""
@@ -167,7 +172,7 @@ class AsyncProducer(Generic[T]):
         # Sequence number 0 establishes the epoch, so it is sent alone.
         if self._acknowledged_count == 0 or self._started_count == MAX_IN_FLIGHT_COUNT:
             return False
-        return append is not self._appends[-1] or self._batcher.unfinished_count < MAX_PIPELINING_LOAD
+        return append is not self._appends[-1] or self._batcher.unfinished_count < BUSY_APPEND_COUNT
 
     def _apply_outcomes(self) -> None:
         appends = self._appends

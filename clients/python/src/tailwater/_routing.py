@@ -2,6 +2,7 @@
 
 import random
 from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Any, NamedTuple
 from urllib.parse import urlencode
 
@@ -17,6 +18,19 @@ class Route(NamedTuple):
     url: str
     query: str = ""
     """`route=KEY`, which lets a load balancer select the leader."""
+
+
+UNSELECTED_ROUTE = Route("")
+
+
+@dataclass(slots=True)
+class Leader:
+    """Caches its routes, which would otherwise be built for each append."""
+
+    direct_route: Route | None = None
+    """Set if the application allows the node's URL."""
+    indirect_route: Route = UNSELECTED_ROUTE
+    """The route through the current endpoint."""
 
 
 def hash_stream_name(name: str) -> int:
@@ -40,34 +54,38 @@ class RouteTable:
         self._is_endpoint_allowed = is_endpoint_allowed or (lambda _: False)
         self._current_url = random.choice(self.urls)
         self._unready_urls: set[str] = set()
-        # For each group, the leader's URL if it is allowed, and its route query.
-        self._leaders: list[tuple[str | None, str]] = [(None, "")]
+        self._leaders = [Leader()]
 
     def select_route(self, name_hash: int, previous_url: str | None = None, failure_count: int = 0) -> Route:
         """A first attempt goes to the leader, and a retry to the endpoint after `previous_url`."""
         if previous_url:
             return Route(self._find_next_url(previous_url, failure_count < MAX_HEALTHY_ATTEMPT_COUNT))
-        leader_url, query = self._leaders[name_hash % len(self._leaders)]
-        if leader_url and leader_url not in self.failed_urls:
-            return Route(leader_url)
-        if not self._is_healthy(self._current_url):
-            self._current_url = self._find_next_url(self._current_url)
-        return Route(self._current_url, query)
+        leader = self._leaders[name_hash % len(self._leaders)]
+        route = leader.direct_route
+        if route and route.url not in self.failed_urls:
+            return route
+        url = self._current_url
+        if url in self.failed_urls or url in self._unready_urls:
+            url = self._current_url = self._find_next_url(url)
+        if leader.indirect_route.url != url:
+            leader.indirect_route = Route(url, leader.indirect_route.query)
+        return leader.indirect_route
 
     def update_leaders(self, route_map: Any) -> None:
         """Applies the body of `GET /v1/routes`."""
-        leaders: dict[int, tuple[str | None, str]] = {}
+        leaders: dict[int, Leader] = {}
         self._unready_urls = set()
         for node in route_map["nodes"]:
             url = normalize_url(node["url"] or "")
             if not node["ready"]:
                 self._unready_urls.add(url)
             elif url in self.urls or (url and self._is_endpoint_allowed(url)):
-                leaders[node["id"]] = (url, "")
+                leaders[node["id"]] = Leader(direct_route=Route(url))
             else:
-                leaders[node["id"]] = (None, urlencode({"route": node["route"]}))
-        self._leaders = [leaders.get(node_id, (None, "")) for node_id in route_map["leaders"] or [0]]
-        self.failed_urls &= {*self.urls, *(url for url, _ in leaders.values())}
+                leaders[node["id"]] = Leader(indirect_route=Route("", urlencode({"route": node["route"]})))
+        unknown_leader = Leader()
+        self._leaders = [leaders.get(node_id, unknown_leader) for node_id in route_map["leaders"] or [0]]
+        self.failed_urls &= {*self.urls, *(normalize_url(node["url"] or "") for node in route_map["nodes"])}
 
     def clear_leaders(self) -> None:
         self.update_leaders({"nodes": [], "leaders": []})
