@@ -21,7 +21,7 @@ from tailwater import AsyncClient
 PROGRAM = os.environ.get("TEST_PROGRAM", Path(__file__).parents[3] / "target/debug/tailwater")
 # The range and the locking convention of tests/official-client/dev-cluster.js.
 FIRST_PORTS = range(31_000, 32_000, 20)
-ALL_OPERATIONS = "read,write,close,delete,admin"
+ALL_OPERATIONS = "read,write,close,delete,admin,routes"
 
 
 def run_program(*arguments):

@@ -71,6 +71,8 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
+        # A bound method for each append would be one more object for the garbage collector.
+        self._outcome_callback = self._apply_outcomes
         self._submitted_count = 0
         self._next_yield_time = 0.0
 
@@ -144,7 +146,7 @@ class AsyncProducer(Generic[T]):
                 self._encoder.merge_value(appends[-1].body, data)
         elif data:
             sequence = self._acknowledged_count + len(appends)
-            appends.append(Append(self._head, sequence, data, self._apply_outcomes))
+            appends.append(Append(self._head, sequence, data, self._outcome_callback))
             if self._needs_epoch_check and sequence == 0:
                 self._start_epoch_check(data)
             self._start_appends()
