@@ -93,6 +93,7 @@ class FaultProxy:
 
     def __init__(self, target_url, get_byte_limit=lambda: math.inf):
         self.cut_count = 0
+        self.silenced_writers = set()
         self._port = urlsplit(target_url).port
         self._get_byte_limit = get_byte_limit
         self._generation = 0
@@ -118,6 +119,8 @@ class FaultProxy:
                 if generation == self._generation:
                     client_writer.write(data[: min(len(data), remaining_byte_count)])
                     remaining_byte_count -= len(data)
+                else:
+                    self.silenced_writers.add(client_writer)
             self.cut_count += remaining_byte_count < 0
             request_task.cancel()
         client_writer.close()

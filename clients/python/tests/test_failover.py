@@ -3,7 +3,7 @@ import json
 
 import pytest
 from aiohttp import web
-from support import HttpProxy, collect_text, create_streams, read_streams
+from support import FaultProxy, HttpProxy, collect_text, create_streams, read_streams
 
 from tailwater import AsyncClient, ResponseError, RetryPolicy, RetryTimeoutError
 
@@ -91,6 +91,20 @@ async def test_leave_silent_endpoint_once(endpoints):
             await producer.append(digit)
     assert len(silent_proxy.get_requests("POST")) < 5
     assert await read_streams(endpoints, streams) == ["0123456789"]
+
+
+async def test_replace_all_silent_connections_to_one_endpoint(endpoints):
+    async with FaultProxy(endpoints[0]) as proxy, AsyncClient([proxy.url], policy=LONG_IDLE_POLICY) as client:
+        # This leaves ten idle connections in the pool.
+        stream, *_ = await create_streams(client, "dropped", 10)
+        reader = stream.read_text()
+        await anext(reader)
+        proxy.silence_connections()
+        async with stream.create_producer() as producer:
+            await producer.append("after")
+        assert await collect_text(reader) == "after"
+        # The reader, one append, and possibly the requests for the route map and for readiness.
+        assert 2 <= len(proxy.silenced_writers) <= 4
 
 
 async def test_use_proxy_from_environment(endpoints, monkeypatch):

@@ -4,6 +4,7 @@ import httpx
 import pytest
 
 from tailwater import AsyncClient
+from tailwater._routing import hash_stream_name
 
 pytestmark = pytest.mark.anyio
 
@@ -52,6 +53,15 @@ class MockCluster:
             if {f"{url.host} {url.params.get('route', '')}".strip() for url in urls} == expected:
                 return
             await asyncio.sleep(0.05)
+
+
+async def test_compute_same_groups_as_cluster(endpoints):
+    async with AsyncClient(endpoints) as client, httpx.AsyncClient(base_url=endpoints[0]) as http_client:
+        route_map = (await http_client.get("/v1/routes")).json()
+        for name in [*NAMES, "ü😀/"]:
+            await client.get_stream(name).create()
+            expected = (await http_client.get(f"/v1/inspect/{name}")).json()["group"]
+            assert hash_stream_name(name) % len(route_map["leaders"]) == expected
 
 
 async def test_avoid_unready_or_failed_leader_until_it_recovers():

@@ -5,6 +5,7 @@ import io
 import math
 import ssl
 import urllib.request
+from collections import Counter
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -44,21 +45,19 @@ class AiohttpTransport:
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._ssl_context = ssl_context or httpx.create_ssl_context()
         self._proxies = urllib.request.getproxies()
-        self._session: aiohttp.ClientSession | None = None
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+        self._request_counts: Counter[aiohttp.ClientSession] = Counter()
 
     @asynccontextmanager
     async def open_response(
         self, base_url: str, request: Request, head_timeout: float, idle_timeout: float
     ) -> AsyncIterator[Response]:
         """`head_timeout` limits the time until the response's head, and `idle_timeout` each later read."""
-        # A session needs the running loop. Each reader holds a connection, so the connector has no limit.
-        self._session = self._session or aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=self._ssl_context)
-        )
         url = URL(base_url + request.target, encoded=True)
+        session = self._acquire_session(base_url)
         try:
             async with asyncio.timeout(head_timeout):
-                response = await self._session.request(
+                response = await session.request(
                     request.method,
                     url,
                     headers=request.headers,
@@ -75,8 +74,27 @@ class AiohttpTransport:
             async with response:
                 yield Response(response.status, response.headers, response.content.iter_any())
         except (aiohttp.ClientError, OSError) as error:
+            if isinstance(error, TimeoutError) and self._sessions.get(base_url) is session:
+                # The session's idle connections may be silent too, as after the loss of a NAT table.
+                del self._sessions[base_url]
             # The `repr` of an aiohttp error can include the request's Authorization header.
             raise NetworkError(f"{url.host}:{url.port}: {type(error).__name__} {error}") from error
+        finally:
+            await self._release_session(base_url, session)
+
+    def _acquire_session(self, base_url: str) -> aiohttp.ClientSession:
+        if base_url not in self._sessions:
+            # Each reader holds a connection, so a limit would let readers block producers.
+            connector = aiohttp.TCPConnector(limit=0, ssl=self._ssl_context)
+            self._sessions[base_url] = aiohttp.ClientSession(connector=connector)
+        self._request_counts[self._sessions[base_url]] += 1
+        return self._sessions[base_url]
+
+    async def _release_session(self, base_url: str, session: aiohttp.ClientSession) -> None:
+        self._request_counts[session] -= 1
+        if self._request_counts[session] == 0 and self._sessions.get(base_url) is not session:
+            del self._request_counts[session]
+            await session.close()
 
     def _select_proxy(self, url: URL) -> str | None:
         """aiohttp's `trust_env` would use a thread for each request."""
@@ -85,8 +103,8 @@ class AiohttpTransport:
         return self._proxies.get(url.scheme) or self._proxies.get("all")
 
     async def close(self) -> None:
-        if self._session:
-            await self._session.close()
+        for session in list(self._request_counts):
+            await session.close()
 
 
 def build_payload(body: bytes) -> bytes | io.BytesIO | None:
