@@ -46,9 +46,12 @@ impl Group {
         self.repair.as_ref().is_some_and(|repair| repair.corrupt_peers.iter().any(is_reported))
     }
 
-    /// Returns whether this replica is corrupt and another one may answer in its place.
+    /// Returns whether this replica is corrupt and another one may answer in its place, if only after an outage.
     pub(crate) fn can_redirect_request(&self, context: &Context) -> bool {
-        self.is_corrupt(context.now) && !self.list_intact_peers(context).is_empty()
+        let is_intact_peer =
+            |&node: &NodeId| node != context.config.node_id && !self.is_peer_corrupt(node, context.now);
+        self.is_corrupt(context.now)
+            && self.replica.get_log().get_membership().voters.iter().any(is_intact_peer)
     }
 
     pub(crate) fn handle_peer_corruption(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {

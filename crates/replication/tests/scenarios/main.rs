@@ -3,6 +3,7 @@
 mod catch_up;
 mod clocks;
 mod cluster;
+mod corruption;
 mod leadership;
 mod memory;
 mod subscriptions;
