@@ -113,3 +113,7 @@ the survivor lacks". The options were reasoned about:
 The node that runs the command pulls pages from the survivors and uploads them, because a control call lasts 2 s at most and an
 upload may not. A deposed leader can append between the upload and the cut, so it refuses unless its log ends where the saved part
 ends, and the command saves again. The objects hold JSON, not log entries, so that they outlive changes to the command encoding.
+
+Each WAL batch now also records a group's commit position after its entries, in about 7 bytes and without a further sync. A reboot then
+leaves only a group's last entries unconfirmed, and not all since the checkpoint. A record for every commit would also cover those, at
+the price of syncs on an otherwise idle node, which would delay its next append. It was not built.

@@ -63,6 +63,19 @@ impl Replica {
         self.append_payload(Payload::Command(command));
     }
 
+    /// Returns the last entry that is known to be committed.
+    pub fn get_commit_position(&self) -> LogPosition {
+        let term = self.log.get_term(self.commit_index).expect("commit_index is within the log");
+        LogPosition { term, index: self.commit_index }
+    }
+
+    /// Takes over an earlier run's [`Self::get_commit_position`], if the log still holds that entry.
+    pub fn restore_commit_position(&mut self, position: LogPosition) {
+        if self.log.get_term(position.index) == Some(position.term) {
+            self.commit_index = self.commit_index.max(position.index);
+        }
+    }
+
     /// Compares the epochs of `message` and of this replica.
     #[inline]
     pub fn check_epoch(&self, message: &RaftMessage) -> EpochCheck {

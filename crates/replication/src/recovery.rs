@@ -76,6 +76,8 @@ pub struct RecoveredGroup {
     pub group: GroupId,
     pub(crate) state: RaftState,
     pub(crate) header: Option<GroupHeader>,
+    /// The last commit that the WAL has recorded.
+    pub(crate) committed: LogPosition,
     /// Whether the WAL changed the checkpointed state.
     pub(crate) is_changed: bool,
 }
@@ -95,7 +97,7 @@ impl Recovery {
         header: Option<GroupHeader>,
     ) -> Result<(), FormatError> {
         let state = RaftState::decode(raft_state)?;
-        self.groups.insert(group, RecoveredGroup { group, state, header, is_changed: false });
+        self.groups.insert(group, RecoveredGroup { state, header, ..RecoveredGroup::create_empty(group) });
         Ok(())
     }
 
@@ -122,6 +124,9 @@ impl Recovery {
                 }
                 WalRecord::HardState { group, hard_state } => {
                     self.update_replica(group, sequence, |replica| replica.hard_state = hard_state.into());
+                }
+                WalRecord::Commit { group, position } => {
+                    self.groups.entry(group).and_modify(|recovered| recovered.committed = position);
                 }
                 WalRecord::Distrust(trust) => {
                     for group in self.groups.keys().copied().collect::<Vec<_>>() {
@@ -156,7 +161,7 @@ impl RecoveredGroup {
 
     pub(crate) fn create_empty(group: GroupId) -> Self {
         let state = RaftState { wal_sequence: 0, replica: SavedReplica::create_empty() };
-        Self { group, state, header: None, is_changed: false }
+        Self { group, state, header: None, committed: LogPosition::default(), is_changed: false }
     }
 }
 

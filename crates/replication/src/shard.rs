@@ -115,6 +115,7 @@ impl Shard {
         let config = &self.context.config;
         let replica = Replica::open(config.node_id, config.run_id, recovered.state.replica);
         let mut group = Group::new(recovered.group, replica, self.context.now);
+        group.replica.restore_commit_position(recovered.committed);
         group.is_changed = recovered.is_changed;
         group.target = self.liveness.pending_targets.remove(&group.id).unwrap_or_default();
         self.context.machines.open_group(group.id, recovered.header);

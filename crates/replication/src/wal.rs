@@ -27,6 +27,8 @@ pub(crate) enum WalRecord<E = Entry, H = HardState> {
     HardState { group: GroupId, hard_state: H },
     /// Lowers the trust of every replica of the node.
     Distrust(Trust),
+    /// The entry at `position` is committed. A forced recovery after a restart can then keep it.
+    Commit { group: GroupId, position: LogPosition },
 }
 
 /// What happens when a batch is durable.
@@ -92,6 +94,7 @@ impl WalWriter {
             for (index, entry) in (first_index..).zip(replica.get_log().iter_from(first_index)) {
                 self.push_record(&WalRecord::Entry { group, index, entry });
             }
+            self.push_record(&WalRecord::Commit { group, position: replica.get_commit_position() });
         }
         if let Some(hard_state) = unsaved.hard_state {
             self.push_record(&WalRecord::HardState { group, hard_state });

@@ -4,6 +4,7 @@ mod catch_up;
 mod clocks;
 mod cluster;
 mod corruption;
+mod forced_recovery;
 mod leadership;
 mod memory;
 mod subscriptions;

@@ -218,12 +218,13 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
         let epoch = ((stream_id.0 - 1) / STREAM_IDS_PER_EPOCH) as u32;
         let is_open = info.as_ref().is_some_and(|info| info.close_reason.is_none());
         verify!(CHECK, !is_open || epoch == epochs[&group], "{name} of epoch {epoch} is still open");
-        if info.is_none_or(|info| info.tail_offset < observed_end) {
+        let tail_offset = info.map(|info| info.tail_offset);
+        if tail_offset.is_none_or(|offset| offset < observed_end) {
             let is_announced = history.lossy_epochs.borrow().get(&group).is_some_and(|&lossy| epoch < lossy);
             verify!(
                 DURABILITY,
                 is_announced && epoch < epochs[&group],
-                "{name} of group {group} has lost bytes"
+                "{name} of group {group} and epoch {epoch} had {observed_end} bytes, and now has {tail_offset:?}"
             );
             count_path("discarded bytes");
         }
