@@ -18,8 +18,10 @@ use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use crate::client::{AttemptFailure, ClientState};
+use crate::client::ClientState;
+use crate::endpoint::Endpoint;
 use crate::message::{Request, Response};
+use crate::retry::AttemptFailure;
 
 /// Larger appends gain nothing from a batch.
 const MAX_ITEM_BYTES: usize = 64 << 10;
@@ -78,12 +80,12 @@ impl BatchQueue {
 }
 
 /// Releases the queue if the sending task is dropped with its runtime. The client may outlive that.
-struct QueueGuard(Option<Arc<ClientState>>, usize);
+struct QueueGuard(Option<Arc<Endpoint>>);
 
 impl Drop for QueueGuard {
     fn drop(&mut self) {
-        if let Some(state) = &self.0 {
-            *state.batch_queues[self.1].lock_items() = None;
+        if let Some(endpoint) = &self.0 {
+            *endpoint.batch_queue.lock_items() = None;
         }
     }
 }
@@ -116,13 +118,13 @@ impl ClientState {
     /// Makes one attempt of `request` as part of a batch, unless it should be sent alone.
     pub(crate) async fn send_in_batch(
         self: &Arc<Self>,
-        endpoint_index: usize,
+        endpoint: &Arc<Endpoint>,
         request: &Request,
     ) -> BatchOutcome {
-        let queue = &self.batch_queues[endpoint_index];
+        let queue = &endpoint.batch_queue;
         let is_eligible =
             request.body.len() <= MAX_ITEM_BYTES && !queue.is_unsupported.load(Ordering::Relaxed);
-        let name = request.append_target.as_ref().filter(|_| is_eligible);
+        let name = request.stream.as_ref().filter(|_| request.is_append && is_eligible);
         let Some(line) = name.and_then(|name| encode_line(name, request)) else {
             return BatchOutcome::SendAlone(None);
         };
@@ -135,22 +137,21 @@ impl ClientState {
             is_first
         };
         if is_first {
-            tokio::spawn(self.clone().send_batches(QueueGuard(Some(self.clone()), endpoint_index)));
+            tokio::spawn(self.clone().send_batches(endpoint.clone(), QueueGuard(Some(endpoint.clone()))));
         }
         receiver
             .await
             .unwrap_or_else(|error| BatchOutcome::Attempted(Err(AttemptFailure::from_error(&error, true))))
     }
 
-    async fn send_batches(self: Arc<Self>, mut guard: QueueGuard) {
-        let endpoint_index = guard.1;
-        while let Some(items) = self.batch_queues[endpoint_index].take_batch() {
+    async fn send_batches(self: Arc<Self>, endpoint: Arc<Endpoint>, mut guard: QueueGuard) {
+        while let Some(items) = endpoint.batch_queue.take_batch() {
             let (response_sender, response_receiver) = oneshot::channel();
             match <[Item; 1]>::try_from(items) {
                 Ok([item]) => _ = item.result.send(BatchOutcome::SendAlone(Some(response_sender))),
                 Err(items) if items.is_empty() => continue,
                 Err(items) => {
-                    _ = tokio::spawn(self.clone().send_batch(endpoint_index, items, response_sender))
+                    _ = tokio::spawn(self.clone().send_batch(endpoint.clone(), items, response_sender))
                 }
             }
             _ = timeout(MAX_BATCH_DELAY, response_receiver).await;
@@ -160,7 +161,7 @@ impl ClientState {
 
     async fn send_batch(
         self: Arc<Self>,
-        endpoint_index: usize,
+        endpoint: Arc<Endpoint>,
         items: Vec<Item>,
         on_response: oneshot::Sender<()>,
     ) {
@@ -172,7 +173,7 @@ impl ClientState {
             senders.push(Some(item.result));
         }
         let request = Request { body: body.freeze(), ..Request::new(Method::POST, "/v1/batch") };
-        let remaining_result = self.exchange_batch(endpoint_index, &request, &mut senders, on_response).await;
+        let remaining_result = self.exchange_batch(&endpoint, &request, &mut senders, on_response).await;
         for sender in senders.into_iter().flatten() {
             let result = remaining_result.clone().transpose();
             _ = sender.send(result.map_or(BatchOutcome::SendAlone(None), BatchOutcome::Attempted));
@@ -183,18 +184,18 @@ impl ClientState {
     /// them alone.
     async fn exchange_batch(
         &self,
-        endpoint_index: usize,
+        endpoint: &Endpoint,
         request: &Request,
         senders: &mut [Option<oneshot::Sender<BatchOutcome>>],
         on_response: oneshot::Sender<()>,
     ) -> Result<Option<Response>, AttemptFailure> {
-        let Ok(request) = self.build_http_request(endpoint_index, request) else { return Ok(None) };
-        let response = self.open_response(request).await?;
+        let Ok(request) = self.build_http_request(endpoint, request) else { return Ok(None) };
+        let response = self.open_response(endpoint, request).await?;
         drop(on_response);
         match response.status() {
             StatusCode::OK => {}
             StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED | StatusCode::PAYLOAD_TOO_LARGE => {
-                self.batch_queues[endpoint_index].is_unsupported.store(true, Ordering::Relaxed);
+                endpoint.batch_queue.is_unsupported.store(true, Ordering::Relaxed);
                 return Ok(None);
             }
             _ => return self.receive_response(response).await.map(Some),

@@ -1,13 +1,13 @@
-//! Connections, retries and failover between endpoints.
+//! The client's settings and its connection pool.
 
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use http::header::AUTHORIZATION;
-use http::{HeaderValue, StatusCode, Uri};
+use http::{HeaderValue, Uri};
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
@@ -15,16 +15,16 @@ use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use parking_lot::RwLock;
 use tailwater_types::StreamName;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::batch::{BatchOutcome, BatchQueue};
+use crate::endpoint::Endpoint;
 use crate::error::ClientError;
 use crate::message::{Request, Response};
+use crate::retry::AttemptFailure;
+use crate::routes::Routes;
 use crate::stream::Stream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Above a server's largest page: 16 MiB, extended to the end of a message of up to 8 MiB.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
@@ -62,43 +62,23 @@ pub struct Credentials {
 
 /// A connection pool for one cluster. Clones share it.
 ///
-/// Requests go to one endpoint until it fails, then to the next. If the client has never reached any
+/// A request goes to its stream's leader, if that node is one of the endpoints or [`Self::allow_host`] allows
+/// it. Other requests go to one endpoint until it fails, then to the next. If the client has never reached any
 /// endpoint and none accepts a connection, a request fails without waiting for `retry_timeout`.
 #[derive(Debug, Clone)]
-pub struct Client(Arc<ClientState>);
+pub struct Client(pub(crate) Arc<ClientState>);
 
 #[derive(Debug)]
 pub(crate) struct ClientState {
     pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
     /// Marked as sensitive, so that `Debug` omits it.
     authorization: RwLock<Option<HeaderValue>>,
-    /// Base URLs without a trailing slash.
-    endpoints: Vec<String>,
-    endpoint_index: AtomicUsize,
-    has_connected: AtomicBool,
-    /// One for each endpoint.
-    pub batch_queues: Vec<BatchQueue>,
+    pub routes: Routes,
+    pub has_connected: AtomicBool,
     pub config: ClientConfig,
 }
 
-/// A failed attempt that may be retried.
-#[derive(Debug, Clone)]
-pub(crate) struct AttemptFailure {
-    cause: String,
-    may_have_executed: bool,
-    retry_delay: Option<Duration>,
-    /// Whether the cluster is overloaded, so that another endpoint would refuse the request too.
-    is_overload: bool,
-}
-
-impl AttemptFailure {
-    pub fn from_error(error: &(dyn Error + 'static), may_have_executed: bool) -> Self {
-        let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
-        Self { cause: root_cause.to_string(), may_have_executed, retry_delay: None, is_overload: false }
-    }
-}
-
-fn parse_endpoint(url: &str) -> Result<String, ClientError> {
+pub(crate) fn parse_endpoint(url: &str) -> Result<String, ClientError> {
     let is_valid = url.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https")))
         && !url.contains(['?', '#']);
     if !is_valid {
@@ -148,17 +128,9 @@ impl Client {
             .pool_timer(TokioTimer::new())
             .http2_only(config.uses_http2)
             .build(connector);
-        let (authorization, endpoint_index, has_connected) = Default::default();
-        let batch_queues = endpoints.iter().map(|_| BatchQueue::default()).collect();
-        let client = Self(Arc::new(ClientState {
-            pool,
-            authorization,
-            endpoints,
-            endpoint_index,
-            has_connected,
-            batch_queues,
-            config,
-        }));
+        let (authorization, has_connected) = Default::default();
+        let routes = Routes::new(endpoints);
+        let client = Self(Arc::new(ClientState { pool, authorization, routes, has_connected, config }));
         credentials.token.iter().try_for_each(|token| client.set_token(token))?;
         Ok(client)
     }
@@ -178,73 +150,15 @@ impl Client {
     pub fn get_stream(&self, name: &StreamName) -> Stream {
         Stream::new(self.clone(), name)
     }
-
-    /// Sends `request` until it gets a response that a retry would not change.
-    pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
-        let state = &self.0;
-        let mut index = state.endpoint_index.load(Ordering::Relaxed);
-        let (mut failure_count, mut backoff) = (0, INITIAL_BACKOFF);
-        let (mut first_failure_time, mut is_outcome_unknown) = (None, false);
-        loop {
-            let endpoint = &state.endpoints[index];
-            let result = match state.send_in_batch(index, request).await {
-                BatchOutcome::Attempted(result) => result,
-                BatchOutcome::SendAlone(_on_response) => {
-                    state.send_alone(state.build_http_request(index, request)?).await
-                }
-            };
-            let failure = match result.and_then(check_retryable_status) {
-                Ok(response) => {
-                    return Ok(Response { follows_unknown_outcome: is_outcome_unknown, ..response });
-                }
-                Err(failure) => failure,
-            };
-            index = (index + 1) % state.endpoints.len();
-            state.endpoint_index.store(index, Ordering::Relaxed);
-            failure_count += 1;
-            is_outcome_unknown |= failure.may_have_executed && !request.method.is_safe();
-
-            let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
-            let remaining = state.config.retry_timeout.saturating_sub(elapsed);
-            let have_all_failed = failure_count % state.endpoints.len() == 0;
-            if remaining.is_zero() || (have_all_failed && !state.has_connected.load(Ordering::Relaxed)) {
-                let cause = format!("{endpoint}: {}", failure.cause);
-                return Err(ClientError::Unavailable { cause, is_outcome_unknown });
-            }
-            if have_all_failed || failure.is_overload {
-                let retry_delay = failure.retry_delay.unwrap_or_default().min(remaining);
-                let delay = retry_delay
-                    .saturating_add((retry_delay / 2).mul_f64(rand::random()))
-                    .saturating_add(backoff.mul_f64(rand::random_range(0.5..1.0)));
-                sleep(delay.min(remaining)).await;
-                backoff = (backoff * 2).min(MAX_BACKOFF);
-            }
-        }
-    }
-}
-
-/// Turns a response that a retry could change into a failure.
-fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
-    let may_have_executed = match response.status {
-        StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
-            false
-        }
-        StatusCode::BAD_GATEWAY | StatusCode::GATEWAY_TIMEOUT => true,
-        _ => return Ok(response),
-    };
-    let rejection = response.build_rejection();
-    let is_overload = matches!(&rejection, ClientError::Rejected { code, .. } if code == "overloaded");
-    let (cause, retry_delay) = (rejection.to_string(), response.get_retry_delay());
-    Err(AttemptFailure { cause, may_have_executed, retry_delay, is_overload })
 }
 
 impl ClientState {
     pub fn build_http_request(
         &self,
-        endpoint_index: usize,
+        endpoint: &Endpoint,
         request: &Request,
     ) -> Result<http::Request<Full<Bytes>>, ClientError> {
-        let url = format!("{}{}", self.endpoints[endpoint_index], request.target);
+        let url = format!("{}{}", endpoint.url, request.target);
         let mut http_request = http::Request::new(Full::new(request.body.clone()));
         *http_request.uri_mut() = url
             .parse()
@@ -257,15 +171,21 @@ impl ClientState {
         Ok(http_request)
     }
 
-    async fn send_alone(&self, request: http::Request<Full<Bytes>>) -> Result<Response, AttemptFailure> {
-        self.receive_response(self.open_response(request).await?).await
+    pub async fn send_alone(
+        &self,
+        endpoint: &Endpoint,
+        request: http::Request<Full<Bytes>>,
+    ) -> Result<Response, AttemptFailure> {
+        self.receive_response(self.open_response(endpoint, request).await?).await
     }
 
     /// Sends `request` and waits for the response's head.
     pub async fn open_response(
         &self,
+        endpoint: &Endpoint,
         request: http::Request<Full<Bytes>>,
     ) -> Result<http::Response<Incoming>, AttemptFailure> {
+        let send_time = Instant::now();
         let result = timeout(self.config.attempt_timeout, self.pool.request(request)).await;
         if let Ok(Err(error)) = &result
             && error.is_connect()
@@ -274,7 +194,9 @@ impl ClientState {
         }
         self.has_connected.store(true, Ordering::Relaxed);
         let response = result.map_err(|error| AttemptFailure::from_error(&error, true))?;
-        response.map_err(|error| AttemptFailure::from_error(&error, true))
+        response
+            .inspect(|_| endpoint.record_response(send_time))
+            .map_err(|error| AttemptFailure::from_error(&error, true))
     }
 
     pub async fn receive_response(

@@ -25,11 +25,14 @@
 
 mod batch;
 mod client;
+mod endpoint;
 mod error;
 mod listing;
 mod message;
 mod producer;
 mod reader;
+mod retry;
+mod routes;
 mod stream;
 
 pub use client::{Client, ClientConfig, Credentials};
@@ -37,5 +40,6 @@ pub use error::ClientError;
 pub use listing::{ListedStream, Listing};
 pub use producer::Producer;
 pub use reader::{Page, Reader};
+pub use routes::RouteNode;
 pub use stream::{CreateOptions, ForkOptions, Stream, StreamMetadata};
 pub use tailwater_types::{CloseReason, Expiry, MediaType, OffsetToken, ReadStart, StreamName};

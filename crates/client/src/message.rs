@@ -24,8 +24,10 @@ pub(crate) struct Request {
     pub target: String,
     pub headers: HeaderMap,
     pub body: Bytes,
-    /// The stream of an append, which may be sent in a batch.
-    pub append_target: Option<StreamName>,
+    /// The stream whose leader should get the request.
+    pub stream: Option<StreamName>,
+    /// Whether it is a producer's append, which may be sent in a batch.
+    pub is_append: bool,
 }
 
 impl Request {
@@ -35,7 +37,8 @@ impl Request {
             target: target.to_owned(),
             headers: HeaderMap::new(),
             body: Bytes::new(),
-            append_target: None,
+            stream: None,
+            is_append: false,
         }
     }
 
@@ -100,7 +103,10 @@ impl Response {
     }
 
     pub fn get_retry_delay(&self) -> Option<Duration> {
-        Some(Duration::from_secs(self.get_header("retry-after")?.parse().ok()?))
+        let parse_header = |name| self.get_header(name)?.parse().ok();
+        parse_header("retry-after-ms")
+            .map(Duration::from_millis)
+            .or(parse_header("retry-after").map(Duration::from_secs))
     }
 
     pub fn build_rejection(&self) -> ClientError {

@@ -174,11 +174,12 @@ impl Stream {
     }
 
     pub(crate) fn build_request(&self, method: Method) -> Request {
-        Request::new(method, &format!("/v1/stream/{}", self.encoded_name))
+        let request = Request::new(method, &format!("/v1/stream/{}", self.encoded_name));
+        Request { stream: Some(self.name.clone()), ..request }
     }
 
     pub(crate) fn build_append(&self, data: Bytes) -> Request {
-        Request { body: data, append_target: Some(self.name.clone()), ..self.build_request(Method::POST) }
+        Request { body: data, is_append: true, ..self.build_request(Method::POST) }
     }
 
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {

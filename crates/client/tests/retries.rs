@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_client::*;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 
 /// A scripted response that closes the connection without sending anything.
@@ -24,6 +24,21 @@ fn build_response(status: u16, offset: u64, headers: &str, body: &str) -> String
     )
 }
 
+/// Returns the next request that is not a probe.
+async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String) {
+    loop {
+        let mut connection = BufReader::new(listener.accept().await.unwrap().0);
+        let mut request = String::new();
+        while connection.read_line(&mut request).await.unwrap() > 2 {}
+        let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+        (&mut connection).take(length.unwrap_or(0)).read_to_string(&mut request).await.unwrap();
+        if !request.is_empty() && !request.starts_with("GET /readyz ") {
+            return (connection, request);
+        }
+        _ = connection.write_all(build_response(200, 0, "", "").as_bytes()).await;
+    }
+}
+
 /// Answers one connection with each of `responses`. The task returns the requests.
 async fn start_server(responses: Vec<String>) -> (String, JoinHandle<Vec<String>>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -31,11 +46,7 @@ async fn start_server(responses: Vec<String>) -> (String, JoinHandle<Vec<String>
     let task = tokio::spawn(async move {
         let mut requests = Vec::new();
         for response in responses {
-            let mut connection = BufReader::new(listener.accept().await.unwrap().0);
-            let mut request = String::new();
-            while connection.read_line(&mut request).await.unwrap() > 2 {}
-            let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-            (&mut connection).take(length.unwrap_or(0)).read_to_string(&mut request).await.unwrap();
+            let (mut connection, request) = accept_request(&listener).await;
             requests.push(request);
             if response == STALL {
                 connection.read_to_end(&mut Vec::new()).await.unwrap();
@@ -204,4 +215,35 @@ async fn wait_after_overload_instead_of_trying_the_next_endpoint() {
     let config = ClientConfig { retry_timeout: Duration::from_secs(7200), ..ClientConfig::default() };
     let mut producer = create_producer(&[&first_url, &second_url], config);
     assert!(tokio::time::timeout(Duration::from_millis(300), producer.append_bytes("abc")).await.is_err());
+}
+
+#[tokio::test]
+async fn prefer_retry_after_ms() {
+    let headers = "retry-after: 3600\r\nretry-after-ms: 5\r\n";
+    let (url, _) =
+        start_server(vec![build_response(503, 0, headers, ""), build_response(200, 3, "", "")]).await;
+    let config = ClientConfig { retry_timeout: Duration::from_secs(7200), ..ClientConfig::default() };
+    let mut producer = create_producer(&[&url], config);
+    let result = tokio::time::timeout(Duration::from_secs(120), producer.append_bytes("abc")).await;
+    assert_eq!(result, Ok(Ok(build_token(3))));
+}
+
+#[tokio::test]
+async fn retry_appends_and_tails_after_proxy_errors() {
+    for status in [500, 502, 520, 521, 522, 524] {
+        let responses = [status, 200, status, 200].map(|status| build_response(status, 3, "", "abc"));
+        let (url, _) = start_server(responses.into()).await;
+        let mut producer = create_producer(&[&url], ClientConfig::default());
+        assert_eq!(producer.append_bytes("abc").await, Ok(build_token(3)), "{status}");
+        let mut reader = get_stream(&[&url], ClientConfig::default()).open_tail(ReadStart::Beginning);
+        assert_eq!(reader.read_page().await.unwrap().unwrap().data, "abc", "{status}");
+    }
+}
+
+#[tokio::test]
+async fn report_corrupt_storage_without_retrying() {
+    let body = r#"{"code":"storage_corrupt","detail":""}"#;
+    let (url, _) = start_server(vec![build_response(500, 0, "", body)]).await;
+    let mut reader = get_stream(&[&url], ClientConfig::default()).open_reader(ReadStart::Beginning);
+    assert!(matches!(reader.read_page().await, Err(ClientError::Rejected { status: 500, .. })));
 }

@@ -52,10 +52,13 @@ pub struct StreamArgs {
 /// Selects a cluster.
 #[derive(clap::Args)]
 pub struct ClusterArgs {
-    /// URL of a node. Repeat it, or separate URLs with commas, to fail over between nodes
+    /// URL of a node. Repeat it, or separate URLs with commas, to reach leaders directly and to fail over
     #[arg(long = "endpoint", env = "TAILWATER_ENDPOINT", value_name = "URL", value_delimiter = ',')]
     #[arg(default_value = "http://127.0.0.1:4437")]
     endpoints: Vec<String>,
+    /// Also send requests, with the token, to leaders on this host, or on any host in *.DOMAIN
+    #[arg(long = "allow-host", value_name = "HOST", value_delimiter = ',')]
+    allowed_hosts: Vec<String>,
     /// How long a failing request is retried
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     retry_timeout: Duration,
@@ -80,6 +83,7 @@ impl ClusterArgs {
         let config = ClientConfig { retry_timeout: self.retry_timeout, ..ClientConfig::default() };
         let client =
             Client::with_credentials(&self.endpoints, config, &self.credentials.load_credentials()?)?;
+        self.allowed_hosts.iter().try_for_each(|host| client.allow_host(host))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(operation(client))
     }

@@ -1,0 +1,130 @@
+//! One server URL, and the detection of its failure.
+//!
+//! A slow response proves nothing, because a long-poll or an election also takes time. An endpoint that is
+//! silent while requests wait is therefore probed with `GET /readyz`, and suspended if the probe fails.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use http::Method;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::batch::BatchQueue;
+use crate::client::ClientState;
+use crate::message::Request;
+
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(50);
+/// The interval between probes while only long-polls wait, or the endpoint is suspended.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A probe may need a TCP and a TLS handshake.
+const PROBE_ROUND_TRIPS: u32 = 5;
+const MIN_PROBE_TIMEOUT: Duration = Duration::from_millis(150);
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub(crate) struct Endpoint {
+    /// Has no trailing slash.
+    pub url: String,
+    pub batch_queue: BatchQueue,
+    health: Mutex<Health>,
+    /// Tells the attempts in flight to move to another endpoint. Each of them has a receiver.
+    failover: watch::Sender<()>,
+}
+
+#[derive(Debug, Default)]
+struct Health {
+    is_suspended: bool,
+    is_listed_as_unready: bool,
+    /// Postponed by each response.
+    next_probe_time: Option<Instant>,
+    /// An upper bound of the round trip.
+    min_response_time: Option<Duration>,
+    monitor: Option<JoinHandle<()>>,
+}
+
+impl Endpoint {
+    pub fn new(url: String) -> Arc<Self> {
+        let (batch_queue, health, failover) = Default::default();
+        Arc::new(Self { url, batch_queue, health, failover })
+    }
+
+    pub fn is_available(&self) -> bool {
+        let health = self.health.lock();
+        !health.is_suspended && !health.is_listed_as_unready
+    }
+
+    /// Avoids the endpoint until it passes a probe.
+    pub fn suspend(&self) {
+        self.health.lock().is_suspended = true;
+    }
+
+    /// Returns whether the endpoint has just become unready.
+    pub fn set_listed_readiness(&self, is_ready: bool) -> bool {
+        !std::mem::replace(&mut self.health.lock().is_listed_as_unready, !is_ready) && !is_ready
+    }
+
+    pub fn record_response(&self, send_time: Instant) {
+        let (mut health, now) = (self.health.lock(), Instant::now());
+        health.next_probe_time = Some(now + PROBE_INTERVAL);
+        health.min_response_time =
+            Some(health.min_response_time.unwrap_or(Duration::MAX).min(now - send_time));
+    }
+
+    /// Registers an attempt. The endpoint is monitored while the receiver exists, and while it is suspended.
+    pub fn watch_failover(self: &Arc<Self>, state: &Arc<ClientState>) -> watch::Receiver<()> {
+        let (mut health, probe_time) = (self.health.lock(), Instant::now() + SILENCE_TIMEOUT);
+        health.next_probe_time = Some(health.next_probe_time.unwrap_or(probe_time).min(probe_time));
+        // A task is also finished when its runtime has been dropped. The client may outlive that.
+        if health.monitor.as_ref().is_none_or(JoinHandle::is_finished) {
+            health.monitor = Some(tokio::spawn(self.clone().monitor_health(Arc::downgrade(state))));
+        }
+        self.failover.subscribe()
+    }
+
+    /// Moves the attempts in flight, unless no other endpoint is available.
+    pub fn fail_over(&self, state: &ClientState) {
+        if state.routes.has_available_endpoint() {
+            self.failover.send_replace(());
+        }
+    }
+
+    async fn monitor_health(self: Arc<Self>, state: Weak<ClientState>) {
+        loop {
+            sleep(SILENCE_TIMEOUT).await;
+            let Some(state) = state.upgrade() else { return };
+            let is_due = {
+                let mut health = self.health.lock();
+                if !health.is_suspended && self.failover.is_closed() {
+                    health.monitor = None;
+                    return;
+                }
+                health.next_probe_time <= Some(Instant::now())
+            };
+            if is_due && !self.send_probe(&state).await {
+                state.routes.mark_stale();
+                self.fail_over(&state);
+            }
+        }
+    }
+
+    /// Updates `is_suspended`, and returns whether the probe has passed.
+    async fn send_probe(&self, state: &ClientState) -> bool {
+        let Ok(request) = state.build_http_request(self, &Request::new(Method::GET, "/readyz")) else {
+            return true;
+        };
+        let round_trip = self.health.lock().min_response_time.unwrap_or(MAX_PROBE_TIMEOUT);
+        let probe_timeout = (round_trip * PROBE_ROUND_TRIPS).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
+        let result = timeout(probe_timeout, state.send_alone(self, request)).await;
+        let mut health = self.health.lock();
+        if result.is_err() {
+            // The round trip may have grown, so the next probe waits longer.
+            health.min_response_time = Some(probe_timeout);
+        }
+        health.is_suspended = !matches!(result, Ok(Ok(response)) if !response.status.is_server_error());
+        health.next_probe_time = Some(Instant::now() + PROBE_INTERVAL);
+        !health.is_suspended
+    }
+}

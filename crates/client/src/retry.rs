@@ -1,0 +1,159 @@
+//! The attempts of one request.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::batch::BatchOutcome;
+use crate::client::Client;
+use crate::endpoint::Endpoint;
+use crate::error::ClientError;
+use crate::message::{Request, Response};
+
+const INITIAL_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Later attempts run to their timeout, because the request itself may be what delays the probes.
+const MAX_FAILOVER_COUNT: usize = 3;
+
+/// A failed attempt that may be retried.
+#[derive(Debug, Clone)]
+pub(crate) struct AttemptFailure {
+    cause: String,
+    kind: FailureKind,
+    may_have_executed: bool,
+    retry_delay: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum FailureKind {
+    Transport,
+    /// The attempt was cancelled, because its endpoint became unavailable.
+    Failover,
+    Status,
+    /// Another endpoint would refuse the request too.
+    Overload,
+}
+
+impl AttemptFailure {
+    pub fn from_error(error: &(dyn Error + 'static), may_have_executed: bool) -> Self {
+        let root_cause = std::iter::successors(Some(error), |&error| error.source()).last().unwrap_or(error);
+        Self {
+            cause: root_cause.to_string(),
+            kind: FailureKind::Transport,
+            may_have_executed,
+            retry_delay: None,
+        }
+    }
+
+    fn for_failover() -> Self {
+        let cause = "the endpoint is silent or not ready".to_owned();
+        Self { cause, kind: FailureKind::Failover, may_have_executed: true, retry_delay: None }
+    }
+
+    fn draw_delay(&self, backoff: Duration, limit: Duration) -> Duration {
+        let retry_delay = self.retry_delay.unwrap_or_default().min(limit);
+        let retry_delay = retry_delay.saturating_add((retry_delay / 2).mul_f64(rand::random()));
+        retry_delay.max(backoff.mul_f64(rand::random_range(0.5..1.0))).min(limit)
+    }
+}
+
+impl Client {
+    /// Sends `request` until it gets a response that a retry would not change.
+    ///
+    /// Each round of attempts begins at the stream's leader, and has one for each configured endpoint.
+    pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
+        let (state, routes) = (&self.0, &self.0.routes);
+        let (mut round_failure_count, mut failover_count, mut backoff) = (0, 0, INITIAL_BACKOFF);
+        let (mut first_failure_time, mut is_outcome_unknown) = (None, false);
+        loop {
+            let name = request.stream.as_ref().filter(|_| round_failure_count == 0);
+            let leader = name.and_then(|name| routes.find_leader_endpoint(name));
+            let endpoint = leader.unwrap_or_else(|| routes.choose_default_endpoint());
+            let failure = match self.send_monitored(&endpoint, request, failover_count).await? {
+                Ok(response) => {
+                    routes.record_response(&response);
+                    return Ok(Response { follows_unknown_outcome: is_outcome_unknown, ..response });
+                }
+                Err(failure) => failure,
+            };
+            routes.record_failure(&endpoint);
+            round_failure_count += 1;
+            failover_count += usize::from(failure.kind == FailureKind::Failover);
+            is_outcome_unknown |= failure.may_have_executed && !request.method.is_safe();
+
+            let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
+            let remaining = state.config.retry_timeout.saturating_sub(elapsed);
+            let have_all_failed = round_failure_count == routes.configured_endpoints.len();
+            if remaining.is_zero() || (have_all_failed && !state.has_connected.load(Ordering::Relaxed)) {
+                let cause = format!("{}: {}", endpoint.url, failure.cause);
+                return Err(ClientError::Unavailable { cause, is_outcome_unknown });
+            }
+            if have_all_failed || failure.kind == FailureKind::Overload {
+                sleep(failure.draw_delay(backoff, remaining)).await;
+                (round_failure_count, backoff) = (0, (backoff * 2).min(MAX_BACKOFF));
+            }
+        }
+    }
+
+    /// Makes one attempt, which ends early if `endpoint` becomes unavailable.
+    async fn send_monitored(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        request: &Request,
+        failover_count: usize,
+    ) -> Result<Result<Response, AttemptFailure>, ClientError> {
+        if !self.0.routes.has_alternatives() {
+            return self.send_attempt(endpoint, request).await;
+        }
+        self.0.refresh_routes();
+        let mut failover = endpoint.watch_failover(&self.0);
+        // A cancelled attempt may still be executed later, when a create or a delete could undo a newer request.
+        let can_fail_over = (request.method.is_safe() || request.is_append)
+            && failover_count < MAX_FAILOVER_COUNT
+            && !self.0.config.retry_timeout.is_zero();
+        let result = tokio::select! {
+            biased;
+            result = self.send_attempt(endpoint, request) => result?,
+            _ = failover.changed(), if can_fail_over => Err(AttemptFailure::for_failover()),
+        };
+        if result.as_ref().is_err_and(|failure| failure.kind == FailureKind::Transport) {
+            endpoint.suspend();
+        }
+        Ok(result)
+    }
+
+    async fn send_attempt(
+        &self,
+        endpoint: &Arc<Endpoint>,
+        request: &Request,
+    ) -> Result<Result<Response, AttemptFailure>, ClientError> {
+        let result = match self.0.send_in_batch(endpoint, request).await {
+            BatchOutcome::Attempted(result) => result,
+            BatchOutcome::SendAlone(_on_response) => {
+                self.0.send_alone(endpoint, self.0.build_http_request(endpoint, request)?).await
+            }
+        };
+        Ok(result.and_then(check_retryable_status))
+    }
+}
+
+/// Turns a response that a retry could change into a failure.
+fn check_retryable_status(response: Response) -> Result<Response, AttemptFailure> {
+    let may_have_executed = match response.status.as_u16() {
+        408 | 429 | 503 => false,
+        // Proxies and CDNs report a failed or silent origin with these statuses.
+        500 | 502 | 504 | 520..=522 | 524 => true,
+        _ => return Ok(response),
+    };
+    let rejection = response.build_rejection();
+    let kind = match &rejection {
+        ClientError::Rejected { code, .. } if code == "overloaded" => FailureKind::Overload,
+        ClientError::Rejected { code, .. } if code == "storage_corrupt" => return Ok(response),
+        _ => FailureKind::Status,
+    };
+    let (cause, retry_delay) = (rejection.to_string(), response.get_retry_delay());
+    Err(AttemptFailure { cause, kind, may_have_executed, retry_delay })
+}

@@ -1,0 +1,282 @@
+//! Chooses the endpoint of each attempt, from the configured endpoints and the cluster's route map.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use http::{Method, Uri};
+use parking_lot::{Mutex, RwLock};
+use serde::Deserialize;
+use tailwater_types::StreamName;
+use tokio::time::{Instant, timeout};
+
+use crate::client::{Client, ClientState, parse_endpoint};
+use crate::endpoint::Endpoint;
+use crate::error::ClientError;
+use crate::message::{Request, Response};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The interval between polls while attempts fail.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A node in the cluster's route map.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[non_exhaustive]
+pub struct RouteNode {
+    /// The node's `node.id`.
+    pub id: u32,
+    /// The node's `http.advertise`, if it is known.
+    pub url: Option<String>,
+    /// The node's `node.zone`.
+    pub zone: String,
+    /// Whether the node passes `/readyz`.
+    #[serde(rename = "ready")]
+    pub is_ready: bool,
+}
+
+#[derive(Debug, Default, Deserialize)]
+struct RouteMap {
+    nodes: Vec<RouteNode>,
+    /// The node ID of each group's leader.
+    leaders: Vec<u32>,
+    /// The nodes whose URL is allowed, by ID.
+    #[serde(skip)]
+    endpoints: HashMap<u32, Arc<Endpoint>>,
+    #[serde(skip)]
+    entity_tag: Option<String>,
+}
+
+impl RouteMap {
+    fn find_leader(&self, name: &StreamName) -> Option<u32> {
+        let group_count = self.leaders.len() as u32;
+        (group_count > 0).then(|| self.leaders[name.get_group(group_count).0 as usize])
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Routes {
+    pub configured_endpoints: Vec<Arc<Endpoint>>,
+    /// The configured endpoint that gets the requests without an available leader.
+    default_index: AtomicUsize,
+    /// In lower case.
+    allowed_hosts: RwLock<Vec<String>>,
+    map: RwLock<RouteMap>,
+    /// Whether a response has shown that the cluster has a route map, and that the token may read it.
+    is_map_offered: AtomicBool,
+    is_stale: AtomicBool,
+    last_poll_time: Mutex<Option<Instant>>,
+}
+
+impl Routes {
+    pub fn new(urls: Vec<String>) -> Self {
+        let (default_index, allowed_hosts, map, is_map_offered, is_stale, last_poll_time) =
+            Default::default();
+        let configured_endpoints = urls.into_iter().map(Endpoint::new).collect();
+        Self {
+            configured_endpoints,
+            default_index,
+            allowed_hosts,
+            map,
+            is_map_offered,
+            is_stale,
+            last_poll_time,
+        }
+    }
+
+    /// Whether a request can have more than one endpoint.
+    pub fn has_alternatives(&self) -> bool {
+        self.configured_endpoints.len() > 1 || !self.allowed_hosts.read().is_empty()
+    }
+
+    pub fn has_available_endpoint(&self) -> bool {
+        let map = self.map.read();
+        self.configured_endpoints.iter().chain(map.endpoints.values()).any(|endpoint| endpoint.is_available())
+    }
+
+    pub fn find_leader_endpoint(&self, name: &StreamName) -> Option<Arc<Endpoint>> {
+        let map = self.map.read();
+        map.endpoints.get(&map.find_leader(name)?).filter(|endpoint| endpoint.is_available()).cloned()
+    }
+
+    /// Returns an available endpoint if there is one, preferably a configured one.
+    pub fn choose_default_endpoint(&self) -> Arc<Endpoint> {
+        let (earlier, later) = self.configured_endpoints.split_at(self.default_index.load(Ordering::Relaxed));
+        let map = self.map.read();
+        let mut endpoints = later.iter().chain(earlier).chain(map.endpoints.values());
+        endpoints.find(|endpoint| endpoint.is_available()).unwrap_or(&later[0]).clone()
+    }
+
+    /// Makes the configured endpoint after `endpoint` the default.
+    pub fn record_failure(&self, endpoint: &Arc<Endpoint>) {
+        self.mark_stale();
+        if let Some(index) = self.configured_endpoints.iter().position(|other| Arc::ptr_eq(other, endpoint)) {
+            self.default_index.store((index + 1) % self.configured_endpoints.len(), Ordering::Relaxed);
+        }
+    }
+
+    pub fn record_response(&self, response: &Response) {
+        if response.headers.contains_key("stream-preferred-endpoint") {
+            self.is_map_offered.store(true, Ordering::Relaxed);
+        }
+    }
+
+    pub fn mark_stale(&self) {
+        self.is_stale.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether the caller must poll the route map now.
+    fn claim_poll(&self) -> bool {
+        let interval = if self.is_stale.load(Ordering::Relaxed) { MIN_POLL_INTERVAL } else { POLL_INTERVAL };
+        let mut last_poll_time = self.last_poll_time.lock();
+        let is_due = last_poll_time.is_none_or(|time| time.elapsed() >= interval);
+        if is_due {
+            *last_poll_time = Some(Instant::now());
+            self.is_stale.store(false, Ordering::Relaxed);
+        }
+        is_due
+    }
+
+    /// Returns the endpoint of an advertised URL, if the user has allowed it.
+    fn resolve_url(&self, url: &str) -> Option<Arc<Endpoint>> {
+        let (url, map) = (parse_endpoint(url).ok()?, self.map.read());
+        let mut known_endpoints = self.configured_endpoints.iter().chain(map.endpoints.values());
+        let known_endpoint = known_endpoints.find(|endpoint| endpoint.url.eq_ignore_ascii_case(&url));
+        known_endpoint.cloned().or_else(|| self.is_allowed(&url).then(|| Endpoint::new(url)))
+    }
+
+    fn is_allowed(&self, url: &str) -> bool {
+        let is_tls = |url: &str| url.parse::<Uri>().is_ok_and(|uri| uri.scheme_str() == Some("https"));
+        let is_downgrade =
+            !is_tls(url) && self.configured_endpoints.iter().any(|endpoint| is_tls(&endpoint.url));
+        let host = url.parse::<Uri>().ok().and_then(|uri| uri.host().map(str::to_ascii_lowercase));
+        let matches_host = |pattern: &String| match pattern.strip_prefix('*') {
+            Some(suffix) => host.as_ref().is_some_and(|host| host.ends_with(suffix)),
+            None => host.as_ref() == Some(pattern),
+        };
+        !is_downgrade && self.allowed_hosts.read().iter().any(matches_host)
+    }
+}
+
+impl ClientState {
+    /// Polls the route map in the background, if that is due.
+    pub(crate) fn refresh_routes(self: &Arc<Self>) {
+        if self.routes.is_map_offered.load(Ordering::Relaxed) && self.routes.claim_poll() {
+            tokio::spawn(timeout(POLL_INTERVAL, self.clone().poll_routes()));
+        }
+    }
+
+    async fn poll_routes(self: Arc<Self>) -> Option<()> {
+        let (mut request, endpoint) =
+            (Request::new(Method::GET, "/v1/routes"), self.routes.choose_default_endpoint());
+        if let Some(entity_tag) = &self.routes.map.read().entity_tag {
+            request.set_header("if-none-match", entity_tag).ok()?;
+        }
+        let _failover = endpoint.watch_failover(&self);
+        let response = self.send_alone(&endpoint, self.build_http_request(&endpoint, &request).ok()?).await;
+        self.apply_route_map(response.ok()?).ok()
+    }
+
+    fn apply_route_map(&self, response: Response) -> Result<(), ClientError> {
+        let entity_tag = response.get_header("etag").map(str::to_owned);
+        let mut map = RouteMap { entity_tag, ..response.require_success()?.parse_json()? };
+        let has_ready_node = map.nodes.iter().any(|node| node.is_ready);
+        let mut unready_endpoints = Vec::new();
+        for node in &map.nodes {
+            let Some(endpoint) = node.url.as_deref().and_then(|url| self.routes.resolve_url(url)) else {
+                continue;
+            };
+            if endpoint.set_listed_readiness(node.is_ready || !has_ready_node) {
+                unready_endpoints.push(endpoint.clone());
+            }
+            map.endpoints.insert(node.id, endpoint);
+        }
+        for endpoint in &self.routes.configured_endpoints {
+            if !map.endpoints.values().any(|listed| Arc::ptr_eq(listed, endpoint)) {
+                endpoint.set_listed_readiness(true);
+            }
+        }
+        *self.routes.map.write() = map;
+        self.routes.is_map_offered.store(true, Ordering::Relaxed);
+        unready_endpoints.iter().for_each(|endpoint| endpoint.fail_over(self));
+        Ok(())
+    }
+}
+
+impl Client {
+    /// Allows requests, with the token, to the nodes that advertise `host`, on any port. `*.example.com`
+    /// matches every subdomain. If a configured endpoint uses TLS, those nodes must use it too.
+    pub fn allow_host(&self, host: &str) -> Result<(), ClientError> {
+        let pattern = host.trim().to_ascii_lowercase();
+        let name = pattern.strip_prefix("*.").unwrap_or(&pattern);
+        if name.contains('*')
+            || !name.parse::<http::uri::Authority>().is_ok_and(|parsed| parsed.host() == name)
+        {
+            let cause =
+                format!("allowed host is {host:?}; expected HOST or *.DOMAIN, without a scheme or a port");
+            return Err(ClientError::InvalidArgument(cause));
+        }
+        self.0.routes.allowed_hosts.write().push(pattern);
+        // The next poll must return the map, even if it is unchanged.
+        self.0.routes.map.write().entity_tag = None;
+        Ok(())
+    }
+
+    /// Returns `prefix` with a random suffix of 32 characters, such that a node for which `is_preferred` is
+    /// true now leads the stream. A producer whose streams have few leaders sends fewer and larger batches.
+    ///
+    /// Without such a leader, or without access to the route map, any node may lead the stream.
+    pub async fn choose_stream_name(
+        &self,
+        prefix: &str,
+        is_preferred: impl Fn(&RouteNode) -> bool,
+    ) -> Result<StreamName, ClientError> {
+        if self.0.routes.map.read().leaders.is_empty() {
+            let response = self.send_request(&Request::new(Method::GET, "/v1/routes")).await?;
+            _ = self.0.apply_route_map(response);
+        }
+        self.0.refresh_routes();
+        let map = self.0.routes.map.read();
+        let node_ids: Vec<_> =
+            map.nodes.iter().filter(|node| is_preferred(node)).map(|node| node.id).collect();
+        let has_preferred_leader = map.leaders.iter().any(|leader| node_ids.contains(leader));
+        loop {
+            let name = StreamName::parse(&format!("{prefix}{:032x}", rand::random::<u128>()))
+                .map_err(|error| ClientError::InvalidArgument(format!("prefix is {prefix:?}: {error}")))?;
+            if !has_preferred_leader
+                || map.find_leader(&name).is_some_and(|leader| node_ids.contains(&leader))
+            {
+                return Ok(name);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::{Client, ClientConfig};
+
+    #[test]
+    fn allow_only_listed_hosts_without_tls_downgrade() {
+        let client = Client::new(["https://api.example"], ClientConfig::default()).unwrap();
+        ["*.Nodes.example", "single.example", "[::1]"]
+            .iter()
+            .for_each(|host| client.allow_host(host).unwrap());
+        for (url, is_expected) in [
+            ("https://API.example/", true),
+            ("https://api.example:8443", false),
+            ("https://a.nodes.example:4437", true),
+            ("https://single.example", true),
+            ("https://[::1]:4437", true),
+            ("http://a.nodes.example", false),
+            ("https://othernodes.example", false),
+            ("https://a.single.example", false),
+            ("https://single.example@other.example", false),
+        ] {
+            assert_eq!(client.0.routes.resolve_url(url).is_some(), is_expected, "{url}");
+        }
+        for host in ["", "*", "*example", "a.*.example", "https://a.example", "a.example:4437"] {
+            assert!(client.allow_host(host).is_err(), "{host}");
+        }
+    }
+}

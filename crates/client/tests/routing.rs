@@ -1,0 +1,151 @@
+//! The client against two mock nodes with a route map. The node with index `i` leads group `i`.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use serde_json::json;
+use tailwater_client::*;
+use tokio::net::TcpListener;
+use tokio::time::{sleep, timeout};
+
+/// Only detects a hang.
+const TEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// The behavior of the second node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    None,
+    Silent,
+    /// It fails `/readyz`, is unready in the route map, and answers no stream request.
+    Unready,
+}
+
+struct MockCluster {
+    urls: Vec<String>,
+    fault: Mutex<Fault>,
+    request_counts: Mutex<[usize; 2]>,
+}
+
+impl MockCluster {
+    async fn start() -> Arc<Self> {
+        let bind_listener = async || TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let listeners = [bind_listener().await, bind_listener().await];
+        let urls =
+            listeners.iter().map(|listener| format!("http://{}", listener.local_addr().unwrap())).collect();
+        let cluster =
+            Arc::new(Self { urls, fault: Mutex::new(Fault::None), request_counts: Mutex::default() });
+        for (index, listener) in listeners.into_iter().enumerate() {
+            tokio::spawn(cluster.clone().accept_connections(index, listener));
+        }
+        cluster
+    }
+
+    async fn accept_connections(self: Arc<Self>, index: usize, listener: TcpListener) {
+        while let Ok((socket, _)) = listener.accept().await {
+            let cluster = self.clone();
+            let service = hyper::service::service_fn(move |request| {
+                cluster.clone().handle_request(index, request.uri().path().to_owned())
+            });
+            tokio::spawn(
+                hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(socket), service),
+            );
+        }
+    }
+
+    /// The offset of a stream response is the index of the node.
+    async fn handle_request(
+        self: Arc<Self>,
+        index: usize,
+        path: String,
+    ) -> Result<http::Response<String>, Infallible> {
+        self.request_counts.lock()[index] += 1;
+        let faults = [Fault::None, *self.fault.lock()];
+        let nodes = [0, 1].map(|index| {
+            json!({"id": index + 1, "url": self.urls[index], "zone": "a", "ready": faults[index] != Fault::Unready})
+        });
+        let (status, body) = match (faults[index], &path[..]) {
+            (Fault::None, "/v1/routes") => (200, json!({"nodes": nodes, "leaders": [1, 2]}).to_string()),
+            (Fault::None, _) => (200, "data".to_owned()),
+            (Fault::Unready, "/readyz") => (503, String::new()),
+            _ => std::future::pending().await,
+        };
+        let response = http::Response::builder()
+            .status(status)
+            .header("content-type", "text/plain")
+            .header("stream-next-offset", index)
+            .header("stream-preferred-endpoint", &self.urls[1]);
+        Ok(response.body(body).unwrap())
+    }
+}
+
+fn create_client(urls: &[String]) -> Client {
+    Client::new(urls, ClientConfig { attempt_timeout: 2 * TEST_TIMEOUT, ..ClientConfig::default() }).unwrap()
+}
+
+fn get_stream_of_second_node(client: &Client) -> Stream {
+    let mut names = (0..).map(|number| StreamName::parse(&format!("chat/{number}")).unwrap());
+    client.get_stream(&names.find(|name| name.get_group(2).0 == 1).unwrap())
+}
+
+/// Returns the offsets, and so the node indexes, of the responses to an append and a concurrent tail.
+async fn append_and_tail(stream: &Stream) -> [OffsetToken; 2] {
+    let mut producer = Producer::new(stream.clone(), "text/plain".into(), "writer".into(), 0);
+    let mut reader = stream.open_tail(ReadStart::Beginning);
+    let requests = async { tokio::join!(producer.append_bytes("a"), reader.read_page()) };
+    let (offset, page) = timeout(TEST_TIMEOUT, requests).await.unwrap();
+    [offset.unwrap(), page.unwrap().unwrap().end]
+}
+
+fn build_offsets(node_index: usize) -> [OffsetToken; 2] {
+    [OffsetToken::parse(&node_index.to_string()).unwrap(); 2]
+}
+
+async fn wait_until_routed_to_second_node(stream: &Stream) {
+    let poll_route = async {
+        while append_and_tail(stream).await != build_offsets(1) {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(TEST_TIMEOUT, poll_route).await.unwrap();
+}
+
+#[tokio::test]
+async fn leave_failed_leader_before_attempt_timeout_and_return() {
+    for fault in [Fault::Silent, Fault::Unready] {
+        let cluster = MockCluster::start().await;
+        let stream = get_stream_of_second_node(&create_client(&cluster.urls));
+        wait_until_routed_to_second_node(&stream).await;
+        *cluster.fault.lock() = fault;
+        assert_eq!(append_and_tail(&stream).await, build_offsets(0), "{fault:?}");
+        *cluster.fault.lock() = Fault::None;
+        wait_until_routed_to_second_node(&stream).await;
+    }
+}
+
+#[tokio::test]
+async fn contact_advertised_node_only_once_it_is_allowed() {
+    let cluster = MockCluster::start().await;
+    let client = create_client(&cluster.urls[..1]);
+    client.allow_host("other.example").unwrap();
+    let name = client.choose_stream_name("chat/", |node| node.id == 2).await.unwrap();
+    let stream = client.get_stream(&name);
+    assert_eq!(append_and_tail(&stream).await, build_offsets(0));
+    assert_eq!(cluster.request_counts.lock()[1], 0);
+    client.allow_host("127.0.0.1").unwrap();
+    wait_until_routed_to_second_node(&stream).await;
+}
+
+#[tokio::test]
+async fn choose_names_that_preferred_nodes_lead() {
+    let client = create_client(&MockCluster::start().await.urls[..1]);
+    for node_id in [1, 2].repeat(20) {
+        let name = client.choose_stream_name("chat/", |node| node.id == node_id).await.unwrap();
+        assert!(name.as_str().starts_with("chat/") && name.get_group(2).0 == node_id - 1, "{name}");
+    }
+    assert!(client.choose_stream_name("chat/", |_| false).await.is_ok());
+    let result = client.choose_stream_name(&"a".repeat(5000), |_| true).await;
+    assert!(matches!(result, Err(ClientError::InvalidArgument(_))), "{result:?}");
+}
