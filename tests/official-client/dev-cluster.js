@@ -32,7 +32,7 @@ export async function waitUntil(description, isSatisfied) {
 }
 
 /** Returns the first port of a range, and a listener on its last port that keeps other tests out of it. */
-async function reservePorts() {
+export async function reservePorts() {
   for (let port = FIRST_PORT; port < LAST_PORT; port += PORTS_PER_CLUSTER) {
     const lock = createServer().listen(port + PORTS_PER_CLUSTER - 1, "127.0.0.1");
     try {

@@ -1,0 +1,121 @@
+// The configuration in deploy/haproxy with the real program, in front of a real cluster.
+
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { DurableStream, IdempotentProducer, stream } from "@durable-streams/client";
+import { DevCluster, reservePorts, TEST_OPTIONS, waitUntil } from "./dev-cluster.js";
+
+const CONFIG_PATH = fileURLToPath(new URL("../../deploy/haproxy/haproxy.cfg", import.meta.url));
+const ROUTE_KEYS = ["n1", "n2", "n3"];
+
+/** Returns the status of a GET request, or 0 if the connection fails. */
+function fetchStatus(url) {
+  return fetch(url)
+    .then((response) => response.text().then(() => response.status))
+    .catch(() => 0);
+}
+
+/** Starts a cluster and HAProxy, which stop when the test of `context` ends. */
+async function startProxiedCluster(context) {
+  const cluster = await DevCluster.start(context);
+  const { port, lock } = await reservePorts();
+  context.after(() => lock.close());
+  const env = { PATH: `${process.env.PATH}:/usr/sbin`, FRONTEND_ADDRESS: `127.0.0.1:${port}` };
+  for (const { id, url } of cluster.nodes) env[`NODE_${id}_ADDRESS`] = new URL(url).host;
+  const child = spawn("haproxy", ["-db", "-n", "1000", "-f", CONFIG_PATH], {
+    env,
+    stdio: ["ignore", "ignore", "inherit"],
+  });
+  context.after(() => child.kill());
+  await once(child, "spawn");
+  const proxyUrl = `http://${env.FRONTEND_ADDRESS}`;
+  await waitUntil("HAProxy forwards requests", async () => {
+    assert.equal(child.exitCode, null, "haproxy exited");
+    return (await fetchStatus(`${proxyUrl}/readyz`)) === 200;
+  });
+  return { cluster, proxyUrl };
+}
+
+async function fetchServerName(url) {
+  const response = await fetch(url, { method: "HEAD" });
+  assert.equal(response.status, 200);
+  return response.headers.get("x-served-by");
+}
+
+/** Appends until `isDone` returns true, and then checks that a live reader has received every byte once. */
+async function runConversation(url, onAppend, isDone) {
+  const errors = [];
+  const handle = await DurableStream.create({ url, contentType: "text/plain" });
+  const producer = new IdempotentProducer(handle, "model", { onError: (error) => errors.push(error) });
+  let [sentText, receivedText] = ["", ""];
+  const tail = await stream({ url, live: "sse", offset: "-1" });
+  tail.subscribeText(({ text }) => {
+    receivedText += text;
+  });
+  try {
+    while (!isDone()) {
+      const token = `${sentText.length},`;
+      sentText += token;
+      producer.append(token);
+      await producer.flush();
+      assert.deepEqual(errors, []);
+      onAppend();
+      await sleep(20);
+    }
+    await waitUntil("the reader has all text", () => receivedText.length >= sentText.length);
+    assert.equal(receivedText, sentText);
+  } finally {
+    tail.cancel();
+  }
+}
+
+test("route by key, and ignore an unknown key", TEST_OPTIONS, async (context) => {
+  const { proxyUrl } = await startProxiedCluster(context);
+  const url = `${proxyUrl}/v1/stream/chat/42`;
+  const response = await fetch(url, { method: "PUT" });
+  assert.ok(ROUTE_KEYS.includes(response.headers.get("stream-route")));
+  for (const key of ROUTE_KEYS) {
+    await waitUntil(`consecutive requests go to ${key}`, async () => {
+      const names = await Promise.all(
+        Array.from({ length: 9 }, () => fetchServerName(`${url}?route=${key}`)),
+      );
+      return names.every((name) => name === key);
+    });
+  }
+  assert.ok(ROUTE_KEYS.includes(await fetchServerName(`${url}?route=n9`)));
+});
+
+test("keep official producers and readers working through a SIGTERM", TEST_OPTIONS, async (context) => {
+  const { cluster, proxyUrl } = await startProxiedCluster(context);
+  const node = cluster.nodes[1];
+  const appendCounts = Array(10).fill(0);
+  let isDone = false;
+  context.after(() => {
+    isDone = true;
+  });
+  const conversations = appendCounts.map((_, index) => {
+    const url = `${proxyUrl}/v1/stream/chat/${index}${index % 2 === 0 ? "?route=n2" : ""}`;
+    return runConversation(
+      url,
+      () => appendCounts[index]++,
+      () => isDone,
+    );
+  });
+  const waitForAppends = () => {
+    appendCounts.fill(0);
+    return waitUntil("every producer has appended", () => appendCounts.every((count) => count >= 50));
+  };
+  const terminateNode = async () => {
+    await waitForAppends();
+    process.kill(node.pid, "SIGTERM");
+    await waitUntil("the node has stopped", async () => (await fetchStatus(`${node.url}/healthz`)) === 0);
+    await waitForAppends();
+    isDone = true;
+  };
+  await Promise.all([terminateNode(), ...conversations]);
+  assert.notEqual(await fetchServerName(`${proxyUrl}/v1/stream/chat/0?route=n2`), "n2");
+});
