@@ -8,11 +8,12 @@ mod plan;
 mod record;
 mod unconfirmed;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tailwater_raft::get_epoch;
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
 use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
@@ -20,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
+use self::record::RecoveryRecord;
 pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::Node;
 use crate::control::ControlRequest;
@@ -109,7 +111,12 @@ impl Node {
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
             reports = self.force_groups(record.last_epoch, &mut plan.groups, &reports).await?;
         }
-        // This also covers the groups that an interrupted run has forced.
+        // An interrupted run may have forced groups that have yet to elect their survivor.
+        let deadline = Instant::now() + ELECTION_TIMEOUT;
+        while count_unrecorded_groups(&record, &reports) > 0 && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            reports = self.exchange_reports(0, &[]).await?;
+        }
         let saved_record = record.clone();
         for leader in reports.values().flat_map(BTreeMap::values).filter(|replica| replica.is_available) {
             let (group, epoch) = (leader.group, leader.epoch);
@@ -127,7 +134,8 @@ impl Node {
         if record != saved_record {
             self.save_recovery_record(&mut record).await?;
         }
-        match count_pending_groups(&plan.groups, record.last_epoch, &reports) {
+        let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
+        match pending_count.max(count_unrecorded_groups(&record, &reports)) {
             0 => Ok(record.last_epoch),
             group_count => Err(RecoveryError::Incomplete(group_count)),
         }
@@ -211,12 +219,23 @@ impl Node {
     }
 }
 
+fn has_leader(group: GroupId, epoch: u32, reports: &Reports) -> bool {
+    let mut replicas = reports.values().filter_map(|replicas| replicas.get(&group));
+    replicas.any(|replica| {
+        replica.is_available && replica.first_uncommitted_segment.is_some() && replica.epoch >= epoch
+    })
+}
+
 fn count_pending_groups(groups: &[GroupRecovery], epoch: u32, reports: &Reports) -> usize {
-    let has_leader = |group: &GroupId| {
-        let mut replicas = reports.values().filter_map(|replicas| replicas.get(group));
-        replicas.any(|replica| {
-            replica.is_available && replica.first_uncommitted_segment.is_some() && replica.epoch >= epoch
-        })
-    };
-    groups.iter().filter(|group| !has_leader(&group.group)).count()
+    groups.iter().filter(|planned| !has_leader(planned.group, epoch, reports)).count()
+}
+
+/// Counts the forced groups that `record` lacks, and that have no leader yet to take their entry from.
+fn count_unrecorded_groups(record: &RecoveryRecord, reports: &Reports) -> usize {
+    let replicas = reports.values().flat_map(BTreeMap::values).filter(|replica| {
+        let epoch = get_epoch(replica.last.term);
+        epoch > record.group_epochs.get(&replica.group).copied().unwrap_or(0)
+            && !has_leader(replica.group, epoch, reports)
+    });
+    replicas.map(|replica| replica.group).collect::<BTreeSet<_>>().len()
 }

@@ -209,6 +209,24 @@ fn finish_recovery_after_power_loss_at_any_step() {
 }
 
 #[test]
+fn fence_old_majority_after_interrupted_recovery_is_repeated_at_once() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        // The groups are forced by then, but have not elected the survivor.
+        tokio::time::timeout(Duration::from_millis(100), recover_groups(&launcher, &survivor))
+            .await
+            .unwrap_err();
+        let plan = survivor.node.plan_recovery().await.unwrap();
+        assert!(plan.groups.is_empty());
+        survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
+        drop(survivor);
+        let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(returned[0].node.get_cluster_status().await.groups_available, 0);
+    });
+}
+
+#[test]
 fn keep_uncommitted_entries_of_lone_survivor_only_on_request() {
     for keeps_uncommitted in [false, true] {
         run_test(async |mut launcher| {
