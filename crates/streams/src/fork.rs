@@ -123,7 +123,10 @@ impl Transition<'_> {
     }
 
     fn create_hidden_fork(&mut self, begin: &BeginFork) -> Result<StreamRow, StreamError> {
-        if !begin.may_create || begin.range.start > begin.range.end {
+        if !begin.may_create
+            || begin.range.start > begin.range.end
+            || begin.source.stream_id.0 >= MAX_TOKEN_NUMBER
+        {
             return Err(StreamError::NotFound);
         }
         let mut stream = self.build_row(&begin.content_type, begin.expiry, begin.source.stream_id);

@@ -6,5 +6,6 @@ mod cluster;
 mod corruption;
 mod forced_recovery;
 mod leadership;
+mod malformed_input;
 mod memory;
 mod subscriptions;
