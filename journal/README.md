@@ -11,6 +11,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Restart protocol](restart-protocol.md) | Voting after an old or empty disk; the model checks and the holes that were found |
 | [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
 | [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |
+| [Membership runs](membership-runs.md) | Growth, shrinking and repair under load, and clusters of up to 984 machines |
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |
 | [Disk repair](disk-repair.md) | Repairing damaged files from peers |
 | [Delta snapshots](delta-snapshots.md) | Catch-up that sends only the changed rows |

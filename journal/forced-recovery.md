@@ -117,3 +117,6 @@ ends, and the command saves again. The objects hold JSON, not log entries, so th
 Each WAL batch now also records a group's commit position after its entries, in about 7 bytes and without a further sync. A reboot then
 leaves only a group's last entries unconfirmed, and not all since the checkpoint. A record for every commit would also cover those, at
 the price of syncs on an otherwise idle node, which would delay its next append. It was not built.
+
+A simulator log showed one more hole. Repeated within 250 ms of an interruption, the command found every group able to elect a leader,
+but no leader yet to record. It succeeded without fencing the old voters. It now waits for those leaders.

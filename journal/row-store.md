@@ -118,3 +118,11 @@ six cores. They were not measured with 20 million streams.
 - If the cores stay saturated, small merges can starve the full one. Erasure is then late, and no metric reports that.
 - A commit that merges delays its checkpoint by at least one step, about half a second on an idle core.
 - Each table's top-level indexes stay in memory, and a start opens every table. Neither was measured beyond 140 tables.
+
+## Testing lost unsynced writes
+
+With all four fsyncs of the manifest removed, every test passed: a killed process keeps its page cache, and the simulator uses the
+in-memory store. Moving the manifest onto the `Disk` trait would have left out the tables, which `lsm-tree` opens and syncs itself. FUSE
+and `dm-log-writes` need privileges. The test program therefore defines `fsync`, records what each call makes durable, and opens
+random images of the rest. Removing any one of the four now fails it. The directory sync at startup shows only after a process
+crash followed by a power loss, so the test has that sequence too.

@@ -13,6 +13,8 @@ test's first commit, so only the result could be checked.
 | The harness skips `/readyz` on a drained node | Correct, because a drained node is unready by design. But a run that ended with one never checked that node's recovery | The final check undrains it first, and it must become ready |
 | The snapshot catch-up test ends the store outage before its last step | Nothing showed that the caught-up node completes a quorum while the store is down | That step runs during the outage as well |
 | The placement test allowed 8 leaders of deviation for each worker, instead of 10% and at least 5 | It hid real imbalance: 8 of 32 leaders with 6 nodes of 16 workers | The founding placement was fixed, and the test allows 1 |
+| The simulator excused every `Corrupt` answer once any file was damaged (`fd60465`) | A damaged leader answered 500 while its intact peers were down | A damaged file excuses nothing, and that leader answers 503 |
+| The promise check accepted 408, and waited for full replication before its deletions (`7ab1eab`) | Its clients never stall an upload, and the erasure deadline has no such condition | Both are removed |
 
 ## As strict as before
 
