@@ -54,8 +54,8 @@ def measure_directory_bytes(directory: Path) -> int:
     return total
 
 
-def print_sample(label: str, cluster: dict[str, Any]) -> int:
-    """Reports the first node, which is never killed. Returns the bucket's object count."""
+def print_sample(label: str, cluster: dict[str, Any]) -> None:
+    """Reports the first node, which is never killed."""
     node = cluster["nodes"][0]
     resident_bytes = (
         int(re.findall(r"VmRSS:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]) << 10
@@ -63,10 +63,17 @@ def print_sample(label: str, cluster: dict[str, Any]) -> int:
     sizes = [resident_bytes] + [
         measure_directory_bytes(Path(node["data_dir"]) / name) for name in ["wal", "hot", "rows"]
     ]
-    stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats?exclude=/references/"))
+    stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats"))
     cells = [f"{size / MIB:.1f}" for size in [*sizes, stats["stored_bytes"]]]
     print("|", " | ".join([label, *cells, str(stats["object_count"])]), "|", flush=True)
-    return int(stats["object_count"])
+
+
+def list_excess_keys(cluster: dict[str, Any]) -> list[str]:
+    """Returns all keys but the catalog, a probe, one heartbeat and one reference list for each group."""
+    keys: list[str] = json.loads(send_request(cluster["object_store"]["url"] + "/_keys"))
+    pattern = re.compile(r"/(cluster\.json$|probe$|owners/|references/\d+/)")
+    expected_keys = {match[1]: key for key in keys if (match := pattern.search(key))}
+    return sorted(set(keys) - set(expected_keys.values()))
 
 
 def run_load(
@@ -90,15 +97,12 @@ def run_load(
         print_sample(f"{(index + 1) * SAMPLE_SECONDS} s", cluster)
     report, _ = bench.communicate()
     end_time = time.monotonic()
-    object_count = None
-    while object_count != 1 and time.monotonic() < end_time + 180:
+    while (excess_keys := list_excess_keys(cluster)) and time.monotonic() < end_time + 180:
         time.sleep(SAMPLE_SECONDS)
-        object_count = print_sample(f"{time.monotonic() - end_time:.0f} s after the load", cluster)
+        print_sample(f"{time.monotonic() - end_time:.0f} s after the load", cluster)
     print(report, send_request(cluster["object_store"]["url"] + "/_stats").decode())
-    if bench.returncode != 0 or object_count != 1:
-        raise SystemExit(
-            f"bench exited with {bench.returncode}, and object_count is {object_count}; expected 0 and 1"
-        )
+    if bench.returncode != 0 or excess_keys:
+        raise SystemExit(f"bench exited with {bench.returncode}, and the bucket still has {excess_keys}")
 
 
 def main() -> None:

@@ -14,7 +14,9 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
-use tailwater_tiering::{CatalogError, create_catalog, delete_catalog, find_catalog, find_restore_source};
+use tailwater_tiering::{
+    CatalogError, accept_restore_loss, create_catalog, delete_catalog, find_catalog, find_restore_source,
+};
 use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource, codec};
 use tokio::time::sleep;
 
@@ -82,6 +84,25 @@ impl Node {
         let last_epoch = last_epoch.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
         source.last_epoch = source.last_epoch.max(last_epoch);
         self.bootstrap_cluster(nodes, group_count, replica_count, Some(source)).await
+    }
+
+    /// Like [`Self::restore_cluster`], but groups finish without missing objects. Also applies to a started restore.
+    pub async fn restore_cluster_with_loss(
+        &self,
+        source_id: Option<ClusterId>,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        let is_started = |descriptor: &&ClusterDescriptor| {
+            descriptor.restore_source.is_some_and(|source| source_id.is_none_or(|id| id == source.cluster_id))
+        };
+        let descriptor = match self.get_descriptor().filter(is_started) {
+            Some(descriptor) => descriptor.clone(),
+            None => self.restore_cluster(source_id, replica_count).await?,
+        };
+        accept_restore_loss(&*self.environment.object_store, descriptor.cluster_id)
+            .await
+            .map_err(CatalogError::from)?;
+        Ok(descriptor)
     }
 
     async fn bootstrap_cluster(

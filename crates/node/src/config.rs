@@ -74,6 +74,8 @@ pub struct Environment {
     pub rows: Arc<dyn RowStore>,
     /// The freshness marker of the data directory.
     pub marker: Arc<dyn FreshnessMarker>,
+    /// Identifies the data directory and the boot of its machine. Differs in a copy of either.
+    pub location: String,
     /// The cluster's bucket.
     pub object_store: Arc<dyn ObjectStore>,
     /// Runs all blocking work.

@@ -75,6 +75,7 @@ impl Node {
             }
             None => node.check_empty()?,
         }
+        node.load_local_session();
         Ok(Arc::new(node))
     }
 

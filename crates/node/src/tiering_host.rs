@@ -8,6 +8,7 @@ use tailwater_replication as replication;
 use tailwater_streams::Command;
 use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
+use tokio::time::Instant;
 
 use crate::Node;
 use crate::service::Shared;
@@ -61,6 +62,8 @@ pub(crate) struct WorkerTieringHost<'a> {
     time: Cell<QuorumTime>,
     /// As of the last list of groups.
     peer_retention_ms: Cell<u64>,
+    /// When the node last led no group, or had no verified catalog.
+    leadership_start: Cell<Instant>,
 }
 
 impl<'a> WorkerTieringHost<'a> {
@@ -70,6 +73,7 @@ impl<'a> WorkerTieringHost<'a> {
             shared,
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
             peer_retention_ms: Cell::default(),
+            leadership_start: Cell::new(Instant::now()),
         }
     }
 }
@@ -89,6 +93,9 @@ impl TieringHost for WorkerTieringHost<'_> {
         {
             self.time.set(*time);
         }
+        if reports.iter().all(|(.., groups)| groups.is_empty()) || !self.node.is_catalog_verified() {
+            self.leadership_start.set(Instant::now());
+        }
         reports.into_iter().flat_map(|(.., groups)| groups).collect()
     }
 
@@ -97,7 +104,7 @@ impl TieringHost for WorkerTieringHost<'_> {
     }
 
     fn get_write_access(&self) -> WriteAccess {
-        if self.node.is_catalog_verified() { WriteAccess::Delete } else { WriteAccess::None }
+        self.node.get_write_access(self.leadership_start.get().elapsed())
     }
 
     fn get_time(&self) -> QuorumTime {

@@ -15,6 +15,7 @@ use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
+use tailwater_tiering::Ownership;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{Fitness, GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
@@ -205,6 +206,7 @@ impl Worker {
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
             is_disk_full,
+            is_cluster_superseded: self.node.get_bucket_ownership() == Some(Ownership::Superseded),
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             fitness,

@@ -1,9 +1,10 @@
 //! What each node periodically tells the leader of the metadata group.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{GroupId, NodeList, Term};
+use tailwater_types::{GroupId, NodeList, SegmentId, Term};
 
 use crate::MapVersion;
 
@@ -31,6 +32,8 @@ pub struct GroupReport {
     pub is_settled: bool,
     /// Requests a second since the previous report, weighted by size.
     pub load: u32,
+    /// The first segment that is in no object, as of the leader's last checkpoint.
+    pub first_uncommitted_segment: SegmentId,
 }
 
 /// A node's use of its resources.
@@ -65,4 +68,6 @@ pub struct NodeReport {
     pub groups: Vec<GroupReport>,
     /// The groups in which the node should be a voter and knows no live leader, in ascending order.
     pub leaderless_groups: Vec<GroupId>,
+    /// The led groups whose restore needs an operator, and why.
+    pub restore_errors: BTreeMap<GroupId, String>,
 }

@@ -92,8 +92,15 @@ impl Model {
                 placement.voters.iter().chain(&*voters).find(|node| is_up(node) && voters.contains(node));
             let unhealthy_voters = voters.iter().copied().filter(|node| !is_up(node)).collect();
             let load = self.loads[group.0 as usize];
-            let report =
-                GroupReport { group, term: 1, voters: voters.clone(), unhealthy_voters, is_settled, load };
+            let report = GroupReport {
+                group,
+                term: 1,
+                voters: voters.clone(),
+                unhealthy_voters,
+                is_settled,
+                load,
+                first_uncommitted_segment: Default::default(),
+            };
             groups.entry(*leader.unwrap()).or_default().push(report);
         }
         for (node, member) in

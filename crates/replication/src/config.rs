@@ -59,6 +59,8 @@ pub struct NodeCondition {
     pub is_disk_full: bool,
     /// The node hands its leaderships to fitter nodes.
     pub fitness: Fitness,
+    /// Another copy of the cluster has superseded this one in the bucket, so all writes are refused.
+    pub is_cluster_superseded: bool,
     /// The process is close to its memory budget.
     pub is_memory_low: bool,
     /// The node's `streams.retention`, which heartbeats report.

@@ -1,7 +1,8 @@
 //! A shard's part in placement: the voters that each group should have, its load, and the metadata group.
 
+use tailwater_streams::ClusterMetadata;
 use tailwater_types::{
-    Bytes, GroupId, LogPosition, NodeId, NodeList, RaftBody, RaftMessage, Request, Term, VotePhase,
+    GroupId, LogPosition, NodeId, NodeList, RaftBody, RaftMessage, Request, Term, VotePhase,
 };
 
 use crate::Shard;
@@ -92,9 +93,9 @@ impl Shard {
     }
 
     /// Returns the term and the applied cluster map, if this shard leads the metadata group.
-    pub fn find_led_cluster_map(&mut self) -> Option<(Term, Bytes)> {
+    pub fn find_led_cluster_metadata(&mut self) -> Option<(Term, ClusterMetadata)> {
         let id = GroupId(self.context.config.group_count);
         let term = self.groups.get_mut(id)?.get_applied_led_term()?;
-        Some((term, self.context.machines.get_header(id).cluster_map.clone()))
+        Some((term, self.context.machines.get_header(id).get_cluster_metadata()))
     }
 }

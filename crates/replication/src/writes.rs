@@ -79,7 +79,9 @@ impl Group {
             let membership = self.replica.get_log().get_membership();
             !context.peers.is_any_full() || has_quorum(membership, |node| !context.peers.is_full(node))
         };
-        if context.is_restoring(self.id) {
+        if context.condition.is_cluster_superseded {
+            Some(Unavailability::ClusterSuperseded)
+        } else if context.is_restoring(self.id) {
             Some(Unavailability::StorageUnavailable)
         } else if adds_data && (context.condition.is_full || !has_capacity()) {
             Some(Unavailability::HotBudgetExhausted)

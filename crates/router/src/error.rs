@@ -18,6 +18,9 @@ pub enum UnavailableCause {
     /// The bytes or the receipt are in storage that cannot be read now.
     #[error("the object store is unreachable")]
     StorageUnavailable,
+    /// Another copy of the cluster has superseded this one in the bucket.
+    #[error("another copy of this cluster uses its bucket; see `tailwater cluster status`")]
+    ClusterSuperseded,
 }
 
 /// Why a request has no result.

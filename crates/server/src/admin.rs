@@ -31,6 +31,8 @@ struct InitRequest {
 #[serde(deny_unknown_fields)]
 struct RestoreRequest {
     from: Option<String>,
+    #[serde(default)]
+    accept_loss: bool,
     replicas: Option<u8>,
 }
 
@@ -67,6 +69,7 @@ pub(crate) async fn handle_admin_request(
         path if is_read && let Some(suffix) = path.strip_prefix("/v1/cluster/recover/unconfirmed") => {
             crate::recover::export_unconfirmed(&server.node, suffix).await?
         }
+        "/v1/cluster/claim-bucket" if request.method == Method::POST => claim_bucket(&server),
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
@@ -75,6 +78,7 @@ pub(crate) async fn handle_admin_request(
         | "/metrics"
         | "/v1/cluster/status"
         | "/v1/cluster/init"
+        | "/v1/cluster/claim-bucket"
         | "/v1/cluster/restore") => {
             build_problem(405, "method_not_allowed", format!("{path} does not support {}", request.method))
         }
@@ -118,6 +122,13 @@ async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         Err(error) => return build_problem(400, "invalid_cluster", error),
     };
     match request.from.as_deref().map(str::parse).transpose() {
+        Ok(source_id) if request.accept_loss => {
+            describe_bootstrap(
+                server,
+                server.node.restore_cluster_with_loss(source_id, request.replicas).await,
+            )
+            .await
+        }
         Ok(source_id) => {
             describe_bootstrap(server, server.node.restore_cluster(source_id, request.replicas).await).await
         }
@@ -146,6 +157,13 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
         Err(error @ InitError::Invalid(_)) => build_problem(400, "invalid_cluster", error),
         Err(error @ InitError::AlreadyInitialized { .. }) => build_problem(409, "already_initialized", error),
         Err(error @ InitError::SeedUnavailable { .. }) => build_problem(503, "seed_unavailable", error),
+    }
+}
+
+fn claim_bucket(server: &Server) -> AdminResponse {
+    match server.node.claim_bucket() {
+        true => AdminResponse { status: 202, ..build_json(&json!({})) },
+        false => build_problem(503, "metadata_unavailable", MemberChangeError::Unavailable),
     }
 }
 

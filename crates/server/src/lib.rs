@@ -37,3 +37,4 @@ pub use memory::ReleaseFreeMemory;
 pub use process::run_server;
 pub use settings::{Settings, SettingsError};
 pub use tailwater_node::{ClusterStatus, NodeState, NodeStatus, RecoveryPlan};
+pub use tailwater_tiering::{MISSING_SEGMENTS_MESSAGE, Ownership};

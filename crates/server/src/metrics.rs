@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tailwater_gateway::{GatewayMetrics, Metric};
 use tailwater_node::{Impairment, NodeStats, RouterStats, ShardStats};
+use tailwater_tiering::Ownership;
 use tailwater_types::LatencyHistogram;
 
 use crate::admin::check_readiness;
@@ -81,6 +82,23 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     let group_count = server.node.get_descriptor().map_or(0, |descriptor| descriptor.group_count);
     output.add_metric("groups", "Groups in the cluster.", group_count.into());
     add_transport_metrics(&mut output, &server.transport_metrics);
+    let ownership = server.node.get_bucket_ownership();
+    let has_conflict = matches!(ownership, Some(Ownership::Contested | Ownership::Superseded));
+    output.add_metric(
+        "bucket_verified",
+        "1 once the node has read the cluster's catalog.",
+        server.node.is_catalog_verified().into(),
+    );
+    output.add_metric(
+        "bucket_owned",
+        "1 while the cluster may delete objects.",
+        (ownership == Some(Ownership::Owner)).into(),
+    );
+    output.add_metric(
+        "bucket_conflict",
+        "1 if another copy of the cluster has used the bucket.",
+        has_conflict.into(),
+    );
     for (name, help, value) in server.node.list_tiering_counters() {
         output.add_metric(&format!("tiering_{name}_total"), help, value);
     }

@@ -296,6 +296,7 @@ fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsEr
     let defaults = LifecycleConfig::default();
     let compaction_rate = values.take_value::<ByteSize>("tiering.compaction_rate")?;
     let accepted_epoch = values.take_value("tiering.accepted_epoch")?.unwrap_or(defaults.accepted_epoch);
+    let takeover_delay = values.take_value::<humantime::Duration>("tiering.takeover_delay")?.map(Into::into);
     let mut take_duration = |key, default: Duration| values.take_duration(key, default.as_secs());
     Ok(LifecycleConfig {
         retention: take_duration("streams.retention", defaults.retention)?,
@@ -306,6 +307,7 @@ fn parse_lifecycle(values: &mut RawValues) -> Result<LifecycleConfig, SettingsEr
         gc_grace: take_duration("tiering.gc_grace", defaults.gc_grace)?,
         gc_interval: take_duration("tiering.gc_interval", defaults.gc_interval)?,
         accepted_epoch,
+        takeover_delay,
     })
 }
 

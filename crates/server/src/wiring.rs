@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
@@ -57,6 +58,7 @@ pub(crate) fn open_node(
             LsmRowStore::open(root.join("rows"), row_config).context("cannot open the row store")?,
         ),
         marker: open_marker(root)?,
+        location: read_location(root).unwrap_or_else(|_| rand::random::<u64>().to_string()),
         object_store: open_object_store(settings, root)?,
         executor: Arc::new(ThreadPools::start(settings.worker_count)?),
         control_transport: Arc::new(TcpControlTransport(peer_security)),
@@ -78,6 +80,20 @@ fn open_marker(data_directory: &Path) -> io::Result<Arc<dyn FreshnessMarker>> {
         }
         Err(error) => Err(error),
     }
+}
+
+/// A copy of the files has another inode, and a copy of the volume has another device or boot ID.
+fn read_location(data_directory: &Path) -> io::Result<String> {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+    let metadata = data_directory.metadata()?;
+    let creation_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Ok(format!(
+        "{} {} {} {}",
+        boot_id.trim(),
+        metadata.dev(),
+        metadata.ino(),
+        creation_time.unwrap_or_default().as_nanos()
+    ))
 }
 
 fn open_object_store(settings: &Settings, data_directory: &Path) -> anyhow::Result<Arc<dyn ObjectStore>> {

@@ -40,7 +40,7 @@ pub enum Command {
         /// The new fence. Must not be from a later epoch or term than the entry.
         key: ObjectKey,
     },
-    /// Replaces [`crate::GroupHeader::cluster_map`].
+    /// Replaces [`crate::ClusterMetadata::cluster_map`].
     SetClusterMap(bytes::Bytes),
     /// Replaces manifest entries and queues their objects for deletion. Accepted only at the expected
     /// `manifest_version`, and if the new key meets the conditions of [`Self::CommitObject`].
@@ -77,6 +77,8 @@ pub enum Command {
         /// Above every earlier epoch of the cluster.
         epoch: u32,
     },
+    /// Replaces [`crate::ClusterMetadata::lineage`].
+    SetLineage(Bytes),
 }
 
 /// The payload of a log entry.

@@ -153,7 +153,11 @@ impl Group {
             Command::StartEpoch { epoch } => self.header.start_epoch(*epoch),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
             Command::SetClusterMap(cluster_map) => {
-                self.header.cluster_map = cluster_map.clone();
+                self.header.change_cluster_metadata(|metadata| metadata.cluster_map = cluster_map.clone());
+                true
+            }
+            Command::SetLineage(lineage) => {
+                self.header.change_cluster_metadata(|metadata| metadata.lineage = lineage.clone());
                 true
             }
         };

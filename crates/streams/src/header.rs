@@ -35,8 +35,8 @@ pub struct GroupHeader {
     pub timer_count: u64,
     /// Number of existing streams.
     pub stream_count: u64,
-    /// The encoded cluster map. Empty except in the metadata group.
-    pub cluster_map: bytes::Bytes,
+    /// The encoded [`crate::ClusterMetadata`]. Empty except in the metadata group.
+    pub cluster_metadata: bytes::Bytes,
     /// Number of manifest entries.
     pub object_count: u64,
     /// Total size of the objects in the manifest.

@@ -13,6 +13,7 @@ mod append;
 mod buffer;
 mod cache;
 mod changes;
+mod cluster_metadata;
 mod command;
 mod descriptor;
 mod epoch;
@@ -38,6 +39,7 @@ mod warm_up;
 
 pub use cache::{RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
+pub use cluster_metadata::ClusterMetadata;
 pub use command::{Applied, ApplyResult, Command, LogRecord, ReceiptQuery};
 pub use descriptor::{Lifecycle, StreamDescriptor};
 pub use epoch::MAX_EPOCH;

@@ -47,17 +47,20 @@ pub fn get_transfer_timeout(byte_count: u64) -> Duration {
 
 /// A request failed. A PUT or DELETE may have taken effect, or may take effect later.
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum RequestError {
+pub enum RequestError {
+    /// The timeout has passed.
     #[error("no response within {0:?}")]
     Timeout(Duration),
+    /// No request was sent.
     #[error("the segments are already in a committed object, or the node may not upload")]
     Cancelled,
+    /// The store or its client returned an error.
     #[error(transparent)]
     Store(#[from] object_store::Error),
 }
 
 impl RequestError {
-    pub fn is_not_found(&self) -> bool {
+    pub(crate) fn is_not_found(&self) -> bool {
         matches!(self, Self::Store(object_store::Error::NotFound { .. }))
     }
 }
@@ -134,6 +137,25 @@ impl Bucket {
         result
     }
 
+    pub async fn put_metadata(&self, path: &Path, content: Vec<u8>) -> Result<(), RequestError> {
+        let timeout = get_transfer_timeout(content.len() as u64);
+        self.put_bytes(path, content.into(), timeout).await
+    }
+
+    pub async fn get_metadata(&self, path: &Path) -> Result<Bytes, RequestError> {
+        send_request(LIST_TIMEOUT, async { self.store.get(path).await?.bytes().await }).await
+    }
+
+    /// Returns all objects below `prefix` in ascending order, whatever the order of the store's listing.
+    pub async fn list_prefix(&self, prefix: &Path) -> Result<Vec<ObjectMeta>, RequestError> {
+        let (mut listing, mut objects) = (self.store.list(Some(prefix)), Vec::new());
+        while let Some(object) = send_request(LIST_TIMEOUT, listing.try_next()).await? {
+            objects.push(object);
+        }
+        objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
+        Ok(objects)
+    }
+
     pub async fn get_size(&self, path: &Path) -> Result<u64, RequestError> {
         Ok(send_request(BASE_TIMEOUT, self.store.head(path)).await?.size)
     }
@@ -208,7 +230,7 @@ impl Bucket {
         epoch: u32,
         offset: Option<&Path>,
     ) -> Result<ListPage, RequestError> {
-        let prefix = Path::from(format!("{}/{epoch}/{group}", self.cluster_id));
+        let prefix = self.build_group_prefix(group, epoch);
         let mut listing = match offset {
             Some(offset) => self.store.list_with_offset(Some(&prefix), offset),
             None => self.store.list(Some(&prefix)),
@@ -226,6 +248,23 @@ impl Bucket {
             Ok((entries, next_offset))
         };
         let (entries, next_offset) = send_request(LIST_TIMEOUT, request).await?;
+        Ok(ListPage { objects: self.parse_entries(group, epoch, &entries), next_offset })
+    }
+
+    /// Lists a group's objects of `epoch` with their sizes. Unlike paging, it needs no ordered listing.
+    pub async fn list_all_objects(
+        &self,
+        group: GroupId,
+        epoch: u32,
+    ) -> Result<Vec<(ObjectKey, u64)>, RequestError> {
+        Ok(self.parse_entries(group, epoch, &self.list_prefix(&self.build_group_prefix(group, epoch)).await?))
+    }
+
+    fn build_group_prefix(&self, group: GroupId, epoch: u32) -> Path {
+        Path::from(format!("{}/{epoch}/{group}", self.cluster_id))
+    }
+
+    fn parse_entries(&self, group: GroupId, epoch: u32, entries: &[ObjectMeta]) -> Vec<(ObjectKey, u64)> {
         let parse_entry = |entry: &ObjectMeta| {
             let (cluster_id, entry_group, key) = parse_object_path(&entry.location)?;
             ((cluster_id, entry_group, key.epoch) == (self.cluster_id, group, epoch))
@@ -233,7 +272,7 @@ impl Bucket {
         };
         let mut objects: Vec<_> = entries.iter().filter_map(parse_entry).collect();
         objects.sort_unstable();
-        Ok(ListPage { objects, next_offset })
+        objects
     }
 }
 

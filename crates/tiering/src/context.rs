@@ -1,12 +1,13 @@
 //! Settings and services that all tiering tasks of a node share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tailwater_replica_store::ReplicaStore;
-use tailwater_types::{BlockingExecutor, ClusterId, RestoreSource};
+use tailwater_types::{BlockingExecutor, ClusterId, GroupId, RestoreSource};
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
@@ -89,6 +90,7 @@ pub struct TieringContext {
     pub(crate) metrics: TieringMetrics,
     /// Delays the retries of background requests.
     pub(crate) backoff: Backoff,
+    pub(crate) restore_errors: Mutex<BTreeMap<GroupId, String>>,
     pub(crate) next_warning: Mutex<Option<Instant>>,
 }
 
@@ -103,8 +105,8 @@ impl TieringContext {
     ) -> Arc<Self> {
         let bucket = Bucket::new(object_store, cluster_id, config.seed);
         let backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed);
-        let (metrics, next_warning) = Default::default();
-        Arc::new(Self { config, bucket, replicas, executor, metrics, backoff, next_warning })
+        let (metrics, restore_errors, next_warning) = Default::default();
+        Arc::new(Self { config, bucket, replicas, executor, metrics, backoff, restore_errors, next_warning })
     }
 
     /// Returns the size of the largest PUT that has failed since one of that size succeeded, or zero.
@@ -116,6 +118,11 @@ impl TieringContext {
     pub async fn probe_upload(&self, byte_count: u64, timeout: Duration) -> bool {
         let result = self.bucket.put_probe(byte_count, timeout).await;
         result.inspect_err(|error| tracing::debug!(byte_count, %error, "probe failed")).is_ok()
+    }
+
+    /// Returns the led groups whose restore needs an operator, and why.
+    pub fn get_restore_errors(&self) -> BTreeMap<GroupId, String> {
+        self.restore_errors.lock().clone()
     }
 
     /// Returns the counters.

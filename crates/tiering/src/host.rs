@@ -32,7 +32,7 @@ pub enum ProposalResult {
 /// What a node may change in its bucket. Each level includes the ones before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriteAccess {
-    /// The bucket is not known to be the cluster's.
+    /// The bucket is not known to be the cluster's, or another copy of the cluster has superseded this one.
     None,
     /// The node may add objects with segments.
     Upload,

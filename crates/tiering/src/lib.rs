@@ -22,18 +22,23 @@ mod host;
 mod local_directory;
 mod maintenance;
 mod metrics;
+mod ownership;
 mod phase;
 mod read;
 mod scheduler;
 mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
-pub use bucket::{format_object_path, get_transfer_timeout, parse_object_path};
+pub use bucket::{RequestError, format_object_path, get_transfer_timeout, parse_object_path};
 pub use catalog::{CatalogError, create_catalog, delete_catalog, find_catalog, find_restore_source};
 pub use context::{TieringConfig, TieringContext};
 pub use host::{LedGroup, ProposalResult, TieringHost, WriteAccess};
-pub use maintenance::LifecycleConfig;
+pub use maintenance::{LifecycleConfig, MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 pub use metrics::{Counter, TieringMetrics};
 pub use object_store::ObjectStore;
+pub use ownership::{
+    Arbiter, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
+    OwnershipAction, UploadProgress,
+};
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;

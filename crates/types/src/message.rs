@@ -35,6 +35,8 @@ pub enum Unavailability {
     StorageCorrupt,
     /// Like `Overloaded`, for a limit that does not affect the other groups' writes.
     GroupOverloaded,
+    /// Another copy of the cluster has superseded this one in the bucket.
+    ClusterSuperseded,
 }
 
 /// What a leader tells a router with each applied write.

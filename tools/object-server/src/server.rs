@@ -78,9 +78,13 @@ impl ObjectServer {
             (&Method::GET, "/_stats") => {
                 build_json_response(StatusCode::OK, &self.get_stats(request.uri().query()))
             }
-            (_, "/_faults" | "/_stats") => {
-                build_error_response(StatusCode::METHOD_NOT_ALLOWED, "use PUT /_faults or GET /_stats")
+            (&Method::GET, "/_keys") => {
+                build_json_response(StatusCode::OK, &self.operations.store.list_keys().into())
             }
+            (_, "/_faults" | "/_stats" | "/_keys") => build_error_response(
+                StatusCode::METHOD_NOT_ALLOWED,
+                "use PUT /_faults, GET /_stats or GET /_keys",
+            ),
             _ if is_chunk_encoded(&request) => {
                 build_error_response(StatusCode::NOT_IMPLEMENTED, "aws-chunked uploads are not supported")
             }

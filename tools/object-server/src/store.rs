@@ -140,6 +140,11 @@ impl Store {
         (index.objects.len(), index.stored_bytes)
     }
 
+    /// Returns the keys of all buckets.
+    pub fn list_keys(&self) -> Vec<String> {
+        self.index.read().objects.keys().map(|(_, key)| key.clone()).collect()
+    }
+
     /// Like [`Self::get_usage`], without the objects whose key contains `excluded_text`.
     pub fn get_usage_without(&self, excluded_text: &str) -> (usize, u64) {
         let index = self.index.read();

@@ -178,6 +178,7 @@ impl Host {
             disk: process.drive.files.clone(),
             rows: process.drive.clone(),
             marker: process.drive.wrap_marker(machine.marker.clone()),
+            location: format!("{} {}", machine.id, machine.distrust_count.get()),
             object_store: cluster.bucket.connect(machine.id),
             executor: start_executor(machine, process),
             control_transport: start_control_transport(cluster, process),

@@ -6,9 +6,13 @@
 use std::time::Duration;
 
 use tailwater_node::{Budgets, NodeConfig, Tuning};
+use tailwater_tiering::LifecycleConfig;
 use tailwater_types::NodeId;
 
 use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
+
+/// Longer than any outage during which a copy of the cluster runs, and shorter than the wait for recovery.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(40);
 
 #[derive(Debug, Clone)]
 pub(crate) struct Settings {
@@ -42,7 +46,7 @@ impl Settings {
     /// Returns three nodes with production limits, on healthy hardware.
     pub fn create_production_like() -> Self {
         let node = NodeConfig {
-            lifecycle: Default::default(),
+            lifecycle: LifecycleConfig { takeover_delay: Some(TAKEOVER_DELAY), ..Default::default() },
             node_id: NodeId(0),
             zone: String::new(),
             address: String::new(),

@@ -297,8 +297,13 @@ impl TestCluster {
 
     /// Returns the object store's counters.
     pub fn get_store_stats(&self) -> StoreStats {
-        fetch_json(&self.object_store, "/_stats?exclude=/references/")
-            .expect("cannot get the object store's stats")
+        fetch_json(&self.object_store, "/_stats").expect("cannot get the object store's stats")
+    }
+
+    /// Counts the object store's objects by kind.
+    pub fn count_objects(&self) -> crate::BucketCensus {
+        crate::BucketCensus::fetch_from_store(&self.object_store.url)
+            .expect("cannot list the object store's keys")
     }
 
     /// Sends SIGKILL to the object store, and waits until it has ended.

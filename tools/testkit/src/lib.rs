@@ -12,6 +12,7 @@
 //! cluster.kill_node(0);
 //! ```
 
+mod census;
 mod cluster;
 mod http;
 mod ports;
@@ -19,6 +20,7 @@ mod process;
 
 use std::time::{Duration, Instant};
 
+pub use census::BucketCensus;
 pub use cluster::{ClusterOptions, StoreStats, TestCluster};
 pub use http::{HttpResponse, send_request};
 pub use ports::PortRange;

@@ -1,7 +1,9 @@
 //! `tailwater cluster`: operations on a whole cluster.
 
+mod claim_bucket;
 mod members;
 mod recover;
+mod restore;
 mod table;
 
 use std::io::Write;
@@ -52,6 +54,9 @@ enum Operation {
         /// ID of the lost cluster [default: the only one in the bucket]
         #[arg(long, value_name = "CLUSTER_ID")]
         from: Option<String>,
+        /// Finish without missing objects, which loses their bytes. Also applies to a restore that has started
+        #[arg(long)]
+        accept_loss: bool,
         /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
         #[arg(long)]
         replicas: Option<u8>,
@@ -66,6 +71,8 @@ enum Operation {
         #[arg(long)]
         json: bool,
     },
+    /// Make this cluster the owner of its objects. Any other copy of it must be stopped, and loses its data
+    ClaimBucket,
     /// Move all replicas off nodes, which stay members
     Drain(MemberArgs),
     /// Let drained nodes hold replicas again
@@ -93,15 +100,16 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             )?;
             format_status(&client.wait_for_leaders(is_expired)?)
         }
-        Operation::Restore { from, replicas, timeout } => {
+        Operation::Restore { from, accept_loss, replicas, timeout } => {
             let start_time = Instant::now();
-            let request = json!({ "from": from, "replicas": replicas });
+            let request = json!({ "from": from, "accept_loss": accept_loss, "replicas": replicas });
             client.bootstrap_cluster("restore", request, || start_time.elapsed() >= timeout)?;
             eprintln!("Restoring. Each group becomes available when all of its objects are copied.");
-            format_status(&client.wait_for_leaders(|| false)?)
+            format_status(&client.wait_for_restore(accept_loss)?)
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
+        Operation::ClaimBucket => format_status(&client.claim_bucket()?),
         Operation::Drain(args) => {
             format_status(&client.change_members("drain", &args, |state| state == NodeState::Drained)?)
         }

@@ -3,17 +3,15 @@
 use std::fs;
 use std::path::Path;
 
-use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+use tailwater_testkit::{BucketCensus, ClusterOptions, TestCluster, wait_until};
 
 use crate::support::{
     BINARY_TYPE, RecordedStream, append_to_streams, assert_streams_read_back, build_tiering_options,
-    create_stream_per_group, generate_bytes, get_next_offset, lose_and_restore_cluster, send_with_retries,
-    start_cluster, sum_metric, wait_until_leaders_balanced, wait_until_tiered,
+    create_stream_per_group, generate_bytes, get_next_offset, lose_and_restore_cluster, run_tailwater,
+    send_with_retries, start_cluster, sum_metric, wait_until_leaders_balanced, wait_until_tiered,
 };
 
 const ALL_NODES: &[usize] = &[0, 1, 2];
-/// The bucket's objects that belong to no group.
-const METADATA_OBJECT_COUNT: u64 = 1;
 
 pub fn build_lifecycle_options() -> ClusterOptions {
     build_tiering_options()
@@ -32,7 +30,7 @@ fn contains_bytes(directory: &Path, bytes: &[u8]) -> bool {
 
 fn wait_until_object_count(cluster: &TestCluster, count: usize) {
     wait_until(&format!("the groups have {count} objects"), || {
-        cluster.get_store_stats().object_count == count as u64 + METADATA_OBJECT_COUNT
+        cluster.count_objects() == BucketCensus { segment_object_count: count, excess_keys: Vec::new() }
     });
 }
 
@@ -170,6 +168,32 @@ fn restore_uploaded_streams_but_not_deleted_ones() {
         let previous_token = std::mem::replace(&mut lost_token, create_lost_stream());
         assert!(lost_token.stream_id > previous_token.stream_id);
     }
+}
+
+#[test]
+fn fail_restore_that_lacks_an_object_until_the_loss_is_accepted() {
+    let bucket = tempfile::tempdir().unwrap();
+    let options = build_tiering_options()
+        .with_setting("object_store.url", &format!("file://{}", bucket.path().display()));
+    let mut cluster = start_cluster(ClusterOptions { group_count: 1, ..options });
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    for _ in 0..2 {
+        stream.append_generated_bytes(0, 1000);
+        wait_until_tiered(&cluster, ALL_NODES);
+    }
+    let source_id = cluster.get_cluster_status(0)["cluster_id"].as_str().unwrap().to_owned();
+    cluster.kill_all_nodes();
+    let paths =
+        fs::read_dir(bucket.path().join(source_id).join("0/0")).unwrap().map(|entry| entry.unwrap().path());
+    fs::remove_file(paths.min().unwrap()).unwrap();
+    for &index in ALL_NODES {
+        cluster.erase_node_data(index);
+        cluster.restart_node(index);
+    }
+    let arguments = ["cluster", "restore", "--endpoint", cluster.get_node_url(0), "--accept-loss"];
+    run_tailwater(&arguments[..4], &[])
+        .assert_failure(&["incomplete", "group 0: missing objects for the segments 0 to"]);
+    run_tailwater(&arguments, &[]).expect_success();
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn run_main_job_with_default_group_count() {
 
     wait_until_tiered(&cluster, &[0, 1, 2]);
     let stats = cluster.get_store_stats();
-    assert!(stats.object_count > 0);
+    assert!(cluster.count_objects().segment_object_count > 0);
     stream.assert_reads_back(1);
     assert!(cluster.get_store_stats().get_count > stats.get_count, "the read sent no GET to the store");
 

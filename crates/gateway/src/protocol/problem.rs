@@ -74,6 +74,7 @@ define_error_codes! {
     HotBudgetExhausted = 503 "hot_budget_exhausted",
     Overloaded = 503 "overloaded",
     StorageUnavailable = 503 "storage_unavailable",
+    ClusterSuperseded = 503 "cluster_superseded",
     ForkInProgress = 503 "fork_in_progress",
     ShuttingDown = 503 "shutting_down",
     OutcomeUnknown = 504 "outcome_unknown",
@@ -232,6 +233,7 @@ impl From<RouteError> for Problem {
             RouteError::Unavailable(UnavailableCause::HotBudgetExhausted) => ErrorCode::HotBudgetExhausted,
             RouteError::Unavailable(UnavailableCause::Overloaded) => ErrorCode::Overloaded,
             RouteError::Unavailable(UnavailableCause::StorageUnavailable) => ErrorCode::StorageUnavailable,
+            RouteError::Unavailable(UnavailableCause::ClusterSuperseded) => ErrorCode::ClusterSuperseded,
             RouteError::Unknown => ErrorCode::OutcomeUnknown,
             RouteError::Corrupt => ErrorCode::StorageCorrupt,
         };

@@ -43,6 +43,7 @@ impl Node {
                     }
                 }
                 Ok(ClusterMessage::Routes(changes)) => self.apply_route_changes(source, changes),
+                Ok(ClusterMessage::Ownership(message)) => self.receive_ownership_message(source, message),
                 Err(error) => tracing::warn!(%source, %error, "ignoring a control message"),
             }
         }
@@ -54,6 +55,9 @@ impl Node {
         if let Some(coordination) = self.cluster.coordination.lock().as_mut() {
             if version == cached.map.version && map_checksum != cached.checksum {
                 version = 0;
+            }
+            if !report.usage.is_ready {
+                self.share_running_session(source);
             }
             coordination.add_report(source, report, cached.map.version);
         }

@@ -1,6 +1,6 @@
 //! What the leader of the metadata group does: plan, commit each new map, and announce it.
 //!
-//! Only this task proposes to the group, in one term, after all earlier terms are applied, and one
+//! Only this task proposes maps, in one term, after all earlier terms are applied, and one
 //! map at a time. So each committed map derives from the previous one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,9 +10,9 @@ use futures::channel::oneshot;
 use tailwater_placement::{
     ClusterMap, MapChanges, MapVersion, MemberChange, MemberChangeError, NodeReport, Planner,
 };
-use tailwater_streams::Command;
+use tailwater_streams::{ClusterMetadata, Command};
 use tailwater_tiering::ProposalResult;
-use tailwater_types::{Bytes, NodeId, Term};
+use tailwater_types::{NodeId, Term};
 use tokio::time::{Instant, sleep};
 
 use super::CachedMap;
@@ -64,15 +64,17 @@ fn list_affected_nodes(previous_map: &ClusterMap, changes: &MapChanges) -> BTree
 }
 
 impl Node {
-    /// Returns the term and the committed map while this node leads the metadata group.
-    async fn find_metadata_leadership(&self) -> Option<(Term, Bytes)> {
+    /// Returns the term and the committed state while this node leads the metadata group.
+    pub(super) async fn find_metadata_leadership(&self) -> Option<(Term, ClusterMetadata)> {
         let worker = self.get_worker(self.get_map().get_metadata_group());
-        self.call_worker(worker, |context| context.shard.find_led_cluster_map()).await
+        self.call_worker(worker, |context| context.shard.find_led_cluster_metadata()).await
     }
 
     pub(super) async fn run_coordinator(&self) {
         loop {
-            if let Some((term, encoding)) = self.find_metadata_leadership().await {
+            if let Some((term, ClusterMetadata { cluster_map: encoding, .. })) =
+                self.find_metadata_leadership().await
+            {
                 // The group holds no map until the first change.
                 match (!encoding.is_empty()).then(|| CachedMap::decode(&encoding)).transpose() {
                     Ok(committed_map) => {

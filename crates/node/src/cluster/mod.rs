@@ -8,6 +8,7 @@ mod coordinator;
 mod hint;
 mod map_cache;
 mod members;
+mod ownership;
 mod report;
 mod route_table;
 mod routes;
@@ -39,9 +40,15 @@ pub(crate) const INBOX_LENGTH: usize = 2048;
 #[derive(Debug, Serialize, Deserialize)]
 enum ClusterMessage {
     /// Any node answers it with an `Update`.
-    Report { report: NodeReport, map_checksum: u32, endpoint: Endpoint, route_version: RouteVersion },
+    Report {
+        report: NodeReport,
+        map_checksum: u32,
+        endpoint: Endpoint,
+        route_version: RouteVersion,
+    },
     /// An answer, or the coordinator's announcement of a change.
     Update(MapUpdate),
+    Ownership(ownership::OwnershipMessage),
     /// The coordinator's changes to the route table.
     Routes(RouteTable),
 }
@@ -66,6 +73,7 @@ pub(crate) struct ClusterState {
     pub rejoin_progress: Mutex<RejoinProgress>,
     routes: Mutex<routes::RouteState>,
     load_meter: Mutex<report::LoadMeter>,
+    ownership: ownership::OwnershipState,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
 }
@@ -78,6 +86,7 @@ pub(crate) async fn run_cluster_service(
         futures::join!(
             node.receive_cluster_messages(inbox),
             node.run_coordinator(),
+            node.run_ownership_tasks(),
             node.send_reports(),
             node.monitor_health(),
             node.poll_map_without_coordinator(),

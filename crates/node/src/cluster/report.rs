@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
 use tailwater_replication::GroupStatus;
-use tailwater_types::{GroupId, NodeId, Trust};
+use tailwater_types::{GroupId, NodeId, SegmentId, Trust};
 use tokio::time::Instant;
 
 use crate::Node;
@@ -86,7 +86,12 @@ fn list_leaderless_groups(node: NodeId, map: &ClusterMap, summaries: &[ShardSumm
     groups.map(|(group, _)| group).filter(|group| !has_leader[group.0 as usize]).collect()
 }
 
-fn describe_group(leader: NodeId, status: GroupStatus, load: u32) -> GroupReport {
+fn describe_group(
+    leader: NodeId,
+    status: GroupStatus,
+    load: u32,
+    first_uncommitted_segment: SegmentId,
+) -> GroupReport {
     let GroupStatus { group, term, membership, healthy_followers, is_membership_committed, .. } = status;
     let is_unhealthy = |node: &NodeId| *node != leader && !healthy_followers.contains(node);
     GroupReport {
@@ -98,6 +103,7 @@ fn describe_group(leader: NodeId, status: GroupStatus, load: u32) -> GroupReport
             && membership.learners.is_empty(),
         voters: membership.voters,
         load,
+        first_uncommitted_segment,
     }
 }
 
@@ -184,7 +190,10 @@ impl Node {
         load_meter.measure_loads(&led_groups);
         let groups = led_groups.into_iter().map(|status| {
             let load = load_meter.get_load(status.group);
-            describe_group(self.config.node_id, status, load)
+            let view = shared.store.open_view(status.group);
+            let header = view.get_header().filter(|header| !header.restore.is_partial());
+            let first_segment = header.map(|header| header.first_uncommitted_segment).unwrap_or_default();
+            describe_group(self.config.node_id, status, load, first_segment)
         });
         NodeReport {
             map_version: map.version,
@@ -193,6 +202,7 @@ impl Node {
             usage,
             groups: groups.collect(),
             leaderless_groups,
+            restore_errors: shared.tiering.get_restore_errors(),
         }
     }
 }

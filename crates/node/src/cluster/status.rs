@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
+use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId};
 
 use crate::Node;
@@ -57,6 +58,11 @@ pub struct ClusterStatus {
     pub unavailable_group_ids: Vec<u32>,
     /// The first groups whose state is unknown.
     pub unknown_group_ids: Vec<u32>,
+    /// The cluster's relation to its prefix in the bucket. Absent until a coordinator has checked it.
+    pub bucket_ownership: Option<Ownership>,
+    /// The groups whose restore needs an operator, and why.
+    #[serde(default)]
+    pub restore_errors: BTreeMap<u32, String>,
     /// Voters in each group.
     pub replicas: u8,
     /// All nodes that are not removed, in ascending order of ID.
@@ -214,6 +220,12 @@ impl Node {
             groups_to_move,
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             unknown_group_ids: unknown_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
+            bucket_ownership: self.get_bucket_ownership(),
+            restore_errors: reports
+                .values()
+                .flat_map(|report| &report.restore_errors)
+                .map(|(group, cause)| (group.0, cause.clone()))
+                .collect(),
             replicas: map.replica_count,
             nodes: self.describe_nodes(map, reports),
         }

@@ -159,7 +159,7 @@ pub struct Launcher {
     pub lifecycle: LifecycleConfig,
     /// Whether the test forces a recovery with `--keep-uncommitted`.
     pub keeps_uncommitted: bool,
-    network: Network,
+    pub network: Network,
     pub object_store: Arc<InMemory>,
     /// Replaces `object_store` for the nodes with these IDs.
     pub node_stores: BTreeMap<u32, Arc<dyn object_store::ObjectStore>>,
@@ -196,6 +196,7 @@ impl Launcher {
             disk: machine.disk.clone(),
             rows: machine.rows.clone(),
             marker: machine.marker.clone(),
+            location: format!("{:p}", machine.disk),
             object_store: self.node_stores.get(&id).cloned().unwrap_or(self.object_store.clone()),
             executor: Arc::new(FaultyExecutor { node_id: id, network: self.network.clone() }),
             control_transport: Arc::new(self.network.clone()),
@@ -208,6 +209,11 @@ impl Launcher {
         let (router_sender, router) = oneshot::channel();
         let task = spawn_local(run_node(node.clone(), self.network.clone(), self.store_url, router_sender));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
+    }
+
+    /// Isolates the nodes that start from now on from the earlier ones. Returns the earlier nodes' network.
+    pub fn switch_to_new_network(&mut self) -> Network {
+        std::mem::take(&mut self.network)
     }
 
     pub fn add_faults(&self, change: impl FnOnce(&mut Faults)) {

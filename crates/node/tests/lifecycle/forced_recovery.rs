@@ -21,7 +21,7 @@ const GROUP_COUNT: usize = 9;
 pub const STREAM_COUNT: usize = 24;
 
 /// Runs `test` without and with `--keep-uncommitted`.
-fn run_in_both_modes(test: impl AsyncFn(Launcher)) {
+pub fn run_in_both_modes(test: impl AsyncFn(Launcher)) {
     for keeps_uncommitted in [false, true] {
         run_test(async |mut launcher| {
             launcher.keeps_uncommitted = keeps_uncommitted;

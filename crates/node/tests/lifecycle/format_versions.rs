@@ -81,7 +81,12 @@ fn refuse_unknown_version_of_recovery_record() {
 fn suspend_restore_at_unknown_version_of_reference_list() {
     run_test(async |mut launcher| {
         let suffix = format!("references/{}/ffffffff", build_name(0).get_group(8));
-        let path = prepare_bucket(&mut launcher, &suffix, encode_version_2(b"TWRL")).await;
+        let path = prepare_bucket(
+            &mut launcher,
+            &suffix,
+            FileFormat { magic: *b"TWRL", version: 3, corruption_message: "" }.encode(&()),
+        )
+        .await;
         let processes = restore_cluster(&mut launcher).await;
         let router = processes[0].wait_for_router().await;
         assert!(router.submit_write(build_name(0), Operation::Delete).await.is_err());

@@ -9,6 +9,7 @@ mod forced_recovery;
 mod format_versions;
 mod identity;
 mod membership;
+mod ownership;
 mod pipelining;
 mod restore;
 mod store_binding;

@@ -12,20 +12,23 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster};
+use crate::forced_recovery::{
+    STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster, run_in_both_modes,
+};
+use crate::store_binding::connect_store;
 use crate::{build_name, check_streams, create_streams};
 
 /// Covers a seal, a checkpoint, an upload and its commit.
 const UPLOAD_DELAY: Duration = Duration::from_secs(6);
 
-fn enable_frequent_erasure(launcher: &mut Launcher) {
+pub fn enable_frequent_erasure(launcher: &mut Launcher) {
     let (lifecycle, interval) = (&mut launcher.lifecycle, Duration::from_millis(500));
     (lifecycle.compaction_interval, lifecycle.gc_interval, lifecycle.gc_grace) =
         (interval, interval, interval);
 }
 
 /// Returns the objects that hold segments of `epoch`.
-async fn copy_objects(launcher: &Launcher, epoch: u32) -> BTreeMap<Path, Bytes> {
+pub async fn copy_objects(launcher: &Launcher, epoch: u32) -> BTreeMap<Path, Bytes> {
     let listing: Vec<_> = launcher.object_store.list(None).try_collect().await.unwrap();
     let mut objects = BTreeMap::new();
     for path in listing.into_iter().map(|object| object.location) {
@@ -38,7 +41,7 @@ async fn copy_objects(launcher: &Launcher, epoch: u32) -> BTreeMap<Path, Bytes> 
 }
 
 /// Deletes the first `count` streams, and waits until `epoch` has no object, and so no deletion marker.
-async fn erase_streams(launcher: &Launcher, process: &Process, count: usize, epoch: u32) {
+pub async fn erase_streams(launcher: &Launcher, process: &Process, count: usize, epoch: u32) {
     let router = process.wait_for_router().await;
     for name in (0..count).map(build_name) {
         router.submit_write(name, Operation::Delete).await.unwrap();
@@ -89,7 +92,7 @@ fn ignore_put_that_completes_after_its_streams_are_erased() {
 
 #[test]
 fn ignore_orphans_from_before_a_forced_recovery() {
-    run_test(async |mut launcher| {
+    run_in_both_modes(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         drop(survivor);
         enable_frequent_erasure(&mut launcher);
@@ -146,14 +149,82 @@ async fn upload_three_objects(launcher: &mut Launcher) -> Vec<Path> {
     listings[1].keys().filter(|path| !listings[0].contains_key(path)).cloned().collect()
 }
 
+async fn delete_heartbeats(launcher: &Launcher) {
+    let listing: Vec<_> = launcher.object_store.list(None).try_collect().await.unwrap();
+    for object in listing.iter().filter(|object| object.location.as_ref().contains("/owners/")) {
+        launcher.object_store.delete(&object.location).await.unwrap();
+    }
+}
+
+/// Checks that a restore waits for the object at `path`, and finishes once it is back.
+async fn restore_with_delayed_object(launcher: &mut Launcher, path: &Path) -> Vec<Process> {
+    let (bytes, group) = (copy_objects(launcher, 0).await[path].clone(), parse_object_path(path).unwrap().1);
+    launcher.object_store.delete(path).await.unwrap();
+    let processes = restore_cluster(launcher).await;
+    let status = processes[0].node.get_cluster_status().await;
+    assert_eq!(status.groups_available, status.groups_total - 1);
+    assert!(status.restore_errors[&group.0].starts_with("missing objects for the segments"), "{status:?}");
+    launcher.object_store.put(path, bytes.into()).await.unwrap();
+    sleep(UPLOAD_DELAY).await;
+    let status = processes[0].node.get_cluster_status().await;
+    assert_eq!((status.groups_available, status.restore_errors.len()), (status.groups_total, 0));
+    processes
+}
+
 #[test]
-fn end_restore_at_upload_that_a_later_one_overtook() {
+fn wait_for_first_middle_or_last_object() {
+    for index in 0..3 {
+        run_test(async |mut launcher| {
+            upload_three_objects(&mut launcher).await;
+            let mut paths: Vec<_> = copy_objects(&launcher, 0).await.into_keys().collect();
+            paths.retain(|path| parse_object_path(path).unwrap().1 == build_name(0).get_group(8));
+            let path = &paths[index * (paths.len() - 1) / 2];
+            let info = get_stream_info(&restore_with_delayed_object(&mut launcher, path).await[0], 0).await;
+            assert_eq!((info.start_offset, info.tail_offset), (0, "stream-0moremore".len() as u64));
+        });
+    }
+}
+
+#[test]
+fn distinguish_missing_object_from_erased_ones() {
     run_test(async |mut launcher| {
-        for path in upload_three_objects(&mut launcher).await {
-            launcher.object_store.delete(&path).await.unwrap();
+        enable_frequent_erasure(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+        // A second round puts the remaining object below the end of the reference list.
+        create_streams(&processes[0], 0..2 * STREAM_COUNT).await;
+        for name in (1..2 * STREAM_COUNT).map(build_name) {
+            processes[0].wait_for_router().await.submit_write(name, Operation::Delete).await.unwrap();
         }
-        check_streams(&restore_cluster(&mut launcher).await[0], STREAM_COUNT).await;
+        sleep(5 * UPLOAD_DELAY).await;
+        drop(processes);
+        let paths: Vec<_> = copy_objects(&launcher, 0).await.into_keys().collect();
+        assert_eq!(paths.len(), 1);
+        check_streams(&restore_with_delayed_object(&mut launcher, &paths[0]).await[0], 1).await;
     });
+}
+
+#[test]
+fn skip_lost_object_or_end_at_overtaken_upload_on_request() {
+    let (first_end, gap_end, tail_offset) =
+        ("stream-0".len(), "stream-0more".len(), "stream-0moremore".len());
+    for (was_committed, expected_range) in [(true, gap_end..tail_offset), (false, 0..first_end)] {
+        run_test(async |mut launcher| {
+            for path in upload_three_objects(&mut launcher).await {
+                launcher.object_store.delete(&path).await.unwrap();
+            }
+            if !was_committed {
+                delete_heartbeats(&launcher).await;
+            }
+            let processes = restore_cluster(&mut launcher).await;
+            assert!(!processes[0].node.get_cluster_status().await.restore_errors.is_empty());
+            processes[1].node.restore_cluster_with_loss(None, None).await.unwrap();
+            sleep(UPLOAD_DELAY).await;
+            let info = get_stream_info(&processes[0], 0).await;
+            assert_eq!(info.start_offset as usize..info.tail_offset as usize, expected_range);
+        });
+    }
 }
 
 #[test]
@@ -165,6 +236,27 @@ fn continue_restore_after_object_that_was_replaced_with_empty_one() {
         let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
         let gap_end = (build_name(0).as_str().len() + "more".len()) as u64;
         assert_eq!((info.start_offset, info.tail_offset), (gap_end, gap_end + "more".len() as u64));
+    });
+}
+
+#[test]
+fn restore_objects_that_are_listed_out_of_order() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let group = build_name(0).get_group(8);
+        let mut objects = copy_objects(&launcher, 0).await.into_iter();
+        let (path, bytes) = objects.rfind(|(path, _)| parse_object_path(path).unwrap().1 == group).unwrap();
+        let (cluster_id, _, key) = parse_object_path(&path).unwrap();
+        for attempt in (key.attempt..).take(1500) {
+            let path = format_object_path(cluster_id, group, ObjectKey { attempt, ..key });
+            launcher.object_store.put(&path, bytes.clone().into()).await.unwrap();
+        }
+        for id in 1..=3 {
+            let objects = (*launcher.object_store).clone();
+            connect_store(&mut launcher, id, objects).state.lock().is_listing_rotated = true;
+        }
+        let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
+        assert_eq!((info.start_offset, info.tail_offset), (0, "stream-0moremore".len() as u64));
     });
 }
 

@@ -17,7 +17,7 @@ use crate::{check_streams, create_streams};
 const STREAM_COUNT: usize = 40;
 
 /// Makes the next runs of node `id` use `objects`.
-fn connect_store(launcher: &mut Launcher, id: u32, objects: InMemory) -> Arc<FaultyStore> {
+pub fn connect_store(launcher: &mut Launcher, id: u32, objects: InMemory) -> Arc<FaultyStore> {
     let store = Arc::new(FaultyStore { objects, ..FaultyStore::default() });
     launcher.node_stores.insert(id, store.clone());
     store

@@ -21,6 +21,7 @@ fn convert_refusal(refusal: Unavailability) -> RouteError {
             RouteError::Unavailable(UnavailableCause::Overloaded)
         }
         Unavailability::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
+        Unavailability::ClusterSuperseded => RouteError::Unavailable(UnavailableCause::ClusterSuperseded),
         Unavailability::StorageCorrupt => RouteError::Corrupt,
     }
 }

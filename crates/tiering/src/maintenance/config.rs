@@ -4,6 +4,9 @@ use std::time::Duration;
 
 /// An erasure passes through six or seven waits, which together get a quarter of its deadline.
 const DEADLINE_SHARES_PER_WAIT: u32 = 32;
+const MAX_DEFAULT_TAKEOVER_DELAY: Duration = Duration::from_hours(24);
+/// An erasure round starts a fifth of the deadline before its end, or earlier.
+const DEADLINE_SHARES_PER_TAKEOVER_DELAY: u32 = 7;
 const MIN_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 
@@ -26,6 +29,8 @@ pub struct LifecycleConfig {
     /// recovery has left. It is 0 by default, because those objects can be the last copy of lost appends.
     /// Set it once they are no longer needed. See journal/assumptions-review.md.
     pub accepted_epoch: u32,
+    /// Replaces the default of [`Self::get_takeover_delay`].
+    pub takeover_delay: Option<Duration>,
 }
 
 impl Default for LifecycleConfig {
@@ -39,6 +44,7 @@ impl Default for LifecycleConfig {
             gc_grace: Duration::from_mins(5),
             gc_interval: Duration::from_mins(10),
             accepted_epoch: 0,
+            takeover_delay: None,
         }
     }
 }
@@ -47,6 +53,13 @@ impl LifecycleConfig {
     /// Returns [`Self::retention`] in milliseconds.
     pub fn get_retention_ms(&self) -> u64 {
         self.retention.as_millis().try_into().unwrap_or(u64::MAX)
+    }
+
+    /// Returns how long a cluster that may be a copy deletes nothing.
+    pub fn get_takeover_delay(&self) -> Duration {
+        self.takeover_delay.unwrap_or(
+            MAX_DEFAULT_TAKEOVER_DELAY.min(self.erasure_deadline / DEADLINE_SHARES_PER_TAKEOVER_DELAY),
+        )
     }
 
     /// Shortens `wait`, which delays the erasure of bytes, so that it fits `erasure_deadline`.

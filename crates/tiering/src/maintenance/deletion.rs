@@ -8,19 +8,26 @@ use std::time::Duration;
 use tailwater_streams::{Command, list_queued_deletions};
 use tailwater_types::ObjectKey;
 
+use super::references::GapCursor;
 use super::{GroupTask, Result};
 use crate::TieringHost;
 use crate::bucket::MAX_KEYS_PER_REQUEST;
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// `next_index` follows the completed entries, which the last checkpoint may still have.
-    pub(super) async fn delete_queued_objects(&self, next_index: &mut u64) -> Result<()> {
+    pub(super) async fn delete_queued_objects(
+        &self,
+        next_index: &mut u64,
+        gap_cursor: &mut GapCursor,
+    ) -> Result<()> {
+        self.require_delete_access()?;
         let grace = self.get_config().limit_wait(self.get_config().gc_grace);
         loop {
             let queue = self.get_header().delete_queue;
             let minimum_index = queue.start.max(*next_index);
             if minimum_index >= queue.end {
-                return Ok(());
+                // The last list may be one of release 0.1, or a restore may have left gaps.
+                return self.publish_gaps(gap_cursor).await;
             }
             let (first_index, entries) = self
                 .read_view(move |view, header| {
@@ -36,6 +43,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             if keys.is_empty() {
                 return Ok(());
             }
+            self.publish_gaps(gap_cursor).await?;
             self.delete_objects(&keys).await?;
             let deleted_count = keys.len() as u64;
             self.commit_command(Command::CompleteDeletions { first_index, keys }).await?;

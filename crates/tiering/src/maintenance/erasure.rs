@@ -75,10 +75,6 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
 
     /// Continues the round, or starts one for tombstones before `new_round_end`.
     async fn erase_content(&mut self, new_round_end: Option<SegmentId>) -> Result<()> {
-        if new_round_end.is_some() {
-            // A restore must be able to tell the round's gaps from unfinished uploads.
-            self.task.publish_references().await?;
-        }
         let progress = self.erase_objects(new_round_end).await?;
         let phase = ErasurePhase::Deletion { queue_end: self.queue_end };
         self.save_progress(ErasureProgress { phase, next_segment: SegmentId(0), ..progress }).await

@@ -24,18 +24,21 @@ use tailwater_replica_store::GroupView;
 use tailwater_segment::SegmentError;
 use tailwater_streams::{Command, GroupHeader};
 use tailwater_types::{ObjectKey, Priority};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
 pub use self::config::LifecycleConfig;
 use self::expiry::ExpiryCursors;
 use self::merge::MergeCursor;
+use self::references::GapCursor;
+pub use self::restore::{MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 use self::rewrite::ManifestEditor;
 use self::sweep::SweepCursor;
 use crate::bucket::RequestError;
 use crate::budget::{ConcurrencyLimit, MemoryBudget, RateLimit};
 use crate::host::propose_command;
 use crate::phase::get_phase_delay;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, UploadProgress, WriteAccess};
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_REWRITES: usize = 16;
@@ -76,6 +79,8 @@ pub(crate) struct Maintenance {
     bandwidth: RateLimit,
     max_object_bytes: u64,
     max_plan_bytes: usize,
+    /// From the last heartbeat of the cluster that is being restored.
+    source_progress: OnceCell<UploadProgress>,
 }
 
 impl Maintenance {
@@ -92,6 +97,7 @@ impl Maintenance {
             bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,
+            source_progress: OnceCell::new(),
             context,
         }
     }
@@ -145,10 +151,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     async fn run_collection(&self) {
         let config = self.get_config();
         let mut timer = self.start_timer(config.limit_interval(config.gc_interval));
-        let (mut next_queue_index, mut cursor) = (0, SweepCursor::default());
+        let (mut next_queue_index, mut gap_cursor, mut cursor) =
+            (0, GapCursor::default(), SweepCursor::default());
         loop {
             timer.tick().await;
-            self.report_result("deletion", Box::pin(self.delete_queued_objects(&mut next_queue_index)).await);
+            self.report_result(
+                "deletion",
+                Box::pin(self.delete_queued_objects(&mut next_queue_index, &mut gap_cursor)).await,
+            );
             self.report_result("sweep", Box::pin(self.continue_sweep(&mut cursor)).await);
         }
     }

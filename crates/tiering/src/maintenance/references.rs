@@ -3,23 +3,29 @@
 //! A PUT can land at any later time, and the sweep spares the objects of earlier epochs. So the bucket can
 //! hold a deleted stream's bytes after its marker is gone. A restore ignores them, because the marker is
 //! removed only after a list has declared them orphans. See journal/restore.md.
+//!
+//! The list also tells the gaps that erasure leaves from missing objects.
 
-use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
+use std::ops::Range;
+
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
+use tailwater_replica_store::GroupView;
 use tailwater_storage::FileFormat;
-use tailwater_streams::{Command, list_referenced_keys};
-use tailwater_types::{Bytes, GroupId, ObjectKey, SegmentId};
+use tailwater_streams::{Command, GroupHeader, list_objects, list_referenced_keys};
+use tailwater_types::{GroupId, ObjectKey, SegmentId};
 use tokio::time::sleep;
 
+use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
-use crate::bucket::{Bucket, LIST_TIMEOUT, send_request};
+use crate::bucket::Bucket;
 use crate::{LedGroup, TieringHost};
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 2, corruption_message: "it is damaged" };
+/// Has only the first three fields.
+const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 
-/// All fields are from one checkpoint. The statements stay true forever.
+/// All fields are from one checkpoint.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct ReferenceList {
     /// Erasure has dropped no object from this segment on, unless there is a later list.
@@ -27,6 +33,9 @@ pub(super) struct ReferenceList {
     fence: Option<ObjectKey>,
     /// The keys in the manifest and in the delete queue, in ascending order.
     referenced_keys: Vec<ObjectKey>,
+    pub epoch: u32,
+    /// The segments that may be in no object, unless there is a later list. In ascending order.
+    pub gaps: Vec<Range<SegmentId>>,
 }
 
 impl ReferenceList {
@@ -34,66 +43,122 @@ impl ReferenceList {
     pub fn is_orphan(&self, key: ObjectKey) -> bool {
         Some(key) <= self.fence && self.referenced_keys.binary_search(&key).is_err()
     }
+
+    fn decode(path: &Path, bytes: &[u8]) -> Result<Self, String> {
+        let Ok((first_uncommitted_segment, fence, referenced_keys)) = FORMAT_1.decode(bytes) else {
+            return FORMAT.decode(bytes);
+        };
+        let epoch = path.filename().and_then(|name| u32::from_str_radix(name.split('-').next()?, 16).ok());
+        let gaps = vec![SegmentId(0)..first_uncommitted_segment];
+        Ok(Self {
+            first_uncommitted_segment,
+            fence,
+            referenced_keys,
+            epoch: epoch.ok_or("its name has no epoch")?,
+            gaps,
+        })
+    }
+}
+
+/// What a leader knows about the gaps in its group's last list.
+#[derive(Default)]
+pub(super) struct GapCursor {
+    manifest_version: Option<u64>,
+    published_gaps: Option<Vec<Range<SegmentId>>>,
 }
 
 fn build_prefix(bucket: &Bucket, group: GroupId) -> Path {
     Path::from(format!("{}/references/{group}", bucket.cluster_id))
 }
 
+fn list_gaps(view: &GroupView, header: &GroupHeader) -> Result<Vec<Range<SegmentId>>> {
+    let objects = list_objects(view, SegmentId(0), usize::MAX)?;
+    Ok(subtract_ranges(SegmentId(0)..header.first_uncommitted_segment, objects.iter().map(get_segments)))
+}
+
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Publishes a list in which every upload so far is either referenced or an orphan.
     pub(super) async fn publish_orphans(&self) -> Result<()> {
-        let (LedGroup { group, .. }, bucket) = (self.led_group, &self.context.bucket);
         let key = self.allocate_key();
         // The fence would make the commits of these uploads fail.
-        while bucket.get_last_finished_attempt(group) < key.attempt {
+        while self.context.bucket.get_last_finished_attempt(self.led_group.group) < key.attempt {
             sleep(CHECKPOINT_POLL_INTERVAL).await;
         }
         self.commit_command(Command::RaiseFence { key }).await?;
         self.wait_for_header(|header| header.fence >= Some(key)).await;
-        let path = self.publish_references().await?;
-        let delete_older_lists = async || {
-            let mut paths = list_paths(bucket, group).await?;
-            paths.retain(|other_path| *other_path < path);
-            self.require_delete_access()?;
-            Ok(bucket.delete_paths(paths).await?)
-        };
-        self.retry_request(delete_older_lists).await
+        self.publish_references().await
+    }
+
+    /// Publishes a list unless the last one has the checkpoint's gaps. Must precede the deletion of queued objects.
+    pub(super) async fn publish_gaps(&self, cursor: &mut GapCursor) -> Result<()> {
+        let manifest_version = Some(self.wait_for_inherited_manifest().await.manifest_version);
+        if cursor.manifest_version == manifest_version || self.get_header().restore.is_partial() {
+            return Ok(());
+        }
+        let gaps = self.read_view(list_gaps).await?;
+        if cursor.published_gaps.is_none() && (!gaps.is_empty() || self.get_header().removed_bytes > 0) {
+            match self.load_references(&self.context.bucket).await {
+                Err(MaintenanceError::Metadata(_)) => self.publish_references().await?,
+                list => cursor.published_gaps = Some(list?.gaps),
+            }
+        }
+        if cursor.published_gaps.as_ref().is_some_and(|published_gaps| *published_gaps != gaps) {
+            self.publish_references().await?;
+        }
+        *cursor = GapCursor { manifest_version, published_gaps: Some(gaps) };
+        Ok(())
     }
 
     /// Writes the list of the last checkpoint, under a path that sorts after the group's earlier ones.
-    pub(super) async fn publish_references(&self) -> Result<Path> {
+    pub(super) async fn publish_references(&self) -> Result<()> {
         let bucket = &self.context.bucket;
+        self.wait_for_inherited_manifest().await;
         let put_list = async || {
-            let bytes = self.read_view(|view, header| {
-                let (first_uncommitted_segment, fence) = (header.first_uncommitted_segment, header.fence);
-                let referenced_keys = list_referenced_keys(view)?;
-                Ok(FORMAT.encode(&ReferenceList { first_uncommitted_segment, fence, referenced_keys }))
-            });
-            let bytes = Bytes::from(bytes.await?);
             let ObjectKey { epoch, term, attempt } = self.allocate_key();
             let name = format!("{epoch:08x}-{term:016x}-{attempt:016x}");
-            let path = build_prefix(bucket, self.led_group.group).join(name);
+            let bytes = self.read_view(|view, header| {
+                let GroupHeader { first_uncommitted_segment, fence, epoch, .. } = *header;
+                let (referenced_keys, gaps) = (list_referenced_keys(view)?, list_gaps(view, header)?);
+                Ok(FORMAT.encode(&ReferenceList {
+                    first_uncommitted_segment,
+                    fence,
+                    referenced_keys,
+                    epoch,
+                    gaps,
+                }))
+            });
+            let bytes = bytes.await?;
             self.require_delete_access()?;
-            send_request(LIST_TIMEOUT, bucket.store.put(&path, bytes.into())).await?;
-            Ok(path)
+            Ok(bucket.put_metadata(&build_prefix(bucket, self.led_group.group).join(name), bytes).await?)
         };
         self.retry_request(put_list).await
     }
 
-    /// Returns the group's last list in `bucket`, or one without orphans.
+    pub(super) async fn delete_older_lists(&self) -> Result<()> {
+        let delete_lists = async || {
+            let mut paths = list_paths(&self.context.bucket, self.led_group.group).await?;
+            paths.pop();
+            self.require_delete_access()?;
+            Ok(self.context.bucket.delete_paths(paths).await?)
+        };
+        self.retry_request(delete_lists).await
+    }
+
+    /// Returns the group's last list in `bucket`, or one without orphans and gaps.
     pub(super) async fn load_references(&self, bucket: &Bucket) -> Result<ReferenceList> {
         let load_list = async || {
-            let Some(path) = list_paths(bucket, self.led_group.group).await?.into_iter().max() else {
+            let Some(path) = list_paths(bucket, self.led_group.group).await?.pop() else {
                 return Ok(ReferenceList::default());
             };
-            let bytes =
-                send_request(LIST_TIMEOUT, async { bucket.store.get(&path).await?.bytes().await }).await?;
-            FORMAT
-                .decode(&bytes)
+            ReferenceList::decode(&path, &bucket.get_metadata(&path).await?)
                 .map_err(|cause| MaintenanceError::Metadata(format!("cannot use {path}: {cause}")))
         };
         self.retry_request(load_list).await
+    }
+
+    /// Waits for a checkpoint that has all replacements of earlier leaders, so that no list goes back in time.
+    async fn wait_for_inherited_manifest(&self) -> GroupHeader {
+        self.wait_for_header(|header| header.manifest_version >= self.led_group.status.manifest_version).await
     }
 
     fn allocate_key(&self) -> ObjectKey {
@@ -103,6 +168,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 }
 
 async fn list_paths(bucket: &Bucket, group: GroupId) -> Result<Vec<Path>> {
-    let listing = bucket.store.list(Some(&build_prefix(bucket, group))).map_ok(|object| object.location);
-    Ok(send_request(LIST_TIMEOUT, listing.try_collect()).await?)
+    Ok(bucket
+        .list_prefix(&build_prefix(bucket, group))
+        .await?
+        .into_iter()
+        .map(|object| object.location)
+        .collect())
 }

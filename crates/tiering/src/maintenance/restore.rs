@@ -7,36 +7,77 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::stream::{self, StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_segment::{EncodedSegment, Footer, RunScanner, SegmentIdentity, StoredSegment};
 use tailwater_streams::{Command, RestoreProgress, RestoredRun};
-use tailwater_types::{ObjectDescriptor, ObjectKey, Priority, RestoreSource};
-use tokio::time::sleep;
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, Priority, RestoreSource, SegmentId};
+use tokio::time::{Instant, sleep};
 
-use super::restore_plan::{
-    choose_objects, has_gap, remove_discarded_objects, remove_objects_after_missing_upload,
-};
+use super::restore_plan::{RestorePlan, get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
-use crate::bucket::{Bucket, get_transfer_timeout};
-use crate::{TieringHost, WriteAccess};
+use crate::bucket::{Bucket, RequestError, get_transfer_timeout, send_request};
+use crate::{OwnerRecords, TieringContext, TieringHost, UploadProgress, WriteAccess, format_object_path};
 
+/// The start of the restore error that [`accept_restore_loss`] resolves.
+pub const MISSING_SEGMENTS_MESSAGE: &str = "missing objects for the segments";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_FOOTER_READS: usize = 16;
 /// One GET of this many bytes has the footer of an object of up to about 100 MB.
 const FOOTER_READ_BYTES: u64 = 64 << 10;
 const RUNS_PER_BATCH: usize = 256;
+/// An error is reported after this many attempts in a row, so that one wrong listing or response fails nothing.
+const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
+/// A blocked group reads all its footers in each attempt, so it pauses this many times as long as that took.
+const BLOCKED_PAUSE_FACTOR: u32 = 4;
+const MAX_REPORTED_RANGE_COUNT: usize = 8;
+
+fn build_accepted_loss_path(cluster_id: ClusterId) -> Path {
+    Path::from(format!("{cluster_id}/accepted-loss"))
+}
+
+/// Lets the groups of `cluster_id` finish their restore without the segments that are missing from its source.
+pub async fn accept_restore_loss(store: &dyn ObjectStore, cluster_id: ClusterId) -> Result<(), RequestError> {
+    let path = build_accepted_loss_path(cluster_id);
+    send_request(get_transfer_timeout(0), store.put(&path, Vec::new().into())).await.map(drop)
+}
+
+/// Withdraws a group's reported error when its restore or its leadership ends.
+struct RestoreErrorGuard<'a>(&'a TieringContext, GroupId);
+
+impl Drop for RestoreErrorGuard<'_> {
+    fn drop(&mut self) {
+        self.0.restore_errors.lock().remove(&self.1);
+    }
+}
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Returns once the group's restore is complete.
     pub(super) async fn run_restore(&self, source: RestoreSource) {
-        let bucket = Bucket::new(self.context.bucket.store.clone(), source.cluster_id, 0);
+        let (group, bucket) =
+            (self.led_group.group, Bucket::new(self.context.bucket.store.clone(), source.cluster_id, 0));
+        let (_guard, mut failure_count) = (RestoreErrorGuard(self.context, group), 0);
         while self.get_header().restore.used_epoch_count.is_none() {
             if self.host.get_write_access() < WriteAccess::Upload {
                 sleep(CHECKPOINT_POLL_INTERVAL).await;
                 continue;
             }
-            match self.restore_group(&bucket, source).await {
-                Ok(()) => return,
-                error => self.report_result("restore", error),
+            let start_time = Instant::now();
+            let Err(error) = self.restore_group(&bucket, source).await else { return };
+            let cause = match &error {
+                MaintenanceError::Corrupt { key, cause } => Some(format!(
+                    "{} is corrupt: {cause}",
+                    format_object_path(source.cluster_id, group, *key)
+                )),
+                MaintenanceError::Request(cause) if cause.is_not_found() => Some(cause.to_string()),
+                MaintenanceError::Metadata(cause) => Some(cause.clone()),
+                _ => None,
+            };
+            self.report_result("restore", Err(error));
+            failure_count = if cause.is_some() { failure_count + 1 } else { 0 };
+            if let Some(cause) = cause.filter(|_| failure_count >= MIN_REPORTED_FAILURE_COUNT) {
+                self.context.restore_errors.lock().insert(group, cause);
+                sleep(start_time.elapsed() * BLOCKED_PAUSE_FACTOR).await;
             }
             sleep(RETRY_DELAY).await;
         }
@@ -44,38 +85,36 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     /// Continues from the checkpoint. If the log is ahead of it, the first entry is rejected.
     async fn restore_group(&self, bucket: &Bucket, source: RestoreSource) -> Result<()> {
-        let objects = self.list_source_objects(bucket, source).await?;
         let RestoreProgress { next_segment, mut next_run_index, .. } = self.get_header().restore;
-        for &object in objects.iter().filter(|object| object.first_segment >= next_segment) {
+        let objects = self.plan_restore(bucket, source, next_segment).await?;
+        for &object in &objects {
             self.restore_object(bucket, object, std::mem::take(&mut next_run_index)).await?;
+            self.context.restore_errors.lock().remove(&self.led_group.group);
         }
-        if let Some(last) = objects.last().filter(|_| has_gap(&objects)) {
-            // A restore of this cluster must not take the inherited gaps for unfinished uploads.
-            self.wait_for_header(|header| header.restore.next_segment > last.last_segment).await;
+        let end = objects.last().map_or(next_segment, |last| get_segments(last).end);
+        if !subtract_ranges(SegmentId(0)..end, objects.iter().map(get_segments)).is_empty()
+            && self.require_delete_access().is_ok()
+        {
+            // A restore of this cluster must not take the inherited gaps for missing objects.
+            self.wait_for_header(|header| header.restore.next_segment >= end).await;
             self.publish_references().await?;
         }
         self.commit_command(Command::FinishRestore { used_epoch_count: source.count_used_epochs() }).await
     }
 
-    async fn list_source_objects(
+    /// Returns the objects from `next_segment` on. Fails if a segment is missing without the operator's consent.
+    async fn plan_restore(
         &self,
         bucket: &Bucket,
         source: RestoreSource,
+        next_segment: SegmentId,
     ) -> Result<Vec<ObjectDescriptor>> {
-        let _permit = self.limits.rewrites.acquire_slot().await;
+        let (group, _permit) = (self.led_group.group, self.limits.rewrites.acquire_slot().await);
+        let progress = self.load_source_progress(bucket).await?.get(&group).copied().unwrap_or_default();
         let mut entries = Vec::new();
         for epoch in 0..=source.last_epoch {
-            let mut offset = None;
-            loop {
-                let list_page =
-                    async || Ok(bucket.list_objects(self.led_group.group, epoch, offset.as_ref()).await?);
-                let page = self.retry_request(list_page).await?;
-                entries.extend(page.objects);
-                offset = page.next_offset;
-                if offset.is_none() {
-                    break;
-                }
-            }
+            entries
+                .extend(self.retry_request(async || Ok(bucket.list_all_objects(group, epoch).await?)).await?);
         }
         let references = self.load_references(bucket).await?;
         entries.retain(|&(key, _)| !references.is_orphan(key));
@@ -84,22 +123,40 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let reads = stream::iter(entries).map(|(key, byte_count)| {
             self.retry_request(async move || self.read_descriptor(bucket, key, byte_count).await)
         });
-        let mut objects = reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await?;
-        let mut committed_end = references.first_uncommitted_segment;
-        if source.last_epoch > 0 {
-            let starts = self.host.load_epoch_starts(source.cluster_id, self.led_group.group).await;
-            let starts = starts.map_err(MaintenanceError::Metadata)?;
-            remove_discarded_objects(&mut objects, &starts);
-            committed_end = starts.iter().map(|start| start.first_segment).fold(committed_end, Ord::max);
+        let objects = reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await?;
+        let load_starts = async || {
+            self.host.load_epoch_starts(source.cluster_id, group).await.map_err(MaintenanceError::Metadata)
+        };
+        let starts = if source.last_epoch > 0 { self.retry_request(load_starts).await? } else { Vec::new() };
+        let mut plan = RestorePlan::compute(objects, &references, progress, &starts, next_segment);
+        if plan.missing_segments.len() > skipped_count {
+            match self
+                .context
+                .bucket
+                .get_size(&build_accepted_loss_path(self.context.bucket.cluster_id))
+                .await
+            {
+                Ok(_) => {
+                    tracing::warn!(%group, ?plan.missing_segments, "restoring without the missing segments")
+                }
+                Err(error) if error.is_not_found() => {
+                    return Err(MaintenanceError::Metadata(describe_missing_segments(
+                        source.cluster_id,
+                        group,
+                        &plan,
+                    )));
+                }
+                Err(error) => return Err(error.into()),
+            }
+            plan.remove_objects_after_missing_upload();
         }
-        let mut objects = choose_objects(objects);
-        if skipped_count == 0
-            && let Some(segment) = remove_objects_after_missing_upload(&mut objects, committed_end)
-        {
-            let group = self.led_group.group;
-            tracing::warn!(%group, %segment, "a segment is in no object; restoring only the earlier ones");
-        }
-        Ok(objects)
+        Ok(plan.objects)
+    }
+
+    async fn load_source_progress(&self, bucket: &Bucket) -> Result<&UploadProgress> {
+        let load_progress =
+            async || OwnerRecords(bucket).load_upload_progress().await?.map_err(MaintenanceError::Metadata);
+        self.limits.source_progress.get_or_try_init(|| self.retry_request(load_progress)).await
     }
 
     /// Builds an object's manifest entry from its footer.
@@ -191,4 +248,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             try_join_all(proposals).await?;
         }
     }
+}
+
+fn describe_missing_segments(cluster_id: ClusterId, group: GroupId, plan: &RestorePlan) -> String {
+    let descriptions = plan.missing_segments.iter().take(MAX_REPORTED_RANGE_COUNT).map(|missing| {
+        let position = match plan.objects.iter().rfind(|object| object.last_segment < missing.start) {
+            Some(previous) => format!("after {}", format_object_path(cluster_id, group, previous.key)),
+            None => format!("in {cluster_id}/*/{group}/"),
+        };
+        format!("{} to {} ({position})", missing.start, missing.end.0 - 1)
+    });
+    let suffix = if plan.missing_segments.len() > MAX_REPORTED_RANGE_COUNT { ", and more" } else { "" };
+    format!("{MISSING_SEGMENTS_MESSAGE} {}{suffix}", descriptions.collect::<Vec<_>>().join(", "))
 }

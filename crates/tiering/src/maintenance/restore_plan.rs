@@ -5,15 +5,96 @@
 //! overlap is correct if it omits no live segment.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use tailwater_types::{EpochStart, ObjectDescriptor, SegmentId};
+
+use super::references::ReferenceList;
+
+/// The objects to restore, and what the bucket's records show that they lack.
+pub(super) struct RestorePlan {
+    /// Disjoint and in ascending order.
+    pub objects: Vec<ObjectDescriptor>,
+    pub missing_segments: Vec<Range<SegmentId>>,
+    /// The earlier segments are known to have been in committed objects.
+    committed_end: SegmentId,
+}
+
+impl RestorePlan {
+    /// `progress` is the group's entry in the last heartbeat. The segments before `next_segment` are restored.
+    pub fn compute(
+        mut objects: Vec<ObjectDescriptor>,
+        references: &ReferenceList,
+        progress: (u32, SegmentId),
+        starts: &[EpochStart],
+        next_segment: SegmentId,
+    ) -> Self {
+        let epochs: BTreeSet<_> =
+            objects.iter().map(|object| object.key.epoch).chain([references.epoch, progress.0]).collect();
+        // A record holds up to where a later epoch continued the log. An epoch without a start began empty.
+        let limit_end = |record_epoch: u32, end: SegmentId| {
+            let is_emptied = epochs
+                .iter()
+                .any(|&epoch| epoch > record_epoch && starts.iter().all(|start| start.epoch != epoch));
+            let later_starts = starts.iter().filter(|start| start.epoch > record_epoch);
+            later_starts
+                .map(|start| start.first_segment)
+                .fold(if is_emptied { SegmentId(0) } else { end }, Ord::min)
+        };
+        let listed_end = limit_end(references.epoch, references.first_uncommitted_segment);
+        let committed_end = starts
+            .iter()
+            .map(|start| limit_end(start.epoch, start.first_segment))
+            .fold(listed_end.max(limit_end(progress.0, progress.1)), Ord::max);
+
+        remove_discarded_objects(&mut objects, starts);
+        let mut objects = choose_objects(objects);
+        let end = objects.last().map_or(committed_end, |last| committed_end.max(get_segments(last).end));
+        objects.retain(|object| object.first_segment >= next_segment);
+        let gaps = references.gaps.iter().map(|gap| gap.start..gap.end.min(listed_end));
+        let missing_segments =
+            subtract_ranges(next_segment..end, objects.iter().map(get_segments).chain(gaps));
+        Self { objects, missing_segments, committed_end }
+    }
+
+    /// Ends the plan at the first missing segment that is not known to have been committed.
+    ///
+    /// Uploads overlap, so a later one may have landed without an earlier one. Its streams would lose their start.
+    pub fn remove_objects_after_missing_upload(&mut self) {
+        if let Some(missing) =
+            self.missing_segments.iter().find(|missing| missing.start >= self.committed_end)
+        {
+            self.objects.retain(|object| object.first_segment < missing.start);
+        }
+    }
+}
+
+pub(super) fn get_segments(object: &ObjectDescriptor) -> Range<SegmentId> {
+    object.first_segment..SegmentId(object.last_segment.0 + 1)
+}
+
+/// Returns the parts of `range` that are in none of `others`, in ascending order.
+pub(super) fn subtract_ranges(
+    mut range: Range<SegmentId>,
+    others: impl Iterator<Item = Range<SegmentId>>,
+) -> Vec<Range<SegmentId>> {
+    let mut others: Vec<_> = others.filter(|other| !other.is_empty()).collect();
+    others.sort_unstable_by_key(|other| other.start);
+    let mut parts = Vec::new();
+    for other in others {
+        parts.extend(Some(range.start..other.start.min(range.end)).filter(|part| !part.is_empty()));
+        range.start = range.start.max(other.end);
+    }
+    parts.extend(Some(range).filter(|part| !part.is_empty()));
+    parts
+}
 
 /// Removes the objects of the histories that forced recoveries have discarded.
 ///
 /// The recovered log reuses their segment IDs, so a mix of both has gaps, which a restore takes for trims.
 /// A discarded history is kept if nothing was uploaded after it: it is then whole, and has more bytes.
-pub(super) fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, starts: &[EpochStart]) {
+fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, starts: &[EpochStart]) {
     for start in starts {
         if objects.iter().any(|object| object.key.epoch >= start.epoch) {
             objects.retain(|object| {
@@ -23,38 +104,12 @@ pub(super) fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, star
     }
 }
 
-/// Returns whether some segment before the end of `objects`, which are disjoint and ascending, is in none.
-pub(super) fn has_gap(objects: &[ObjectDescriptor]) -> bool {
-    objects.last().is_some_and(|last| count_segments(objects) <= last.last_segment.0)
-}
-
-/// Ends `objects` at the first missing segment from `committed_end`, and returns that segment.
-///
-/// Uploads overlap, so a later one may have landed without an earlier one. Its streams would have a gap.
-/// Earlier gaps come from erasure, and those of earlier epochs from a forced recovery.
-pub(super) fn remove_objects_after_missing_upload(
-    objects: &mut Vec<ObjectDescriptor>,
-    committed_end: SegmentId,
-) -> Option<SegmentId> {
-    let (last_epoch, mut next_segment) =
-        (objects.iter().map(|object| object.key.epoch).max()?, committed_end);
-    let index = objects.iter().position(|object| {
-        let follows_gap = object.first_segment > next_segment && object.key.epoch == last_epoch;
-        if !follows_gap {
-            next_segment = next_segment.max(SegmentId(object.last_segment.0 + 1));
-        }
-        follows_gap
-    })?;
-    objects.truncate(index);
-    Some(next_segment)
-}
-
 fn count_segments(objects: &[ObjectDescriptor]) -> u64 {
     objects.iter().map(|object| object.last_segment.0 + 1 - object.first_segment.0).sum()
 }
 
 /// Returns objects with disjoint segment ranges, in ascending order.
-pub(super) fn choose_objects(mut objects: Vec<ObjectDescriptor>) -> Vec<ObjectDescriptor> {
+fn choose_objects(mut objects: Vec<ObjectDescriptor>) -> Vec<ObjectDescriptor> {
     objects.sort_unstable_by_key(|object| Reverse(object.key));
     let newest_objects = choose_newest_objects(&objects);
     // A repeated upload can be newer than a merge that it overlaps. A newer epoch, however, overrules.

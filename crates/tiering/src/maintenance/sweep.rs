@@ -3,6 +3,8 @@
 //! A key is an orphan if, in one checkpoint, it is at or below the fence and in neither the manifest nor
 //! the delete queue. No later entry can refer to it, so any node may delete it at any time. Only this
 //! cluster's prefix for the current epoch is listed, unless the operator has accepted that epoch's losses.
+//!
+//! A listed key above all that this node has allocated is a discarded copy's, if the node still leads afterwards.
 
 use object_store::path::Path;
 use tailwater_streams::{Command, is_object_referenced};
@@ -47,6 +49,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let orphan_count;
         (cursor.offset, orphan_count) = self.sweep_page(epoch, cursor.offset.as_ref()).await?;
+        if cursor.offset.is_none() {
+            self.delete_older_lists().await?;
+        }
         cursor.skipped_count = 0;
         cursor.clean_cycle_count =
             if orphan_count > 0 { 0 } else { pause + u32::from(cursor.offset.is_none()) };
@@ -83,7 +88,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let page = self.retry_request(list_page).await?;
         let attempt = self.context.bucket.get_last_finished_attempt(group);
         let fence_limit = ObjectKey { epoch: status.epoch, term, attempt };
-        let keys = page.objects.into_iter().map(|(key, _)| key).filter(|&key| key <= fence_limit).collect();
+        let last_own_key = ObjectKey { attempt: self.context.bucket.allocate_attempt(), ..fence_limit };
+        let listed_keys = page.objects.iter().map(|&(key, _)| key);
+        let foreign_keys: Vec<_> = listed_keys.clone().filter(|&key| key > last_own_key).collect();
+        let keys = listed_keys.filter(|&key| key <= fence_limit).collect();
 
         let (mut keys, mut fence) = self.find_unreferenced_keys(keys).await?;
         if let Some(&key) = keys.last().filter(|&&key| Some(key) > fence) {
@@ -92,6 +100,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             (keys, fence) = self.find_unreferenced_keys(keys).await?;
         }
         keys.retain(|&key| Some(key) <= fence);
+        if !foreign_keys.is_empty() {
+            // The commit shows that no later leader had uploaded anything at the time of the listing.
+            self.commit_command(Command::RaiseFence { key: fence_limit }).await?;
+            keys.extend(foreign_keys);
+        }
         if !keys.is_empty() {
             self.delete_objects(&keys).await?;
             self.context.metrics.deleted_orphans.add(keys.len() as u64);

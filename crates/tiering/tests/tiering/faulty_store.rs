@@ -33,6 +33,8 @@ pub struct StoreState {
     pub corrupt_get_count: usize,
     /// This many keys of batch DELETEs fail.
     pub failed_delete_count: usize,
+    /// Each listing has its first key at its end, like a store that lists in any order.
+    pub is_listing_rotated: bool,
     pub get_count: usize,
     pub list_count: usize,
     /// The path and size of every PUT.
@@ -133,7 +135,8 @@ impl ObjectStore for FaultyStore {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         self.state.lock().list_count += 1;
-        self.objects.list(prefix)
+        let moved_count = self.state.lock().is_listing_rotated.into();
+        self.objects.list(prefix).skip(moved_count).chain(self.objects.list(prefix).take(moved_count)).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

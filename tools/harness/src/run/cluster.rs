@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tailwater_storage::MappedMarker;
-use tailwater_testkit::{PortRange, send_request};
+use tailwater_testkit::{BucketCensus, PortRange, send_request};
 use tokio::runtime::Handle;
 
 use super::network::{Host, Network};
@@ -330,15 +330,12 @@ impl Cluster {
         peaks.fold(self.ended_peak_memory_bytes, u64::max)
     }
 
-    /// Omits the groups' reference lists, which stay in the bucket.
     pub fn get_store_stats(&self) -> Option<Value> {
-        serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats?exclude=/references/")?).ok()
+        serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats")?).ok()
     }
 
-    /// Includes the reference lists.
-    pub fn count_all_objects(&self) -> Option<u64> {
-        let stats: Value = serde_json::from_str(&fetch_text(&self.get_store_url(), "/_stats")?).ok()?;
-        stats["object_count"].as_u64()
+    pub fn count_objects(&self) -> Option<BucketCensus> {
+        BucketCensus::fetch_from_store(&self.get_store_url())
     }
 
     pub fn set_store_faults(&self, faults: &Value) -> anyhow::Result<()> {

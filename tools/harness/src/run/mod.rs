@@ -24,9 +24,6 @@ use self::scenarios::Scenario;
 use crate::check::check_history;
 use crate::record::{Recorder, WorkloadOptions};
 
-/// The object that describes the cluster for `cluster restore`.
-const METADATA_OBJECT_COUNT: u64 = 1;
-
 #[derive(Debug, clap::Args)]
 pub struct RunOptions {
     #[arg(value_enum, default_value = "random")]
@@ -122,17 +119,10 @@ fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
     (0..cluster.nodes.len()).for_each(|node| cluster.kill_node(node));
     cluster.heal_faults()?;
     let start_time = Instant::now();
-    // A group keeps only its last reference list.
-    let max_total_count = METADATA_OBJECT_COUNT + u64::from(cluster.config.group_count);
-    let is_empty = |cluster: &Cluster| {
-        cluster.get_store_stats().is_some_and(|stats| stats["object_count"] == METADATA_OBJECT_COUNT)
-            && cluster.count_all_objects().is_some_and(|count| count <= max_total_count)
-    };
-    cluster.wait_until("the bucket is empty", is_empty).with_context(|| {
-        let (stats, total_count) =
-            (cluster.get_store_stats().unwrap_or_default(), cluster.count_all_objects());
-        format!("the object store reports {stats}, and {total_count:?} objects with the reference lists")
-    })?;
+    let is_empty = |cluster: &Cluster| cluster.count_objects() == Some(Default::default());
+    cluster
+        .wait_until("the bucket is empty", is_empty)
+        .with_context(|| format!("the object store has {:?}", cluster.count_objects()))?;
     println!("The bucket was empty {:.1?} after streams.retention became 1s", start_time.elapsed());
     Ok(())
 }

@@ -164,7 +164,7 @@ impl ObjectStore for BucketClient {
         extend_trace(path.as_ref().as_bytes());
         payload.iter().for_each(|chunk| extend_trace(chunk));
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
-        let is_probe = path.filename() == Some("probe");
+        let is_probe = path.filename().is_some_and(|name| name == "probe" || name.starts_with("challenge-"));
         // Concurrent recoveries compete for the next version of their record, and save the same entries.
         let is_conditional_record = options.mode == object_store::PutMode::Create
             && path.parts().nth(1).is_some_and(|part| ["recoveries", "unconfirmed"].contains(&part.as_ref()));

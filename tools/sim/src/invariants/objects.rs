@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use object_store::path::Path;
 use tailwater_replica_store::GroupView;
 use tailwater_streams::find_object;
+use tailwater_testkit::BucketCensus;
 use tailwater_tiering::format_object_path;
 use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, SegmentId};
 
@@ -23,13 +24,6 @@ fn list_manifest(cluster_id: ClusterId, group: GroupId, view: &GroupView) -> Vec
         .collect();
     objects.dedup();
     objects.into_iter().map(|object| (format_object_path(cluster_id, group, object.key), object)).collect()
-}
-
-/// Returns whether `path`, which is under a cluster's ID, is one of the records that no manifest refers to.
-fn is_metadata_path(path: &Path) -> bool {
-    path.parts().nth(1).is_some_and(|part| {
-        ["cluster.json", "probe", "recoveries", "references", "unconfirmed"].contains(&part.as_ref())
-    })
 }
 
 impl Invariant for Objects {
@@ -59,10 +53,15 @@ impl Invariant for Objects {
         if cluster.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
             require!(bucket.pending_puts.is_empty(), "PUTs are in flight: {:?}", bucket.pending_puts);
             let prefix = Path::from(cluster_id.to_string());
-            let mut group_paths =
-                bucket.objects.keys().filter(|path| path.prefix_matches(&prefix) && !is_metadata_path(path));
-            let orphan = group_paths.find(|path| !referenced_paths.contains(*path));
-            require!(orphan.is_none(), "{orphan:?} is an orphan");
+            let other_paths: Vec<_> = (bucket.objects.keys())
+                .filter(|path| path.prefix_matches(&prefix) && !referenced_paths.contains(*path))
+                .map(Path::as_ref)
+                .collect();
+            let census = BucketCensus::count_keys(other_paths.iter().copied());
+            require!(
+                census == BucketCensus::default(),
+                "the unreferenced objects are {census:?}: {other_paths:?}"
+            );
         }
         Ok(())
     }

@@ -44,6 +44,11 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
             status.groups_zone_dependent
         ));
     }
+    if let Some(restriction) = status.bucket_ownership.and_then(|ownership| ownership.describe_restriction())
+    {
+        lines.push(format!("Warning: {restriction}"));
+    }
+    lines.extend(format_restore_errors(status));
     lines.push(String::new());
     let rows: Vec<_> =
         [HEADINGS.map(String::from)].into_iter().chain(status.nodes.iter().map(build_row)).collect();
@@ -57,6 +62,14 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
         lines.push(cells.collect::<Vec<_>>().join("  "));
     }
     lines.join("\n")
+}
+
+pub(super) fn format_restore_errors(status: &ClusterStatus) -> Vec<String> {
+    status
+        .restore_errors
+        .iter()
+        .map(|(group, cause)| format!("Cannot restore group {group}: {cause}"))
+        .collect()
 }
 
 fn build_row(node: &NodeStatus) -> [String; 9] {

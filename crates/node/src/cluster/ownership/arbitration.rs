@@ -1,0 +1,202 @@
+//! Runs the [`Arbiter`] while this node leads the metadata group.
+
+use std::time::Duration;
+
+use tailwater_raft::get_epoch;
+use tailwater_storage::FileFormat;
+use tailwater_streams::Command;
+use tailwater_tiering::{
+    Arbiter, Continuity, Lineage, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, ProposalResult,
+    RequestError,
+};
+use tailwater_types::Term;
+use tokio::time::{Instant, sleep};
+
+use super::OwnershipMessage;
+use crate::Node;
+use crate::cluster::agent::get_interval;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 1, corruption_message: "it is damaged" };
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a new coordinator waits for a peer that is part of the session. Also the pause after a failed check.
+const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// Of the time between two listings, at most this counts, so that an outage shortens no delay.
+const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+enum CheckError {
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error("the lineage was not committed")]
+    Uncommitted,
+}
+
+/// One term as coordinator.
+struct Arbitration<'a> {
+    node: &'a Node,
+    term: Term,
+    records: OwnerRecords<'a>,
+    arbiter: Arbiter,
+    listing_time: Instant,
+    heartbeat_time: Instant,
+    announcement: Option<(Ownership, Instant)>,
+}
+
+impl Node {
+    pub(super) async fn run_arbitration(&self) {
+        let tiering = &self.shared.get().expect("services run after recovery").tiering;
+        let get_term = || self.cluster.coordination.lock().as_ref().map(|coordination| coordination.term);
+        loop {
+            sleep(LEADERSHIP_POLL_INTERVAL).await;
+            let Some(term) = get_term() else { continue };
+            self.cluster.ownership.knowledge.lock().is_claim_requested = false;
+            let session_id = OwnerSessionId(self.generate_random_number());
+            let arbitration = Arbitration {
+                node: self,
+                term,
+                records: OwnerRecords::new(tiering),
+                arbiter: Arbiter::new(
+                    get_epoch(term),
+                    self.config.lifecycle.get_takeover_delay(),
+                    session_id,
+                ),
+                listing_time: Instant::now(),
+                heartbeat_time: Instant::now(),
+                announcement: None,
+            };
+            arbitration.run_checks().await;
+        }
+    }
+
+    async fn find_continuity(&self, session_id: OwnerSessionId) -> Continuity {
+        let knowledge = &self.cluster.ownership.knowledge;
+        let is_running = || knowledge.lock().running_sessions.contains(&session_id);
+        if !is_running() && session_id != OwnerSessionId::default() {
+            self.broadcast_ownership_message(OwnershipMessage::Query(session_id));
+            sleep(QUERY_TIMEOUT).await;
+        }
+        if is_running() {
+            Continuity::Running
+        } else if knowledge.lock().local_session == Some(session_id) {
+            Continuity::SameLocation
+        } else {
+            Continuity::Unknown
+        }
+    }
+
+    /// Adds the leaders' reports to `lineage`. Returns whether that changed it.
+    fn update_upload_progress(&self, lineage: &mut Lineage) -> bool {
+        let mut is_changed = false;
+        for report in
+            self.collect_cached_reports().unwrap_or_default().into_values().flat_map(|report| report.groups)
+        {
+            let progress = (get_epoch(report.term), report.first_uncommitted_segment);
+            if progress > lineage.upload_progress.get(&report.group).copied().unwrap_or_default() {
+                lineage.upload_progress.insert(report.group, progress);
+                is_changed = true;
+            }
+        }
+        is_changed
+    }
+}
+
+impl Arbitration<'_> {
+    /// Returns when the term has ended.
+    async fn run_checks(mut self) {
+        while let Some((_, metadata)) =
+            self.node.find_metadata_leadership().await.filter(|(term, _)| *term == self.term)
+        {
+            let result =
+                match (!metadata.lineage.is_empty()).then(|| FORMAT.decode(&metadata.lineage)).transpose() {
+                    Ok(lineage) => self.check_bucket(lineage.unwrap_or_default()).await,
+                    Err(cause) => {
+                        tracing::error!(cause, "cannot use the lineage in the metadata group");
+                        Ok(())
+                    }
+                };
+            let result = result
+                .inspect_err(|error| tracing::debug!(%error, "cannot check the ownership of the bucket"));
+            sleep(if result.is_ok() && self.announcement.is_some() {
+                Arbiter::CHECK_INTERVAL
+            } else {
+                QUERY_TIMEOUT
+            })
+            .await;
+        }
+    }
+
+    async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
+        let node = self.node;
+        let continuity = node.find_continuity(lineage.get_last_heartbeat().session_id).await;
+        let listing_time = Instant::now();
+        let listing = self.records.list_records().await?;
+        self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
+        self.listing_time = listing_time;
+        if std::mem::take(&mut node.cluster.ownership.knowledge.lock().is_claim_requested) {
+            self.arbiter.start_claim(&listing);
+        }
+        let has_new_progress = self.heartbeat_time.elapsed() >= node.config.flush_interval / 2
+            && node.update_upload_progress(&mut lineage);
+        match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
+            OwnershipAction::Wait => {}
+            OwnershipAction::Challenge(session_id) => {
+                self.records.put_challenge(session_id).await?;
+                self.arbiter.record_challenge();
+                self.listing_time = Instant::now();
+            }
+            OwnershipAction::Announce(ownership) => {
+                if self.announcement.is_none_or(|(announced, _)| announced != ownership) {
+                    self.commit_lineage(&lineage).await?;
+                }
+                self.announce_ownership(ownership, &lineage);
+                if ownership != Ownership::Superseded
+                    && lineage.iter_replaced_heartbeats(&listing).next().is_some()
+                {
+                    self.records.delete_outdated_records(&lineage, &listing).await?;
+                }
+            }
+            OwnershipAction::Heartbeat(lineage, ownership) => {
+                // The session counts as running only if its entry commits.
+                node.cluster
+                    .ownership
+                    .knowledge
+                    .lock()
+                    .running_sessions
+                    .insert(lineage.get_last_heartbeat().session_id);
+                self.commit_lineage(&lineage).await?;
+                node.broadcast_ownership_message(OwnershipMessage::Running(
+                    lineage.get_last_heartbeat().session_id,
+                ));
+                self.records.put_heartbeat(&lineage).await?;
+                self.heartbeat_time = Instant::now();
+                self.announce_ownership(ownership, &lineage);
+                self.records.delete_outdated_records(&lineage, &listing).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn commit_lineage(&self, lineage: &Lineage) -> Result<(), CheckError> {
+        let (group, command) =
+            (self.node.get_map().get_metadata_group(), Command::SetLineage(FORMAT.encode(lineage).into()));
+        match self.node.propose_command(group, self.term, command).await {
+            ProposalResult::Accepted => Ok(()),
+            ProposalResult::Rejected | ProposalResult::Unknown => Err(CheckError::Uncommitted),
+        }
+    }
+
+    /// An unchanged state is repeated at most once in each report interval.
+    fn announce_ownership(&mut self, ownership: Ownership, lineage: &Lineage) {
+        let interval = get_interval(&self.node.get_map());
+        if self
+            .announcement
+            .is_none_or(|(announced, time)| announced != ownership || time.elapsed() >= interval)
+        {
+            self.announcement = Some((ownership, Instant::now()));
+            self.node.broadcast_ownership_message(OwnershipMessage::Announcement(
+                ownership,
+                lineage.get_last_heartbeat().session_id,
+            ));
+        }
+    }
+}

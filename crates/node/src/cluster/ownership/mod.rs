@@ -1,0 +1,130 @@
+//! What a node knows about the ownership of the cluster's prefix, which the coordinator decides and announces.
+
+mod arbitration;
+mod session_file;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tailwater_tiering::{OwnerSessionId, Ownership, WriteAccess};
+use tailwater_types::NodeId;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use super::ClusterMessage;
+use crate::Node;
+
+/// A node deletes nothing once the last announcement is this old.
+const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(30);
+/// A leader waits this long for the first announcement. Then it uploads, which destroys nothing, so that appends
+/// do not depend on the metadata group.
+const FIRST_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) enum OwnershipMessage {
+    /// From the coordinator, after a listing of the bucket.
+    Announcement(Ownership, OwnerSessionId),
+    /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
+    Query(OwnerSessionId),
+    /// The sender is part of the session. The coordinator also sends it after a commit.
+    Running(OwnerSessionId),
+    /// To the coordinator, for `cluster claim-bucket`.
+    Claim,
+}
+
+#[derive(Default)]
+struct OwnershipKnowledge {
+    announcement: Option<(Ownership, Instant)>,
+    /// The sessions that this run, or that of a peer, has been part of.
+    running_sessions: BTreeSet<OwnerSessionId>,
+    /// The last session that the data directory has been part of in its present location.
+    local_session: Option<OwnerSessionId>,
+    is_claim_requested: bool,
+}
+
+#[derive(Default)]
+pub(super) struct OwnershipState {
+    knowledge: Mutex<OwnershipKnowledge>,
+    local_session_changed: Notify,
+}
+
+impl Node {
+    /// Returns the coordinator's last announcement in this run.
+    pub fn get_bucket_ownership(&self) -> Option<Ownership> {
+        Some(self.cluster.ownership.knowledge.lock().announcement?.0)
+    }
+
+    /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
+    /// The result appears in [`Self::get_bucket_ownership`].
+    pub fn claim_bucket(&self) -> bool {
+        let coordinator = self.find_coordinator();
+        coordinator.inspect(|&node| self.send_ownership_message(node, OwnershipMessage::Claim)).is_some()
+    }
+
+    /// `leadership_duration` is how long the node has led some group with a verified catalog.
+    pub(crate) fn get_write_access(&self, leadership_duration: Duration) -> WriteAccess {
+        match self.cluster.ownership.knowledge.lock().announcement {
+            _ if !self.is_catalog_verified() => WriteAccess::None,
+            Some((ownership, time)) if time.elapsed() < ANNOUNCEMENT_LIFETIME => ownership.get_write_access(),
+            Some((ownership, _)) => ownership.get_write_access().min(WriteAccess::Upload),
+            None if leadership_duration >= FIRST_ANNOUNCEMENT_TIMEOUT => WriteAccess::Upload,
+            None => WriteAccess::None,
+        }
+    }
+
+    pub(super) async fn run_ownership_tasks(&self) {
+        futures::join!(self.save_local_sessions(), self.run_arbitration());
+    }
+
+    pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
+        let knowledge = &self.cluster.ownership.knowledge;
+        match message {
+            OwnershipMessage::Announcement(ownership, session_id) => {
+                let previous = knowledge.lock().announcement.replace((ownership, Instant::now()));
+                if previous.is_none_or(|(previous, _)| previous != ownership) {
+                    match ownership.describe_restriction() {
+                        Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
+                        None => tracing::info!("the cluster owns its prefix in the bucket"),
+                    }
+                }
+                if ownership != Ownership::Superseded {
+                    self.join_session(session_id);
+                }
+            }
+            OwnershipMessage::Query(session_id) => {
+                if knowledge.lock().running_sessions.contains(&session_id) {
+                    self.send_ownership_message(source, OwnershipMessage::Running(session_id));
+                }
+            }
+            OwnershipMessage::Running(session_id) => self.join_session(session_id),
+            OwnershipMessage::Claim => knowledge.lock().is_claim_requested = true,
+        }
+    }
+
+    /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
+    pub(super) fn share_running_session(&self, destination: NodeId) {
+        let knowledge = self.cluster.ownership.knowledge.lock();
+        if let Some(session_id) = knowledge.local_session.filter(|id| knowledge.running_sessions.contains(id))
+        {
+            self.send_ownership_message(destination, OwnershipMessage::Running(session_id));
+        }
+    }
+
+    fn join_session(&self, session_id: OwnerSessionId) {
+        let mut knowledge = self.cluster.ownership.knowledge.lock();
+        knowledge.running_sessions.insert(session_id);
+        if knowledge.local_session.replace(session_id) != Some(session_id) {
+            self.cluster.ownership.local_session_changed.notify_one();
+        }
+    }
+
+    fn send_ownership_message(&self, destination: NodeId, message: OwnershipMessage) {
+        self.send_cluster_message(destination, &ClusterMessage::Ownership(message));
+    }
+
+    fn broadcast_ownership_message(&self, message: OwnershipMessage) {
+        self.get_map().iter_members().for_each(|(node, _)| self.send_ownership_message(node, message));
+    }
+}

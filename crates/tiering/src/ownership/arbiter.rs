@@ -1,0 +1,214 @@
+//! The coordinator's decisions about ownership, without I/O.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Heartbeat, OwnerListing, OwnerSessionId, Ownership, UploadProgress};
+
+/// How long a running cluster has to answer a challenge. If it is late, both copies are contested.
+const CHALLENGE_DURATION: Duration = Duration::from_secs(5);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_HEARTBEATS_PER_TAKEOVER_DELAY: u32 = 4;
+/// A PUT of an ended session can land late, so this many sessions are kept beyond those in the bucket.
+const RETAINED_SESSION_COUNT: usize = 64;
+const _: () = assert!(2 * Arbiter::CHECK_INTERVAL.as_millis() < CHALLENGE_DURATION.as_millis());
+
+/// A cluster's own heartbeats, which its metadata group replicates.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The last heartbeat of each recent session, own or discarded. The current session is the last.
+    sessions: Vec<Heartbeat>,
+    /// The rest of the takeover delay.
+    remaining_delay: Duration,
+    /// The content of the heartbeats, by which a restore notices that a group's last objects are missing.
+    pub upload_progress: UploadProgress,
+}
+
+impl Lineage {
+    /// Returns the last committed heartbeat, or the default before the first.
+    pub fn get_last_heartbeat(&self) -> Heartbeat {
+        self.sessions.last().copied().unwrap_or_default()
+    }
+
+    /// Iterates over the heartbeats of `listing` that may be deleted once the last one is in the bucket.
+    pub fn iter_replaced_heartbeats(&self, listing: &OwnerListing) -> impl Iterator<Item = Heartbeat> {
+        let heartbeats = listing.heartbeats.iter().copied();
+        heartbeats
+            .filter(|heartbeat| self.contains_heartbeat(heartbeat) && *heartbeat != self.get_last_heartbeat())
+    }
+
+    fn contains_heartbeat(&self, heartbeat: &Heartbeat) -> bool {
+        self.sessions
+            .iter()
+            .any(|last| last.session_id == heartbeat.session_id && last.sequence >= heartbeat.sequence)
+    }
+
+    fn add_heartbeat(
+        &mut self,
+        epoch: u32,
+        session_id: OwnerSessionId,
+        discarded: Vec<Heartbeat>,
+        listing: &OwnerListing,
+    ) {
+        let mut later_count = self.sessions.len();
+        self.sessions.retain(|last| {
+            later_count -= 1;
+            later_count < RETAINED_SESSION_COUNT
+                || listing.heartbeats.iter().any(|listed| listed.session_id == last.session_id)
+        });
+        self.sessions.retain(|last| discarded.iter().all(|newer| newer.session_id != last.session_id));
+        self.sessions.extend(discarded);
+        let sequence = self.sessions.iter().map(|last| last.sequence).max().unwrap_or(0) + 1;
+        self.sessions.retain(|last| last.session_id != session_id);
+        self.sessions.push(Heartbeat { epoch, sequence, session_id });
+    }
+}
+
+/// What the coordinator knows about the last session of its [`Lineage`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Continuity {
+    /// A running node has been part of it. Memory is not copied with a disk.
+    Running,
+    /// This data directory has been part of it since the machine's last boot.
+    SameLocation,
+    /// The cluster may be a copy.
+    Unknown,
+}
+
+/// What the coordinator does after a listing.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum OwnershipAction {
+    /// Nothing, while a challenge runs.
+    Wait,
+    /// Writes a challenge.
+    Challenge(OwnerSessionId),
+    /// Tells the nodes this state. A deposed coordinator takes its successor's heartbeats for foreign ones, so a
+    /// change of the state needs a commit first.
+    Announce(Ownership),
+    /// Commits the lineage, writes its last heartbeat, and then tells the nodes the state.
+    Heartbeat(Lineage, Ownership),
+}
+
+/// The state of one term as coordinator.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Arbiter {
+    epoch: u32,
+    takeover_delay: Duration,
+    /// Used if this term starts a session.
+    next_session_id: OwnerSessionId,
+    /// The time since the challenge was written.
+    challenge_age: Option<Duration>,
+    heartbeat_age: Duration,
+    /// During an operator's claim, the heartbeats that it discards.
+    claimed_heartbeats: Option<Vec<Heartbeat>>,
+}
+
+impl Arbiter {
+    /// The pause between two listings.
+    pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+    /// `epoch` is the metadata group's. `next_session_id` must be random.
+    pub fn new(epoch: u32, takeover_delay: Duration, next_session_id: OwnerSessionId) -> Self {
+        Self {
+            epoch,
+            takeover_delay,
+            next_session_id,
+            challenge_age: None,
+            heartbeat_age: Duration::ZERO,
+            claimed_heartbeats: None,
+        }
+    }
+
+    /// Counts `duration`, in which the bucket was reachable.
+    pub fn advance_time(&mut self, duration: Duration) {
+        self.heartbeat_age = MAX_HEARTBEAT_INTERVAL.min(self.heartbeat_age + duration);
+        self.challenge_age = self.challenge_age.map(|age| CHALLENGE_DURATION.min(age + duration));
+    }
+
+    /// Records that the PUT of an [`OwnershipAction::Challenge`] has succeeded.
+    pub fn record_challenge(&mut self) {
+        self.challenge_age = Some(Duration::ZERO);
+    }
+
+    /// Makes this cluster the owner without a delay, unless another copy writes a heartbeat after `listing`.
+    pub fn start_claim(&mut self, listing: &OwnerListing) {
+        if self.claimed_heartbeats.is_none() {
+            (self.claimed_heartbeats, self.challenge_age) = (Some(listing.heartbeats.clone()), None);
+        }
+    }
+
+    /// `listing` must have started after `lineage` was read. `has_new_progress` asks for a heartbeat.
+    pub fn plan_action(
+        &mut self,
+        mut lineage: Lineage,
+        continuity: Continuity,
+        listing: &OwnerListing,
+        has_new_progress: bool,
+    ) -> OwnershipAction {
+        let last = lineage.get_last_heartbeat();
+        let is_running = continuity == Continuity::Running && last.epoch == self.epoch;
+        // A forced recovery discards the metadata group's last entries, and with them its last heartbeats.
+        let (mut discarded, conflicting): (Vec<_>, Vec<_>) = (listing.heartbeats.iter())
+            .filter(|heartbeat| !lineage.contains_heartbeat(heartbeat))
+            .partition(|heartbeat| heartbeat.epoch < self.epoch);
+        self.claimed_heartbeats.take_if(|claimed| {
+            discarded.iter().chain(&conflicting).any(|heartbeat| !claimed.contains(heartbeat))
+        });
+        let is_claimed = self.claimed_heartbeats.is_some();
+        let has_conflict = !conflicting.is_empty() && !is_claimed;
+        if has_conflict && !is_running {
+            self.challenge_age = None;
+            return OwnershipAction::Announce(Ownership::Superseded);
+        }
+        if is_claimed || continuity == Continuity::Unknown {
+            match self.challenge_age {
+                None => return OwnershipAction::Challenge(self.next_session_id),
+                Some(age) if age < CHALLENGE_DURATION => return OwnershipAction::Wait,
+                Some(_) => {}
+            }
+        }
+
+        let remaining_delay = if is_claimed {
+            discarded.extend(conflicting);
+            Duration::ZERO
+        } else if continuity == Continuity::Unknown {
+            self.takeover_delay.saturating_sub(CHALLENGE_DURATION)
+        } else if is_running && !discarded.is_empty() {
+            // The majority that a forced recovery has left behind is still running.
+            self.takeover_delay
+        } else {
+            lineage.remaining_delay.min(self.takeover_delay).saturating_sub(self.heartbeat_age)
+        };
+        let ownership = match (has_conflict, remaining_delay.is_zero()) {
+            (true, _) => Ownership::Contested,
+            (false, false) => Ownership::Waiting,
+            (false, true) => Ownership::Owner,
+        };
+        let has_changed = !is_running
+            || is_claimed
+            || !discarded.is_empty()
+            || remaining_delay.is_zero() != lineage.remaining_delay.is_zero();
+        let is_requested =
+            has_new_progress || !listing.challenges.is_empty() || !listing.heartbeats.contains(&last);
+        if !has_changed && !is_requested && self.heartbeat_age < self.get_heartbeat_interval(has_conflict) {
+            return OwnershipAction::Announce(ownership);
+        }
+        lineage.remaining_delay = remaining_delay;
+        lineage.add_heartbeat(
+            self.epoch,
+            if is_running { last.session_id } else { self.next_session_id },
+            discarded,
+            listing,
+        );
+        (self.heartbeat_age, self.challenge_age, self.claimed_heartbeats) = (Duration::ZERO, None, None);
+        OwnershipAction::Heartbeat(lineage, ownership)
+    }
+
+    fn get_heartbeat_interval(&self, has_conflict: bool) -> Duration {
+        match has_conflict {
+            true => MAX_HEARTBEAT_INTERVAL.min(self.takeover_delay / MIN_HEARTBEATS_PER_TAKEOVER_DELAY),
+            false => MAX_HEARTBEAT_INTERVAL,
+        }
+    }
+}

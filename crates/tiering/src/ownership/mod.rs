@@ -1,0 +1,66 @@
+//! Decides whether a cluster is the only one that uses its prefix.
+//!
+//! A copy of all disks is a cluster with the same ID, whose merges and sweeps would delete the original's
+//! objects. So the coordinator writes *heartbeats* to `<cluster ID>/owners/`, each after the metadata group has
+//! committed it. A heartbeat that is not in the committed [`Lineage`] is therefore another copy's.
+//!
+//! A cluster whose nodes have all stopped may be a copy. It starts a new *session*, unless the bucket has a
+//! foreign heartbeat. If its data directories have moved, it first *challenges* any running original to write
+//! one, and then deletes nothing for the takeover delay. See journal/bucket-ownership.md.
+
+mod arbiter;
+mod records;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::arbiter::{Arbiter, Continuity, Lineage, OwnershipAction};
+pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, UploadProgress};
+use crate::WriteAccess;
+
+/// Identifies one period in which some node of a cluster was always running. Zero precedes the first one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct OwnerSessionId(pub u64);
+
+/// A cluster's relation to its prefix in the bucket.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ownership {
+    /// No other copy is known.
+    Owner,
+    /// No other copy is known, but the takeover delay has not passed.
+    Waiting,
+    /// Another copy has started while this one was running.
+    Contested,
+    /// Another copy had run since this one's state was saved.
+    Superseded,
+}
+
+impl Ownership {
+    /// Returns what the cluster may change in the bucket.
+    pub fn get_write_access(self) -> WriteAccess {
+        match self {
+            Self::Owner => WriteAccess::Delete,
+            Self::Waiting | Self::Contested => WriteAccess::Upload,
+            Self::Superseded => WriteAccess::None,
+        }
+    }
+
+    /// Returns the cause, the effect and the remedy of any state but [`Self::Owner`].
+    pub fn describe_restriction(self) -> Option<&'static str> {
+        match self {
+            Self::Owner => None,
+            Self::Waiting => Some(
+                "all nodes have rebooted or moved, so no object is deleted until tiering.takeover_delay has \
+                 passed; if this cluster is not a copy, `tailwater cluster claim-bucket` ends the delay",
+            ),
+            Self::Contested => Some(
+                "another copy of this cluster has written to its bucket, so no object is deleted; stop the \
+                 unwanted copy, and run `tailwater cluster claim-bucket` on the other one",
+            ),
+            Self::Superseded => Some(
+                "another copy of this cluster has used its bucket since these disks were written, so writes \
+                 are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`",
+            ),
+        }
+    }
+}

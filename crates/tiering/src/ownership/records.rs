@@ -1,0 +1,118 @@
+//! The objects in `<cluster ID>/owners/`. Ownership depends only on their names.
+
+use std::collections::BTreeMap;
+
+use object_store::path::Path;
+use serde::{Deserialize, Serialize};
+use tailwater_storage::FileFormat;
+use tailwater_types::{GroupId, SegmentId};
+
+use super::{Lineage, OwnerSessionId};
+use crate::TieringContext;
+use crate::bucket::{Bucket, RequestError};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"TWHB", version: 1, corruption_message: "it is damaged" };
+const CHALLENGE_PREFIX: &str = "challenge-";
+
+/// Each group's epoch, and the first segment that it is not known to have in a committed object.
+pub type UploadProgress = BTreeMap<GroupId, (u32, SegmentId)>;
+
+/// The name of a heartbeat object. Those of one [`Lineage`] are ordered by age.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The epoch of the metadata group.
+    pub epoch: u32,
+    /// Counts the heartbeats of the lineage.
+    pub sequence: u64,
+    /// The writer's session.
+    pub session_id: OwnerSessionId,
+}
+
+impl Heartbeat {
+    fn format_name(self) -> String {
+        format!("{:08x}-{:016x}-{:016x}", self.epoch, self.sequence, self.session_id.0)
+    }
+
+    fn parse_name(name: &str) -> Option<Self> {
+        let numbers: Option<Vec<_>> =
+            name.split('-').map(|text| u64::from_str_radix(text, 16).ok()).collect();
+        let [epoch, sequence, session_id] = numbers?[..] else { return None };
+        Some(Self { epoch: epoch.try_into().ok()?, sequence, session_id: OwnerSessionId(session_id) })
+    }
+}
+
+/// The content of `<cluster ID>/owners/`.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash)]
+pub struct OwnerListing {
+    /// The heartbeats.
+    pub heartbeats: Vec<Heartbeat>,
+    /// The sessions that wait for a running cluster to write a heartbeat.
+    pub challenges: Vec<OwnerSessionId>,
+}
+
+/// Reads and writes one cluster's `owners/` prefix.
+pub struct OwnerRecords<'a>(pub(crate) &'a Bucket);
+
+impl<'a> OwnerRecords<'a> {
+    /// Returns the records of the cluster of `context`.
+    pub fn new(context: &'a TieringContext) -> Self {
+        Self(&context.bucket)
+    }
+
+    fn build_prefix(&self) -> Path {
+        Path::from(format!("{}/owners", self.0.cluster_id))
+    }
+
+    fn build_heartbeat_path(&self, heartbeat: Heartbeat) -> Path {
+        self.build_prefix().join(heartbeat.format_name())
+    }
+
+    fn build_challenge_path(&self, session_id: OwnerSessionId) -> Path {
+        self.build_prefix().join(format!("{CHALLENGE_PREFIX}{:016x}", session_id.0))
+    }
+
+    /// Lists the prefix.
+    pub async fn list_records(&self) -> Result<OwnerListing, RequestError> {
+        let objects = self.0.list_prefix(&self.build_prefix()).await?;
+        let names = objects.iter().filter_map(|object| object.location.filename());
+        let parse_challenge = |name: &str| u64::from_str_radix(name.strip_prefix(CHALLENGE_PREFIX)?, 16).ok();
+        Ok(OwnerListing {
+            heartbeats: names.clone().filter_map(Heartbeat::parse_name).collect(),
+            challenges: names.filter_map(parse_challenge).map(OwnerSessionId).collect(),
+        })
+    }
+
+    /// Returns the content of the last heartbeat, or why it cannot be used. Release 0.1 wrote none.
+    pub(crate) async fn load_upload_progress(&self) -> Result<Result<UploadProgress, String>, RequestError> {
+        let Some(heartbeat) = self.list_records().await?.heartbeats.into_iter().max() else {
+            return Ok(Ok(UploadProgress::new()));
+        };
+        let path = self.build_heartbeat_path(heartbeat);
+        Ok(FORMAT
+            .decode(&self.0.get_metadata(&path).await?)
+            .map_err(|cause| format!("cannot use {path}: {cause}")))
+    }
+
+    /// Asks a running cluster to write a heartbeat.
+    pub async fn put_challenge(&self, session_id: OwnerSessionId) -> Result<(), RequestError> {
+        self.0.put_metadata(&self.build_challenge_path(session_id), Vec::new()).await
+    }
+
+    /// Writes the last heartbeat of `lineage`, which must be committed.
+    pub async fn put_heartbeat(&self, lineage: &Lineage) -> Result<(), RequestError> {
+        let path = self.build_heartbeat_path(lineage.get_last_heartbeat());
+        self.0.put_metadata(&path, FORMAT.encode(&lineage.upload_progress)).await
+    }
+
+    /// Deletes the records of `listing` that the last heartbeat of `lineage` has replaced or answered.
+    pub async fn delete_outdated_records(
+        &self,
+        lineage: &Lineage,
+        listing: &OwnerListing,
+    ) -> Result<(), RequestError> {
+        let heartbeats =
+            lineage.iter_replaced_heartbeats(listing).map(|heartbeat| self.build_heartbeat_path(heartbeat));
+        let challenges = listing.challenges.iter().map(|&session_id| self.build_challenge_path(session_id));
+        self.0.delete_paths(heartbeats.chain(challenges).collect()).await
+    }
+}
