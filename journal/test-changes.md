@@ -22,6 +22,7 @@ test's first commit, so only the result could be checked.
 |---|---|
 | The `forks` scenario accepts an absent stream after the retention period | The test was wrong: about 9% of seeds draw a retention of 2 to 10 s. The period counts from the first request, which precedes the creation, and other seeds are unaffected. Bytes and pins are still checked |
 | The bound without a quorum went from 11 s to 20.1 s* | 11 s matched no setting or promise. The bound is the documented 20 s plus one 100 ms timer step, on simulated time, and is below the promised 30 s |
+| The promise check searches for either of two adjacent samples of a canary | Stricter. A WAL sector boundary could split the single sample, which hid the bytes and failed the check that a hot stream is found |
 | Invariants decode relayed messages | Stricter. A relayed message is checked once, as its origin's. Otherwise it would escape every Raft invariant |
 | Vote refusals are exempt from the rejoin invariant with one replica | A sole voter rejoins without a message, so the checker cannot see it. A refusal forms no quorum. Grants and append responses are still checked, as is everything with 3 or 5 replicas |
 | The simulated `fan-out` turns leader balancing off | The check, that no term changes, is unchanged, and a deliberate transfer is not the fault that it looks for. The harness's `fan-out` keeps balancing on and counts campaigns |

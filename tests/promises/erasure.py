@@ -9,13 +9,19 @@ from pathlib import Path
 from cluster import ERASURE_DEADLINE_SECONDS, Cluster, fetch_body
 
 CANARY_BYTES = 600_000
+MATCH_BYTES = 24
 
 
 def create_canary(cluster: Cluster, name: str) -> bytes:
     """Returns a sample from the middle of the stream, where its blocks hold no other stream's bytes."""
     data, url = os.urandom(CANARY_BYTES), f"{cluster.endpoints[0]}/v1/stream/{name}"
     cluster.wait_until(f"{name} exists", lambda: fetch_body(url, "PUT", data) is not None)
-    return data[CANARY_BYTES // 2 :][:24]
+    return data[CANARY_BYTES // 2 :][: 2 * MATCH_BYTES]
+
+
+def contains_sample(content: bytes, sample: bytes) -> bool:
+    """The boundary between two WAL sectors can split one half, but not both."""
+    return sample[:MATCH_BYTES] in content or sample[MATCH_BYTES:] in content
 
 
 def find_files(cluster: Cluster, samples: list[bytes], subdirectory: str = "") -> list[Path]:
@@ -26,7 +32,7 @@ def find_files(cluster: Cluster, samples: list[bytes], subdirectory: str = "") -
             for path in (Path(parent, name) for name in names if "quarantine" not in parent):
                 with contextlib.suppress(FileNotFoundError):
                     content = path.read_bytes()
-                    paths += [path for sample in samples if sample in content]
+                    paths += [path for sample in samples if contains_sample(content, sample)]
     return paths
 
 
