@@ -133,6 +133,7 @@ impl ReadJob {
 fn convert_read_error(error: StoredReadError) -> StoredReadFailure {
     match error {
         StoredReadError::Replan => StoredReadFailure::Replan,
+        StoredReadError::Overloaded => StoredReadFailure::Overloaded,
         StoredReadError::Unavailable => StoredReadFailure::Unavailable,
         StoredReadError::Corrupt => StoredReadFailure::Corrupt,
     }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_tiering::get_transfer_timeout;
+use tailwater_types::LatencyHistogram;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
@@ -26,6 +27,11 @@ const PROBED_PEER_COUNT: usize = 2;
 const CHECKS_PER_ERROR: u64 = 30;
 
 impl Node {
+    /// Iterates over the durations of the requests to the object store, by method. Empty before recovery.
+    pub fn iter_store_durations(&self) -> impl Iterator<Item = (&'static str, &LatencyHistogram)> {
+        self.shared.get().into_iter().flat_map(|shared| shared.tiering.list_request_durations())
+    }
+
     /// Reads the catalog at the start and after every failed request, and repeats failed PUTs with a probe.
     pub(crate) async fn watch_store_access(&self, shared: &Shared) {
         let (mut checked_failure_count, mut failed_probe_count) = (0, 0);

@@ -81,6 +81,8 @@ pub enum ProposalResult {
 pub enum StoredReadFailure {
     /// The bytes have moved or the stream has changed since the read was planned.
     Replan,
+    /// A limit of the node on cold reads is reached.
+    Overloaded,
     /// The storage cannot be read now.
     Unavailable,
     /// The stored bytes failed verification.

@@ -16,6 +16,9 @@ const MAX_PENDING_READ_COUNT: usize = 16_384;
 const MAX_REPLAN_COUNT: u32 = 8;
 /// Each further replan waits this much longer, for a checkpoint with the current manifest.
 const REPLAN_DELAY_STEP: Duration = Duration::from_millis(100);
+/// How long one attempt waits for memory. It ends before the router would abandon it and send a duplicate.
+const MAX_BUDGET_WAIT: Duration = Duration::from_millis(1500);
+const BUDGET_POLL_INTERVAL: Duration = Duration::from_millis(40);
 /// Counts against the read budget for each stored read, beyond its page: one decompressed block.
 const STORED_READ_OVERHEAD_BYTES: usize = 16 << 10;
 
@@ -31,6 +34,18 @@ pub(crate) struct PendingRead {
     /// The value of [`Context::link_reset_count`] when the read arrived.
     link_reset_count: u64,
     pub(crate) not_before: Duration,
+    arrival_time: Duration,
+}
+
+impl PendingRead {
+    /// Returns the read, delayed until its next check of the budgets, or refuses it. It holds no budget meanwhile.
+    fn wait_for_budget(self, context: &mut Context) -> Option<Self> {
+        if context.now >= self.arrival_time + MAX_BUDGET_WAIT {
+            context.send_reply(self.requester, Reply::Refused(Unavailability::ReadBudgetExhausted));
+            return None;
+        }
+        Some(Self { not_before: context.now + BUDGET_POLL_INTERVAL, ..self })
+    }
 }
 
 impl Context {
@@ -60,6 +75,7 @@ impl Group {
             replan_count: 0,
             link_reset_count: context.link_reset_count,
             not_before: Duration::ZERO,
+            arrival_time: context.now,
         };
         self.queue_read(read, context);
     }
@@ -120,8 +136,7 @@ impl Group {
                 let page_bytes = (stored.range.end - stored.range.start) as usize + stored.suffix.len();
                 let reserved_bytes = page_bytes + STORED_READ_OVERHEAD_BYTES;
                 if !context.reserve_read_bytes(reserved_bytes) {
-                    context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
-                    return None;
+                    return read.wait_for_budget(context);
                 }
                 self.subscribe_reader(&read, stored.info.stream_id, context);
                 let ticket =
@@ -173,6 +188,12 @@ impl Shard {
                 read.replan_count += 1;
                 context.stats.replanned_read_count += 1;
                 return group.queue_read(read, context);
+            }
+            (Err(StoredReadFailure::Overloaded), Some(group)) => {
+                return read
+                    .wait_for_budget(context)
+                    .into_iter()
+                    .for_each(|read| group.queue_read(read, context));
             }
             (Err(_), Some(group)) if group.can_redirect_request(context) => group.build_not_leader_reply(),
             (Err(StoredReadFailure::Corrupt), _) => Reply::Refused(Unavailability::StorageCorrupt),

@@ -232,6 +232,7 @@ impl Shard {
                 Reply::NotLeader { leader: None, term: 0, voters: Default::default() }
             }
             Err(StoredReadFailure::Corrupt) => Reply::Refused(Unavailability::StorageCorrupt),
+            Err(StoredReadFailure::Overloaded) => Reply::Refused(Unavailability::GroupOverloaded),
             Err(StoredReadFailure::Unavailable) => Reply::Refused(Unavailability::StorageUnavailable),
             Err(StoredReadFailure::Replan) => {
                 // The duplicate had no effect, so the router may send it again.

@@ -13,6 +13,8 @@ use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 use tailwater_types::{ClusterId, GroupId, ObjectKey, Term};
 
+use crate::metrics::{RequestDurations, measure_request};
+
 const BASE_TIMEOUT: Duration = Duration::from_secs(10);
 /// For a listing, a batch DELETE, or a reference list.
 pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -97,6 +99,7 @@ pub(crate) struct ListPage {
 pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub cluster_id: ClusterId,
+    pub durations: RequestDurations,
     attempts: Mutex<Attempts>,
     /// The size of the largest failed PUT, or zero once one of at least that size has succeeded.
     failed_put_bytes: AtomicU64,
@@ -106,7 +109,13 @@ impl Bucket {
     /// Attempt numbers start at a value derived from `seed`, which must be random in each process run.
     pub fn new(store: Arc<dyn ObjectStore>, cluster_id: ClusterId, seed: u64) -> Self {
         let attempts = Mutex::new(Attempts { last_attempt: seed >> 1, live: BTreeSet::new() });
-        Self { store, cluster_id, attempts, failed_put_bytes: AtomicU64::new(0) }
+        Self {
+            store,
+            cluster_id,
+            durations: RequestDurations::default(),
+            attempts,
+            failed_put_bytes: AtomicU64::new(0),
+        }
     }
 
     pub fn get_failed_put_bytes(&self) -> u64 {
@@ -120,7 +129,8 @@ impl Bucket {
         timeout: Duration,
     ) -> Result<(), RequestError> {
         let byte_count = payload.content_length() as u64;
-        let result = send_request(timeout, self.store.put(path, payload)).await;
+        let result =
+            measure_request(&self.durations.put, send_request(timeout, self.store.put(path, payload))).await;
         if result.is_err() {
             self.failed_put_bytes.fetch_max(byte_count, Ordering::Relaxed);
         } else if byte_count >= self.get_failed_put_bytes() {
@@ -143,21 +153,31 @@ impl Bucket {
     }
 
     pub async fn get_metadata(&self, path: &Path) -> Result<Bytes, RequestError> {
-        send_request(LIST_TIMEOUT, async { self.store.get(path).await?.bytes().await }).await
+        measure_request(
+            &self.durations.get,
+            send_request(LIST_TIMEOUT, async { self.store.get(path).await?.bytes().await }),
+        )
+        .await
     }
 
     /// Returns all objects below `prefix` in ascending order, whatever the order of the store's listing.
     pub async fn list_prefix(&self, prefix: &Path) -> Result<Vec<ObjectMeta>, RequestError> {
         let (mut listing, mut objects) = (self.store.list(Some(prefix)), Vec::new());
-        while let Some(object) = send_request(LIST_TIMEOUT, listing.try_next()).await? {
-            objects.push(object);
-        }
+        let request = async {
+            while let Some(object) = send_request(LIST_TIMEOUT, listing.try_next()).await? {
+                objects.push(object);
+            }
+            Ok::<_, RequestError>(())
+        };
+        measure_request(&self.durations.list, request).await?;
         objects.sort_unstable_by(|left, right| left.location.cmp(&right.location));
         Ok(objects)
     }
 
     pub async fn get_size(&self, path: &Path) -> Result<u64, RequestError> {
-        Ok(send_request(BASE_TIMEOUT, self.store.head(path)).await?.size)
+        Ok(measure_request(&self.durations.head, send_request(BASE_TIMEOUT, self.store.head(path)))
+            .await?
+            .size)
     }
 
     /// Uploads `bytes` under a key that has never been used, and returns that key.
@@ -203,7 +223,8 @@ impl Bucket {
         timeout: Duration,
     ) -> Result<Bytes, RequestError> {
         let path = format_object_path(self.cluster_id, group, key);
-        send_request(timeout, self.store.get_range(&path, byte_range)).await
+        measure_request(&self.durations.get, send_request(timeout, self.store.get_range(&path, byte_range)))
+            .await
     }
 
     /// Succeeds only if none of `keys` exists afterwards.
@@ -220,7 +241,7 @@ impl Bucket {
             Ok(_) | Err(object_store::Error::NotFound { .. }) => outcome,
             Err(error) => Err(error),
         });
-        send_request(LIST_TIMEOUT, request).await
+        measure_request(&self.durations.delete, send_request(LIST_TIMEOUT, request)).await
     }
 
     /// Lists about one response's worth of objects after `offset`. Foreign files are omitted.
@@ -247,7 +268,8 @@ impl Bucket {
             let next_offset = entries.last().filter(|_| is_full).map(|entry| entry.location.clone());
             Ok((entries, next_offset))
         };
-        let (entries, next_offset) = send_request(LIST_TIMEOUT, request).await?;
+        let (entries, next_offset) =
+            measure_request(&self.durations.list, send_request(LIST_TIMEOUT, request)).await?;
         Ok(ListPage { objects: self.parse_entries(group, epoch, &entries), next_offset })
     }
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tailwater_replica_store::ReplicaStore;
-use tailwater_types::{BlockingExecutor, ClusterId, GroupId, RestoreSource};
+use tailwater_types::{BlockingExecutor, ClusterId, GroupId, LatencyHistogram, RestoreSource};
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::bucket::Bucket;
+use crate::metrics::RequestDurations;
 use crate::{LifecycleConfig, TieringMetrics};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -39,7 +40,7 @@ pub struct TieringConfig {
     pub footer_cache_bytes: usize,
     /// Memory for cached, compressed blocks of objects.
     pub block_cache_bytes: usize,
-    /// Cold reads are refused while their pages total this size, of which scans get half. Keeping it
+    /// Cold reads wait in their shard while their pages total this size, of which scans get half. Keeping it
     /// below the shards' budget for stored reads leaves room for local reads while the store is slow.
     pub cold_read_bytes: usize,
     /// The rate of large cold pages, which limits the CPU time that history scans take from requests.
@@ -123,6 +124,12 @@ impl TieringContext {
     /// Returns the led groups whose restore needs an operator, and why.
     pub fn get_restore_errors(&self) -> BTreeMap<GroupId, String> {
         self.restore_errors.lock().clone()
+    }
+
+    /// Returns the durations of the requests to the object store, by method.
+    pub fn list_request_durations(&self) -> [(&'static str, &LatencyHistogram); 5] {
+        let RequestDurations { put, get, head, list, delete } = &self.bucket.durations;
+        [("put", put), ("get", get), ("head", head), ("list", list), ("delete", delete)]
     }
 
     /// Returns the counters.

@@ -1,6 +1,9 @@
-//! Counters for monitoring.
+//! Counters and histograms for monitoring.
 
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use tailwater_types::LatencyHistogram;
+use tokio::time::Instant;
 
 /// A number that only increases.
 #[derive(Debug, Default)]
@@ -64,4 +67,21 @@ define_metrics! {
     restored_bytes: "Bytes of objects that a restore has copied and indexed.",
     lists: "Pages listed by the sweep.",
     maintenance_failures: "Expiry, merge, erasure, deletion and sweep passes that ended early.",
+}
+
+/// The durations of finished requests to the object store, failed ones included.
+#[derive(Debug, Default)]
+pub(crate) struct RequestDurations {
+    pub put: LatencyHistogram,
+    pub get: LatencyHistogram,
+    pub head: LatencyHistogram,
+    pub list: LatencyHistogram,
+    pub delete: LatencyHistogram,
+}
+
+pub(crate) async fn measure_request<T>(histogram: &LatencyHistogram, request: impl Future<Output = T>) -> T {
+    let start_time = Instant::now();
+    let result = request.await;
+    histogram.record_duration(start_time.elapsed());
+    result
 }

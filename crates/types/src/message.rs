@@ -37,6 +37,8 @@ pub enum Unavailability {
     GroupOverloaded,
     /// Another copy of the cluster has superseded this one in the bucket.
     ClusterSuperseded,
+    /// A read has waited in vain for memory. The router may send it again at once.
+    ReadBudgetExhausted,
 }
 
 /// What a leader tells a router with each applied write.

@@ -109,6 +109,25 @@ fn read_cold_and_hot_bytes_in_one_response() {
 }
 
 #[test]
+fn queue_cold_reads_that_exceed_their_budget() {
+    let options = build_tiering_options().with_setting("node.memory_budget", "256MiB");
+    let cluster = start_cluster(ClusterOptions { group_count: 1, ..options });
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    stream.append_generated_bytes(0, 1_000_000);
+    wait_until_tiered(&cluster, ALL_NODES);
+    cluster.set_store_faults(r#"{"latency_p50_ms":300}"#);
+    let (urls, content) = ([0, 1, 2].map(|index| stream.get_url(index)), stream.get_content());
+    std::thread::scope(|scope| {
+        for url in urls.into_iter().cycle().take(12) {
+            scope.spawn(move || {
+                assert_bytes_equal(&send_once("GET", url, &[], &[]).body, content, "a cold read")
+            });
+        }
+    });
+    assert!(sum_metric(&cluster, ALL_NODES, "tailwater_store_get_duration_seconds_sum") >= 0.3);
+}
+
+#[test]
 fn return_original_offset_for_retry_after_tiering() {
     let cluster = start_cluster(build_tiering_options());
     let mut stream = RecordedStream::create(&cluster, 0, "chat");

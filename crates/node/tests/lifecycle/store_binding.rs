@@ -104,6 +104,19 @@ fn write_nothing_to_other_store_after_failed_check_or_with_unchanged_url() {
 }
 
 #[test]
+fn write_nothing_while_all_nodes_lack_their_mount() {
+    run_test(async |mut launcher| {
+        let (machines, _) = launcher.create_cluster().await;
+        let other_stores = [1, 2, 3].map(|id| connect_store(&mut launcher, id, InMemory::new()));
+        let processes = launcher.start_nodes(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(60)).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+        other_stores.iter().for_each(|store| assert_eq!(store.state.lock().puts, []));
+    });
+}
+
+#[test]
 fn keep_segments_that_leader_uploaded_to_copy_of_bucket() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;

@@ -17,9 +17,9 @@ const MAX_ABANDONED_SUBSCRIBE_COUNT: usize = 4096;
 fn convert_refusal(refusal: Unavailability) -> RouteError {
     match refusal {
         Unavailability::HotBudgetExhausted => RouteError::Unavailable(UnavailableCause::HotBudgetExhausted),
-        Unavailability::Overloaded | Unavailability::GroupOverloaded => {
-            RouteError::Unavailable(UnavailableCause::Overloaded)
-        }
+        Unavailability::Overloaded
+        | Unavailability::GroupOverloaded
+        | Unavailability::ReadBudgetExhausted => RouteError::Unavailable(UnavailableCause::Overloaded),
         Unavailability::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
         Unavailability::ClusterSuperseded => RouteError::Unavailable(UnavailableCause::ClusterSuperseded),
         Unavailability::StorageCorrupt => RouteError::Corrupt,
@@ -75,6 +75,13 @@ impl Requests {
                 self.end_attempt(slot);
                 self.finish_request(slot, Ok((reply, attempt)));
                 self.confirm_leader(group, sender);
+            }
+            Reply::Refused(Unavailability::ReadBudgetExhausted)
+                if self.now + entry.attempt_timeout < entry.deadline =>
+            {
+                self.end_attempt(slot);
+                self.confirm_leader(group, sender);
+                self.retry_request(slot);
             }
             Reply::Refused(refusal) => {
                 if is_write && refusal == Unavailability::Overloaded {

@@ -26,6 +26,9 @@ pub enum StoredReadError {
     /// The stream or an object has gone since the read was planned. Plan it again.
     #[error("the read plan is outdated")]
     Replan,
+    /// The read has exceeded a limit of this node. Repeat it soon.
+    #[error("too many cold reads are in progress")]
+    Overloaded,
     /// The disk or the object store did not answer. The client can retry.
     #[error("stored bytes are unavailable")]
     Unavailable,
@@ -97,7 +100,7 @@ impl StoredReader {
         let page_bytes = if is_cold { (read.range.end - read.range.start) as usize } else { 0 };
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
         let memory = if is_scan { &self.scan_memory } else { &self.cold_memory };
-        let _reservation = memory.try_reserve_bytes(page_bytes).ok_or(StoredReadError::Unavailable)?;
+        let _reservation = memory.try_reserve_bytes(page_bytes).ok_or(StoredReadError::Overloaded)?;
         if is_scan {
             self.scan_rate.wait_for_bytes(cold_byte_count).await;
         }
@@ -136,6 +139,9 @@ impl StoredReader {
     }
 
     fn count_failure(&self, error: StoredReadError) {
-        self.context.metrics.read_failures.add(u64::from(error != StoredReadError::Replan));
+        self.context
+            .metrics
+            .read_failures
+            .add(u64::from(matches!(error, StoredReadError::Unavailable | StoredReadError::Corrupt)));
     }
 }

@@ -157,5 +157,16 @@ async fn refuse_scans_above_their_budget_but_admit_small_reads() {
     node.store.state.lock().latency = Duration::from_millis(50);
     let results =
         join_all([1 << 20, 1 << 20, 100].map(|max_bytes| node.verify_page(GROUP, 0, max_bytes))).await;
-    assert_eq!(results, [Ok(1 << 20), Err(StoredReadError::Unavailable), Ok(100)]);
+    assert_eq!(results, [Ok(1 << 20), Err(StoredReadError::Overloaded), Ok(100)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_overload_after_queueing_for_a_healthy_store() {
+    let node =
+        add_objects(TestNode::start(20, TieringConfig { max_concurrent_gets: 1, ..build_config() }), 1, 100)
+            .await;
+    node.store.state.lock().latency = Duration::from_secs(1);
+    let results =
+        join_all((0..20).map(|group| node.verify_page(tailwater_types::GroupId(group), 0, 100))).await;
+    assert_eq!((results[0], results[19]), (Ok(100), Err(StoredReadError::Overloaded)));
 }

@@ -7,7 +7,7 @@ use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
     Arbiter, Continuity, Lineage, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, ProposalResult,
-    RequestError,
+    RequestError, get_transfer_timeout,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
@@ -29,6 +29,8 @@ enum CheckError {
     Request(#[from] RequestError),
     #[error("the lineage was not committed")]
     Uncommitted,
+    #[error("the catalog was not read")]
+    CatalogUnverified,
 }
 
 /// One term as coordinator.
@@ -130,6 +132,12 @@ impl Arbitration<'_> {
         let continuity = node.find_continuity(lineage.get_last_heartbeat().session_id).await;
         let listing_time = Instant::now();
         let listing = self.records.list_records().await?;
+        // A prefix without heartbeats may be an absent mount.
+        if (listing.heartbeats.is_empty() || !node.is_catalog_verified())
+            && node.read_catalog(get_transfer_timeout(0)).await != Some(true)
+        {
+            return Err(CheckError::CatalogUnverified);
+        }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
         if std::mem::take(&mut node.cluster.ownership.knowledge.lock().is_claim_requested) {
