@@ -91,6 +91,9 @@ async def test_store_each_item_once_after_faulty_batch_response(endpoints, fault
 
     async def replace_response(request, forward_request):
         nonlocal fault_count
+        if request.path == "/v1/routes":
+            # Without the route map, all appends share one batch.
+            return web.Response(status=404)
         if request.path != "/v1/batch" or (fault_count and not fault.startswith("4")):
             return await forward_request()
         fault_count += 1
