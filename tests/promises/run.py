@@ -8,6 +8,7 @@ faults by other means, and end them before --duration does. The exit code is 0 o
 import argparse
 import asyncio
 import pickle
+import random
 import resource
 import shutil
 import tempfile
@@ -49,6 +50,7 @@ async def record_history(
 
 
 def record_local_history(arguments: argparse.Namespace, directory: Path, report: Report) -> list[Stream]:
+    random.seed(arguments.seed)
     cluster = Cluster(arguments.program, directory, arguments.set, arguments.seed)
     try:
         cluster.start_cluster(arguments.groups)
@@ -82,6 +84,9 @@ def check_history(streams: list[Stream], names: list[str], report: Report) -> No
         checker = StreamChecker(stream)
         for name in names:
             report.add_results(name, stream.name, CHECKS[name](checker))
+
+
+def check_mutations(streams: list[Stream], names: list[str], report: Report) -> None:
     for name in names:
         report.add_results("mutations_detected", name, [(detect_mutation(name, streams), "not detected")])
 
@@ -110,7 +115,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--short", action="store_true", help="inject each brief fault once, and no overload")
     parser.add_argument("--concurrency", type=int, default=24, help="streams that are written at once")
     parser.add_argument("--groups", type=int, default=24)
-    parser.add_argument("--seed", type=int, default=1, help="fixes the faults, but not their timing")
+    parser.add_argument("--seed", type=int, default=1, help="seeds the faults and the clients")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node setting")
     return parser.parse_args()
 
@@ -126,6 +131,9 @@ def main() -> None:
         # An unreachable machine cannot be told from a slow node.
         streams, names = record_remote_history(arguments, report), [n for n in CHECKS if n != "answer_time"]
     check_history(streams, names, report)
+    # A short history may lack the rare operation that a mutation needs.
+    if not arguments.short:
+        check_mutations(streams, names, report)
     print_report(streams, report)
     if any(report.violations.values()):
         (directory / "history.pickle").write_bytes(pickle.dumps(streams))
