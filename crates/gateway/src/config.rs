@@ -27,7 +27,7 @@ pub struct GatewayConfig {
     pub max_connection_count: usize,
     /// Most SSE responses and waiting long-polls on this worker. Further ones are answered with 503.
     pub max_tail_count: usize,
-    /// Most bytes that this worker holds for each of request bodies, catch-up responses and slow clients.
+    /// The unit of [`crate::ClientBudgets`]: requests, responses and slow clients hold four times this at most.
     pub max_buffered_body_bytes: usize,
 }
 

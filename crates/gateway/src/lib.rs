@@ -5,18 +5,24 @@
 //! - `protocol` parses requests and builds response heads, JSON arrays and SSE frames, without I/O.
 //! - `service` executes requests through the worker's router, and produces response bodies.
 //! - `transport` runs connections over the sessions of `tailwater-http`, and enforces the limits on slow clients.
+//!
+//! `budgets` bounds the memory of all layers, and `scheduler` divides their time.
 
 mod admin;
-mod budget;
+mod backlog;
+mod budgets;
+mod client;
 mod config;
 mod guard;
 mod metrics;
 mod protocol;
+mod scheduler;
 mod service;
 mod startup;
 mod transport;
 
 pub use admin::{AdminHandler, AdminRequest, AdminResponse};
+pub use budgets::ClientBudgets;
 pub use config::GatewayConfig;
 use guard::Credentials;
 pub use guard::{AccessConfig, AccessGuard};

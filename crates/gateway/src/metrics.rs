@@ -4,6 +4,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tailwater_types::LatencyHistogram;
 
+use crate::ClientBudgets;
+
 /// A value that one thread writes and any thread reads. Updates use no locked instruction.
 #[derive(Debug, Default)]
 pub struct Metric(AtomicU64);
@@ -24,19 +26,13 @@ impl Metric {
 }
 
 /// Counters and gauges of one worker's gateway. A node reports the sum over its workers.
-#[derive(Debug, Default)]
+#[derive(Default)]
 pub struct GatewayMetrics {
     /// Gauge: open client connections.
     pub open_connections: Metric,
-    /// Gauge: open SSE responses and waiting long-polls.
-    pub open_tails: Metric,
-    /// Gauge: bytes held for request bodies.
-    pub buffered_request_bytes: Metric,
-    /// Gauge: bytes held for catch-up responses.
-    pub buffered_response_bytes: Metric,
-    /// Gauge: unsent output and incomplete input that is held for slow clients.
-    pub backlog_bytes: Metric,
-    /// Connections and responses aborted because `backlog_bytes` had reached its limit.
+    /// The memory that clients hold.
+    pub budgets: ClientBudgets,
+    /// Connections and responses aborted because the backlog had reached its limit.
     pub evicted_clients: Metric,
     /// Connections refused at `max_connection_count`.
     pub refused_connections: Metric,

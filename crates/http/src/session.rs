@@ -109,6 +109,31 @@ impl ServerSession {
         }
     }
 
+    /// Returns how many bytes flow control allows now. After zero, [`RequestSink::resume_response`] follows.
+    pub fn request_send_window(&mut self, key: RequestKey) -> usize {
+        match &mut self.0 {
+            Version::Http1(_) => usize::MAX,
+            Version::Http2(session) => session.request_send_window(key),
+        }
+    }
+
+    /// Returns whether a response has used up its own window, as opposed to the connection's.
+    pub fn is_stream_blocked(&self, key: RequestKey) -> bool {
+        matches!(&self.0, Version::Http2(session) if session.is_stream_blocked(key))
+    }
+
+    /// Lets the client send a request's body up to `total_bytes`. The first 128 KiB need no such call.
+    pub fn allow_body_bytes(&mut self, key: RequestKey, total_bytes: u32, output: &mut Vec<u8>) {
+        if let Version::Http2(session) = &mut self.0 {
+            session.allow_body_bytes(key, total_bytes, output);
+        }
+    }
+
+    /// Returns whether each request has its own flow control. Otherwise only pausing the input delays a body.
+    pub fn is_multiplexed(&self) -> bool {
+        matches!(self.0, Version::Http2(_))
+    }
+
     /// Ends a response so that the client sees it as incomplete.
     pub fn abort_response(&mut self, key: RequestKey, output: &mut Vec<u8>) {
         match &mut self.0 {

@@ -48,9 +48,16 @@ impl Tail {
         self.handle.inspect_router(|router| router.tails.get_reader_offset(self.slot))
     }
 
-    /// Returns the stream's name and the unread range, if the next byte must be read from the leader.
-    pub fn find_backlog(&self) -> Option<(StreamName, Range<StreamOffset>)> {
-        self.handle.inspect_router(|router| router.tails.find_reader_backlog(self.slot))
+    /// Returns the stream's name.
+    pub fn get_name(&self) -> StreamName {
+        self.handle.inspect_router(|router| router.tails.get_reader_name(self.slot).clone())
+    }
+
+    /// Returns the range from the position to the newest known tail.
+    pub fn get_unread_range(&self) -> Range<StreamOffset> {
+        let tail_offset =
+            self.handle.inspect_router(|router| router.tails.get_reader_info(self.slot).tail_offset);
+        self.get_offset()..tail_offset
     }
 
     /// Returns the router that serves this tail.
@@ -72,9 +79,25 @@ impl Tail {
     }
 
     /// Yields `data`, which the caller has read at [`Self::get_offset`], as the next chunk. After `None`, the
-    /// position is unchanged, and [`Self::poll_next`] continues.
-    pub fn advance_over(&mut self, data: Bytes) -> Option<Rc<Chunk>> {
-        self.handle.update_router(|router| router.tails.advance_reader(self.slot, data))
+    /// position is unchanged, and [`Self::poll_next`] reports why the tail ends. `is_required` overrides that end.
+    pub fn advance_over(&mut self, data: Bytes, is_required: bool) -> Option<Rc<Chunk>> {
+        self.handle.update_router(|router| router.tails.advance_reader(self.slot, data, is_required))
+    }
+
+    /// Moves the position back to `offset`.
+    pub fn rewind_to(&mut self, offset: StreamOffset) {
+        assert!(offset <= self.get_offset(), "offset {offset} is after the reader's position");
+        self.handle.update_router(|router| router.tails.move_reader(self.slot, offset));
+    }
+
+    /// Returns the next bytes if this worker has them in memory. The position is unchanged.
+    pub fn read_buffered_chunk(&mut self) -> Option<Rc<Chunk>> {
+        self.handle.update_router(|router| router.tails.read_buffered_chunk(self.slot))
+    }
+
+    /// Takes the bytes that were fetched for the next poll. The position is unchanged.
+    pub fn take_fetched_chunk(&mut self) -> Option<Rc<Chunk>> {
+        self.handle.update_router(|router| router.tails.take_fetched_chunk(self.slot))
     }
 }
 

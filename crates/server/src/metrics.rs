@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_gateway::{GatewayMetrics, Metric};
+use tailwater_gateway::{ClientBudgets, GatewayMetrics, Metric};
 use tailwater_node::{Impairment, NodeStats, RouterStats, ShardStats};
 use tailwater_tiering::Ownership;
 use tailwater_types::LatencyHistogram;
@@ -72,6 +72,7 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
     let mut output = Exposition::default();
     add_node_metrics(&mut output, &server.node.get_stats().await);
     add_gateway_metrics(&mut output, server);
+    add_budget_metrics(&mut output, server);
     add_latency_metrics(&mut output, server).await;
     add_forecast_metrics(&mut output, server);
     output.add_metric(
@@ -193,21 +194,36 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
     }
 }
 
+fn add_budget_metrics(output: &mut Exposition, server: &Server) {
+    let mut add_sum = |name, help, get_value: fn(&ClientBudgets) -> usize| {
+        let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
+        output.add_metric(name, help, workers.map(|metrics| get_value(&metrics.budgets) as u64).sum());
+    };
+    add_sum("http_tails", "Open SSE responses and waiting long-polls.", ClientBudgets::get_tail_count);
+    add_sum(
+        "http_request_buffer_bytes",
+        "Bytes held for requests and their bodies.",
+        ClientBudgets::get_request_bytes,
+    );
+    add_sum(
+        "http_response_buffer_bytes",
+        "Bytes held for the pages of responses.",
+        ClientBudgets::get_response_bytes,
+    );
+    add_sum(
+        "http_backlog_bytes",
+        "Unsent output and incomplete input of slow clients.",
+        ClientBudgets::get_backlog_bytes,
+    );
+}
+
 fn add_gateway_metrics(output: &mut Exposition, server: &Server) {
     let mut add_sum = |name, help, select: fn(&GatewayMetrics) -> &Metric| {
         let workers = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
         output.add_metric(name, help, workers.map(|metrics| select(metrics).get_value()).sum());
     };
     add_sum("http_connections", "Open client connections.", |m| &m.open_connections);
-    add_sum("http_tails", "Open SSE responses and waiting long-polls.", |m| &m.open_tails);
-    add_sum("http_request_buffer_bytes", "Bytes held for request bodies.", |m| &m.buffered_request_bytes);
-    add_sum("http_response_buffer_bytes", "Bytes held for catch-up responses.", |m| {
-        &m.buffered_response_bytes
-    });
     add_sum("http_shed_writes_total", "Writes refused because of overload.", |m| &m.shed_writes);
-    add_sum("http_backlog_bytes", "Unsent output and incomplete input of slow clients.", |m| {
-        &m.backlog_bytes
-    });
     add_sum("http_evicted_clients_total", "Slow clients dropped at the backlog limit.", |m| {
         &m.evicted_clients
     });

@@ -40,6 +40,8 @@ const MIN_SHARING_PEERS_PER_WORKER: usize = 2;
 
 /// One tail is allowed for each this many bytes of the memory budget. A tail uses about a quarter.
 const BUDGET_BYTES_PER_TAIL: u64 = 16 << 10;
+/// The same for a connection with TLS, whose buffers hold up to one record in each direction.
+const BUDGET_BYTES_PER_TLS_CONNECTION: u64 = 64 << 10;
 
 #[derive(Default)]
 struct WorkerCounters {
@@ -171,7 +173,9 @@ async fn serve_clients(
             (Ok(stream), Some(config)) => {
                 let gateway = gateway.clone();
                 spawn_local(async move {
-                    if let Some(stream) = accept_tls_client(&config, stream).await {
+                    if let Some(stream) =
+                        Box::pin(gateway.run_bulk_work(accept_tls_client(&config, stream))).await
+                    {
                         gateway.serve_tls_connection(stream).await;
                     }
                     release_connection();
@@ -202,13 +206,22 @@ fn build_gateway_config(server: &Server) -> GatewayConfig {
     let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let max_connection_count =
         (file_limit * CLIENT_FILE_PERCENT / 100) as usize / server.settings.worker_count;
+    let connection_bytes = if server.credentials.http_tls.is_some() {
+        BUDGET_BYTES_PER_TLS_CONNECTION
+    } else {
+        BUDGET_BYTES_PER_TAIL
+    };
+    let budgeted_connection_count =
+        (server.settings.memory_budget_bytes / connection_bytes) as usize / server.settings.worker_count;
     GatewayConfig {
         cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
         access: server.build_access_config(),
         long_poll_timeout: server.settings.long_poll_timeout,
         sse_rotation_interval: Some(server.settings.sse_rotation_interval)
             .filter(|interval| !interval.is_zero()),
-        max_connection_count: max_connection_count.min(defaults.max_connection_count),
+        max_connection_count: max_connection_count
+            .min(budgeted_connection_count)
+            .min(defaults.max_connection_count),
         max_tail_count: (server.settings.memory_budget_bytes / BUDGET_BYTES_PER_TAIL) as usize
             / server.settings.worker_count,
         max_buffered_body_bytes: server.node.get_config().get_budgets().http_body_bytes,

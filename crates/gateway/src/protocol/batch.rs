@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use tailwater_http::MAX_HEAD_BYTES;
 use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
 
 use super::problem::{ErrorCode, Problem};
@@ -48,6 +49,9 @@ pub fn parse_batch(mut body: &[u8]) -> Result<Vec<BatchItem>, Problem> {
         let reject_item =
             |cause| Problem::new(ErrorCode::InvalidBatch, format!("item {}: {cause}", items.len()));
         let (line, rest) = rest.split_at(memchr::memchr(b'\n', rest).map_or(rest.len(), |index| index + 1));
+        if line.len() > MAX_HEAD_BYTES {
+            return Err(reject_item(format!("its line exceeds {MAX_HEAD_BYTES} bytes")));
+        }
         let line = str::from_utf8(line).map_err(|_| reject_item("its line is not UTF-8".into()))?;
         let line: ItemLine<'_> =
             serde_json::from_str(line).map_err(|error| reject_item(error.to_string()))?;

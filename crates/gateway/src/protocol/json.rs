@@ -17,16 +17,24 @@ use super::problem::{ErrorCode, Problem};
 /// Deepest nesting of arrays and objects in a request body.
 const MAX_DEPTH: usize = 256;
 
+/// Why a body is refused. Unlike a [`Problem`], it can be sent between threads.
+#[derive(Debug)]
+pub struct InvalidJson(String);
+
+impl From<InvalidJson> for Problem {
+    fn from(InvalidJson(detail): InvalidJson) -> Self {
+        Self::new(ErrorCode::InvalidJson, detail)
+    }
+}
+
 /// Validates `body` and returns its stored form. A top-level array becomes one message per element.
-pub fn encode_messages(body: &[u8]) -> Result<Bytes, Problem> {
-    let reject = |cause: &dyn fmt::Display| {
-        Problem::new(ErrorCode::InvalidJson, format!("the body is not valid JSON: {cause}"))
-    };
+pub fn encode_messages(body: &[u8]) -> Result<Bytes, InvalidJson> {
+    let reject = |cause: &dyn fmt::Display| InvalidJson(format!("the body is not valid JSON: {cause}"));
     let text = str::from_utf8(body).map_err(|error| reject(&error))?;
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     if exceeds_max_depth(text.as_bytes()) {
         let detail = format!("the body nests arrays and objects deeper than {MAX_DEPTH} levels");
-        return Err(Problem::new(ErrorCode::InvalidJson, detail));
+        return Err(InvalidJson(detail));
     }
     let mut writer = MessageWriter(Vec::with_capacity(text.len() + 1));
     let result = if text.trim_ascii_start().starts_with('[') {
@@ -132,7 +140,11 @@ mod tests {
         let bodies: [&[u8]; 9] =
             [b"{", b"[1,]", b"[1] 2", b"1 2", b" ", b"\"\x1e\"", b"[\"\\\x1e\"]", b"\x1e1", b"\"\xff\""];
         for body in bodies {
-            assert_eq!(encode_messages(body).unwrap_err().get_code(), ErrorCode::InvalidJson, "{body:?}");
+            assert_eq!(
+                Problem::from(encode_messages(body).unwrap_err()).get_code(),
+                ErrorCode::InvalidJson,
+                "{body:?}"
+            );
         }
     }
 

@@ -8,6 +8,9 @@ use tailwater_types::{ByteString, StreamError};
 
 use super::response::{CachePolicy, ResponseHead};
 
+/// A parser's message can quote its input, so a longer `detail` is truncated.
+const MAX_DETAIL_BYTES: usize = 512;
+
 macro_rules! define_error_codes {
     ($($variant:ident = $status:literal $code:literal,)*) => {
         /// The stable `code` of an error body.
@@ -114,7 +117,11 @@ impl Problem {
             cache_policy: Some(CachePolicy::NoStore),
             ..ResponseHead::new(code.get_status_and_code().0)
         };
-        Self(Box::new(ProblemFields { code, detail: detail.into(), head }))
+        let mut detail = detail.into();
+        if detail.len() > MAX_DETAIL_BYTES {
+            detail = format!("{}...", &detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)]).into();
+        }
+        Self(Box::new(ProblemFields { code, detail, head }))
     }
 
     /// Describes a rejected append. `sequence` is the request's `Producer-Seq`.

@@ -70,6 +70,8 @@ pub struct AppendHead {
     pub trace: Option<std::rc::Rc<crate::service::timing::TraceOptions>>,
     /// False if the token may close the stream, but not append to it.
     pub allows_body: bool,
+    /// Whether `append.data` already holds the stored form of a non-empty body.
+    pub is_body_converted: bool,
     /// Reported only if there is a body: a close without bytes ignores `Content-Type`.
     content_type_problem: Option<Problem>,
 }
@@ -165,14 +167,15 @@ impl AppendHead {
             precondition: None,
             trace: None,
             allows_body: true,
+            is_body_converted: false,
             content_type_problem,
         })
     }
 
     /// Completes the append with the request's `body`.
     pub fn attach_body(self, body: Bytes) -> Result<(StreamName, Append), Problem> {
-        let Self { name, mut append, allows_body, content_type_problem, .. } = self;
-        if body.is_empty() {
+        let Self { name, mut append, allows_body, is_body_converted, content_type_problem, .. } = self;
+        if body.is_empty() && !is_body_converted {
             if append.close.is_none() {
                 let detail = "the body is empty and Stream-Closed is not true";
                 return Err(Problem::new(ErrorCode::EmptyAppend, detail));
@@ -187,7 +190,9 @@ impl AppendHead {
             return Err(content_type_problem
                 .unwrap_or_else(|| reject_header("Content-Type", "is required with a body")));
         };
-        append.data = convert_to_stored_form(media_type, body)?;
+        if !is_body_converted {
+            append.data = convert_to_stored_form(media_type, body)?;
+        }
         if append.data.is_empty() {
             return Err(Problem::new(ErrorCode::EmptyAppend, "the body is an empty JSON array"));
         }
@@ -200,7 +205,11 @@ pub fn convert_to_stored_form(media_type: &MediaType, body: Bytes) -> Result<Byt
     if *media_type != MediaType::Json || body.is_empty() {
         return Ok(body);
     }
-    let stored = json::encode_messages(&body)?;
+    check_stored_size(json::encode_messages(&body)?)
+}
+
+/// The stored form of a JSON body can be one byte longer than the body.
+pub fn check_stored_size(stored: Bytes) -> Result<Bytes, Problem> {
     if stored.len() > MAX_APPEND_BYTES {
         return Err(reject_body_size(MAX_APPEND_BYTES - 1));
     }

@@ -2,14 +2,15 @@
 //!
 //! A **frame** is a data event and its control event in one buffer, so that both are written
 //! together. Both events carry the next offset as their `id`. A chunk's frame is cached in the
-//! chunk and shared by all readers with the same framing.
+//! chunk and shared by all readers with the same framing. A large data event is written in parts.
 
-use base64::Engine as _;
-use base64::engine::general_purpose::STANDARD as BASE64;
+mod data_event;
+
 use bytes::Bytes;
 use tailwater_router::Chunk;
 use tailwater_types::{CloseReason, Lineage, MediaType, OffsetToken, StreamId, StreamOffset};
 
+use self::data_event::DataEvent;
 use super::json;
 use super::response::get_close_reason_name;
 
@@ -18,7 +19,8 @@ pub const HEARTBEAT: &[u8] = b":\n\n";
 /// Longest UTF-8 encoding of a character.
 pub const MAX_CHARACTER_BYTES: usize = 4;
 
-const DATA_PREFIX: &[u8] = b"data:";
+/// A longer incomplete JSON message is sent as it arrives, in an event that stays open.
+const MAX_HELD_BYTES: usize = 1 << 10;
 /// Upper bound of a frame's bytes outside the lines of its data event.
 const FRAME_OVERHEAD_BYTES: usize = 256;
 /// Length of what follows the cursor's digits in a frame.
@@ -50,6 +52,10 @@ impl Framing {
             }
             _ => Self::Base64,
         }
+    }
+
+    fn is_json(self) -> bool {
+        matches!(self, Self::Json | Self::JsonBase64)
     }
 
     pub fn is_base64(self) -> bool {
@@ -84,7 +90,7 @@ fn scan_text(data: &[u8], is_closed: bool) -> Prefix {
 /// The result of encoding one chunk.
 #[derive(Debug)]
 pub struct EncodedChunk {
-    /// Absent if all bytes are held back.
+    /// Absent if all bytes are held back. It can begin and end inside a data event.
     pub frame: Option<Bytes>,
     /// Whether the next byte is not valid UTF-8, so that the reader must reconnect to get base64.
     pub needs_base64: bool,
@@ -106,11 +112,20 @@ pub struct EventEncoder {
     framing: Framing,
     /// The incomplete character, line break or JSON message that ended the previous chunk.
     held_bytes: Vec<u8>,
+    open_event: Option<DataEvent>,
+    is_last_event: bool,
 }
 
 impl EventEncoder {
     pub fn new(stream_id: StreamId, framing: Framing) -> Self {
-        Self { stream_id, lineage: Lineage::EMPTY, framing, held_bytes: Vec::new() }
+        Self {
+            stream_id,
+            lineage: Lineage::EMPTY,
+            framing,
+            held_bytes: Vec::new(),
+            open_event: None,
+            is_last_event: false,
+        }
     }
 
     /// Gives the inherited positions of a fork the tokens of its ancestors.
@@ -119,109 +134,104 @@ impl EventEncoder {
     }
 
     /// Returns the control event for a reader that starts at `tail_offset` of an open stream.
-    pub fn encode_tail_position(&self, tail_offset: StreamOffset, cursor: u64) -> Bytes {
-        self.build_frame(
-            &[],
-            &Control { next_offset: tail_offset, is_up_to_date: true, close_reason: None, cursor },
-        )
+    pub fn encode_tail_position(&mut self, tail_offset: StreamOffset, cursor: u64) -> Bytes {
+        let mut frame = Vec::with_capacity(FRAME_OVERHEAD_BYTES);
+        let control = Control { next_offset: tail_offset, is_up_to_date: true, close_reason: None, cursor };
+        self.finish_frame(&control, &mut frame);
+        frame.into()
     }
 
-    pub fn encode_chunk(&mut self, chunk: &Chunk, cursor: u64) -> EncodedChunk {
-        if !self.held_bytes.is_empty() {
-            let mut data = std::mem::take(&mut self.held_bytes);
-            data.extend_from_slice(&chunk.data);
-            let (encoded, length) = self.encode_prefix(&data, chunk, cursor);
-            // A new allocation for the remainder releases the capacity that a large message needed.
-            self.held_bytes = if length == 0 { data } else { data[length..].to_vec() };
-            return encoded;
-        }
+    /// Returns whether the output so far ends inside a data event, where the response must not end.
+    pub fn is_inside_event(&self) -> bool {
+        self.open_event.is_some()
+    }
+
+    /// Leaves no further event open after the current one, so that the response can end.
+    pub fn end_after_event(&mut self) {
+        self.is_last_event = true;
+    }
+
+    /// If `continues`, the next chunk belongs to the same event. JSON events end between any two messages.
+    pub fn encode_chunk(&mut self, chunk: &Chunk, cursor: u64, continues: bool) -> EncodedChunk {
+        let is_shareable = self.held_bytes.is_empty() && !self.is_inside_event() && !continues;
         let cache = &chunk.encodings[usize::from(self.framing.is_base64())];
-        if let Some(frame) = cache.get() {
+        if let Some(frame) = cache.get().filter(|_| is_shareable) {
             let frame =
                 if chunk.close_reason.is_some() { frame.clone() } else { replace_cursor(frame, cursor) };
             return EncodedChunk { frame: Some(frame), needs_base64: false };
         }
-        let (encoded, length) = self.encode_prefix(&chunk.data, chunk, cursor);
-        match &encoded.frame {
-            Some(frame) if length == chunk.data.len() => _ = cache.set(frame.clone()),
-            _ => self.held_bytes = chunk.data[length..].to_vec(),
+        let encoded = match std::mem::take(&mut self.held_bytes) {
+            held_bytes if held_bytes.is_empty() => self.encode_bytes(&chunk.data, chunk, cursor, continues),
+            held_bytes => {
+                self.encode_bytes(&[&held_bytes[..], &chunk.data].concat(), chunk, cursor, continues)
+            }
+        };
+        if let Some(frame) = &encoded.frame
+            && is_shareable
+            && self.held_bytes.is_empty()
+            && !self.is_inside_event()
+        {
+            _ = cache.set(frame.clone());
         }
         encoded
     }
 
-    /// Encodes the longest possible prefix of `data`, which ends with `chunk`, and returns its length.
-    fn encode_prefix(&self, data: &[u8], chunk: &Chunk, cursor: u64) -> (EncodedChunk, usize) {
-        let Prefix { length, is_blocked } = self.find_prefix(data, chunk);
+    /// Encodes the longest possible prefix of `data`, which ends with `chunk`, and holds the rest.
+    fn encode_bytes(&mut self, data: &[u8], chunk: &Chunk, cursor: u64, continues: bool) -> EncodedChunk {
+        let prefix = self.find_prefix(data, chunk);
+        let is_blocked = prefix.as_ref().is_some_and(|prefix| prefix.is_blocked);
+        let (complete, rest) = data.split_at(prefix.as_ref().map_or(0, |prefix| prefix.length));
         let control = Control {
-            next_offset: chunk.get_end_offset() - (data.len() - length) as u64,
+            next_offset: chunk.get_end_offset() - rest.len() as u64,
             is_up_to_date: chunk.is_up_to_date && !is_blocked,
             close_reason: chunk.close_reason.filter(|_| !is_blocked),
             cursor,
         };
-        let has_output = length > 0 || control.is_up_to_date || control.close_reason.is_some();
-        let frame = has_output.then(|| self.build_frame(&data[..length], &control));
-        (EncodedChunk { frame, needs_base64: is_blocked }, length)
+        let mut frame = Vec::with_capacity(data.len().div_ceil(3) * 4 + FRAME_OVERHEAD_BYTES);
+        self.write_data(complete, &mut frame);
+        let ends_event = prefix.is_some() && (!continues || is_blocked || self.framing.is_json());
+        if ends_event && (self.is_inside_event() || control.is_up_to_date || control.close_reason.is_some()) {
+            self.finish_frame(&control, &mut frame);
+        }
+        let is_large = rest.len() > MAX_HELD_BYTES && !self.is_last_event;
+        if self.framing.is_json() && (self.is_inside_event() || is_large) {
+            self.write_data(rest, &mut frame);
+        } else {
+            self.held_bytes = rest.to_vec();
+        }
+        EncodedChunk { frame: (!frame.is_empty()).then(|| frame.into()), needs_base64: is_blocked }
     }
 
-    fn find_prefix(&self, data: &[u8], chunk: &Chunk) -> Prefix {
+    /// Returns `None` if all of `data` is inside one JSON message.
+    fn find_prefix(&self, data: &[u8], chunk: &Chunk) -> Option<Prefix> {
         let is_closed = chunk.close_reason.is_some();
         let length = match self.framing {
-            Framing::Text => return scan_text(data, is_closed),
+            Framing::Text => return Some(scan_text(data, is_closed)),
             // The tail is always a message boundary. Before it, only a separator proves one.
             Framing::Json | Framing::JsonBase64 if !chunk.is_up_to_date && !is_closed => {
-                let held_count = data.len() - chunk.data.len();
-                memchr::memrchr(json::SEPARATOR, &chunk.data).map_or(0, |index| held_count + index)
+                memchr::memrchr(json::SEPARATOR, data)?
             }
             _ => data.len(),
         };
-        Prefix { length, is_blocked: false }
+        Some(Prefix { length, is_blocked: false })
     }
 
-    fn build_frame(&self, data: &[u8], control: &Control) -> Bytes {
-        let token = self.lineage.build_token(self.stream_id, control.next_offset).to_ascii();
-        let mut frame = Vec::with_capacity(data.len().div_ceil(3) * 4 + FRAME_OVERHEAD_BYTES);
+    fn write_data(&mut self, data: &[u8], frame: &mut Vec<u8>) {
         if !data.is_empty() {
-            frame.extend_from_slice(b"event: data\n");
-            match self.framing {
-                Framing::Text => write_text_lines(&mut frame, data),
-                Framing::Json => write_text_lines(&mut frame, &json::build_array_part(data, true, true)),
-                Framing::Base64 => write_base64_line(&mut frame, data),
-                Framing::JsonBase64 => {
-                    write_base64_line(&mut frame, &json::build_array_part(data, true, true))
-                }
-            }
-            write_event_end(&mut frame, &token);
+            self.open_event
+                .get_or_insert_with(|| DataEvent::begin(self.framing, frame))
+                .write_part(data, frame);
         }
-        write_control_event(&mut frame, &token, control);
-        frame.into()
     }
-}
 
-/// Writes one `data:` line for each line of `text`. CR, LF and CRLF all end a line in SSE.
-fn write_text_lines(frame: &mut Vec<u8>, mut text: &[u8]) {
-    loop {
-        let line_end = memchr::memchr2(b'\n', b'\r', text).unwrap_or(text.len());
-        let (line, rest) = text.split_at(line_end);
-        frame.extend_from_slice(DATA_PREFIX);
-        if line.starts_with(b" ") {
-            // Clients remove one space after the colon.
-            frame.push(b' ');
+    fn finish_frame(&mut self, control: &Control, frame: &mut Vec<u8>) {
+        let token = self.lineage.build_token(self.stream_id, control.next_offset).to_ascii();
+        if let Some(event) = self.open_event.take() {
+            event.finish(frame);
+            write_event_end(frame, &token);
         }
-        frame.extend_from_slice(line);
-        frame.push(b'\n');
-        text = match rest {
-            [] => return,
-            [b'\r', b'\n', rest @ ..] | [_, rest @ ..] => rest,
-        };
+        write_control_event(frame, &token, control);
     }
-}
-
-fn write_base64_line(frame: &mut Vec<u8>, data: &[u8]) {
-    frame.extend_from_slice(DATA_PREFIX);
-    let start = frame.len();
-    frame.resize(start + data.len().div_ceil(3) * 4, 0);
-    BASE64.encode_slice(data, &mut frame[start..]).expect("the output has the padded base64 length");
-    frame.push(b'\n');
 }
 
 fn write_control_event(frame: &mut Vec<u8>, token: &[u8], control: &Control) {

@@ -8,13 +8,15 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::FutureExt;
+use tailwater_budget::Reservation;
 use tailwater_router::ClientClass;
 use tailwater_types::ByteString;
 use tokio::sync::mpsc;
+use tokio::task::spawn_local;
 
+use super::bulk_write::convert_append;
 use super::dispatch::Dispatcher;
-use super::{Response, ResponseBody};
-use crate::budget::Permit;
+use super::{MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
 use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::response::{CachePolicy, ResponseHead};
@@ -22,11 +24,15 @@ use crate::protocol::response::{CachePolicy, ResponseHead};
 /// Reserved for each item's result line, until the response ends. The router's budget covers the rest.
 const RESULT_BYTES: usize = 256;
 
+fn get_byte_count(item: &BatchItem) -> usize {
+    item.as_ref().map_or(0, |(_, body)| body.len())
+}
+
 /// The body of the response to a batch.
 pub struct BatchResults {
     first_lines: Option<Bytes>,
     lines: mpsc::UnboundedReceiver<Bytes>,
-    _permit: Rc<Permit>,
+    _reservation: Rc<Reservation>,
 }
 
 impl BatchResults {
@@ -45,29 +51,61 @@ impl Dispatcher {
     ) -> Result<Response, Problem> {
         items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
         self.service.admit_items(&mut items);
-        let permit = self.service.request_budget.try_reserve(items.len() * RESULT_BYTES);
-        let permit =
-            permit.ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
-        let (permit, (sender, mut lines)) = (Rc::new(permit), mpsc::unbounded_channel());
-        tokio::task::spawn_local(self.clone().collect_results(items, sender, permit.clone()));
+        let reservation = self.service.metrics.budgets.uploads.try_reserve_bytes(items.len() * RESULT_BYTES);
+        let reservation = reservation
+            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
+        let (reservation, (sender, mut lines)) = (Rc::new(reservation), mpsc::unbounded_channel());
+        if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
+            self.submit_in_parts(items, sender, &reservation).await;
+        } else {
+            self.service.worker.scheduler.record_live_work();
+            spawn_local(self.clone().collect_results(0, items, sender, reservation.clone()));
+        }
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("application/x-ndjson")),
             cache_policy: Some(CachePolicy::NoStore),
             ..ResponseHead::new(200)
         };
-        let results = BatchResults { first_lines: lines.recv().await, lines, _permit: permit };
+        let results = BatchResults { first_lines: lines.recv().await, lines, _reservation: reservation };
         Ok(Response { head, body: ResponseBody::Results(Box::new(results)) })
+    }
+
+    /// Submits a large batch as consecutive bulk writes.
+    async fn submit_in_parts(
+        self: &Rc<Self>,
+        items: Vec<BatchItem>,
+        sender: mpsc::UnboundedSender<Bytes>,
+        reservation: &Rc<Reservation>,
+    ) {
+        let (mut items, mut first_index) = (items.into_iter(), 0);
+        while items.len() > 0 {
+            let (mut item_count, mut byte_count) = (0, 0);
+            while item_count < items.len() && byte_count < MAX_LIVE_BATCH_BYTES {
+                byte_count += get_byte_count(&items.as_slice()[item_count]);
+                item_count += 1;
+            }
+            let admission = self.service.worker.scheduler.admit_bulk_write(byte_count).await;
+            let mut part = Vec::with_capacity(item_count);
+            for item in items.by_ref().take(item_count) {
+                part.push(async { item.map(|(head, body)| convert_append(head, body))?.await }.await);
+            }
+            let results =
+                self.clone().collect_results(first_index, part, sender.clone(), reservation.clone());
+            spawn_local(results.map(|()| drop(admission)));
+            first_index += item_count;
+        }
     }
 
     async fn collect_results(
         self: Rc<Self>,
+        first_index: usize,
         items: Vec<BatchItem>,
         sender: mpsc::UnboundedSender<Bytes>,
-        _permit: Rc<Permit>,
+        _reservation: Rc<Reservation>,
     ) {
         let mut appends = Vec::with_capacity(items.len());
         let (mut lines, mut refusals) = (Vec::new(), Vec::new());
-        for (index, item) in items.into_iter().enumerate() {
+        for (index, item) in (first_index..).zip(items) {
             match item.and_then(|(head, body)| self.service.submit_append(head, body, ClientClass::Busy)) {
                 Ok(append) => appends.push((index, append)),
                 Err(problem) if problem.is_overload() => refusals.push((index, problem)),

@@ -1,6 +1,7 @@
 //! `HEAD`, and reads of bytes that already exist.
 
 use std::ops::Range;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
@@ -8,18 +9,25 @@ use tailwater_types::{
     ClusterId, MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset,
 };
 
-use super::page_stream::{PART_BYTES, PageStream};
+use super::page_reader::{PageReader, read_within_budget};
+use super::page_stream::PageStream;
 use super::read_ahead::PageSource;
-use super::{Response, ResponseBody, StreamService};
+use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
+use crate::budgets::REQUEST_BYTES;
+use crate::client::Client;
 use crate::protocol::entity_tag::{ConditionalHeaders, format_entity_tag};
 use crate::protocol::json;
-use crate::protocol::problem::Problem;
+use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, ResponseHead, build_token};
 use crate::protocol::sse::{MAX_CHARACTER_BYTES, is_text_type};
 
 /// A response ends at the first character or message boundary at or after this many bytes.
 const RESPONSE_TARGET_BYTES: u64 = 16 << 20;
+/// A longer body is streamed, so that it needs no memory while its client does not read.
+const MAX_COMPLETE_BODY_BYTES: usize = 2 << 10;
+/// The smallest size to which the router reduces a first page. Any more comes from its spare budget.
+const FIRST_READ_BYTES: usize = 8 << 10;
 
 impl StreamService {
     pub(super) async fn read_metadata(
@@ -38,7 +46,12 @@ impl StreamService {
     }
 
     /// Answers with the bytes from `start`. The first of them are read before the head is sent.
-    pub(super) async fn read_range(&self, query: &ReadQuery, start: ReadStart) -> Result<Response, Problem> {
+    pub(super) async fn read_range(
+        &self,
+        query: &ReadQuery,
+        start: ReadStart,
+        client: &Rc<Client>,
+    ) -> Result<Response, Problem> {
         let request = ReadRequest {
             name: query.name.clone(),
             start,
@@ -46,8 +59,12 @@ impl StreamService {
             renews_ttl: true,
             subscribes: false,
         };
-        let page = self.router.submit_read(request).await??;
-        self.respond_with_page(query, page).await
+        let budgets = client.get_budgets();
+        let _reservation = (budgets.queued_reads.try_reserve_bytes(REQUEST_BYTES))
+            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many reads are waiting"))?;
+        let submit_read = async || Ok(self.router.submit_read(request.clone()).await??);
+        let page = read_within_budget(&budgets.small_reads, FIRST_READ_BYTES, submit_read).await?;
+        self.respond_with_page(query, page, client).await
     }
 
     /// Answers with `page` and the bytes that follow it, up to `page.info.tail_offset`.
@@ -55,6 +72,7 @@ impl StreamService {
         &self,
         query: &ReadQuery,
         page: ReadPage,
+        client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         let ReadPage { info, offset, data } = page;
         let media_type = MediaType::parse(&info.content_type);
@@ -75,7 +93,7 @@ impl StreamService {
         if head.status == 304 {
             return Ok(head.into());
         }
-        let body = if data.len() <= PART_BYTES && offset + data.len() as u64 == range.end {
+        let body = if data.len() <= MAX_COMPLETE_BODY_BYTES && offset + data.len() as u64 == range.end {
             self.metrics.delivered_bytes.add(data.len());
             ResponseBody::Complete(if is_json {
                 json::build_array_part(&data, true, true).into()
@@ -83,7 +101,8 @@ impl StreamService {
                 data
             })
         } else {
-            ResponseBody::Pages(PageStream::spawn(self, create_source(), range, data, is_json)?)
+            let pages = PageReader::new(create_source(), client.clone());
+            ResponseBody::Pages(Box::new(PageStream::new(pages, range, data, is_json)))
         };
         Ok(Response { head, body })
     }
@@ -105,7 +124,7 @@ async fn find_response_end(
     };
     let search_end = search_end.min(available.end);
     while end < search_end {
-        let data = source.read_page(end..search_end.min(end + 4 * PART_BYTES as u64)).await?;
+        let data = source.read_page(end..search_end.min(end + 4 * SMALL_BODY_BYTES as u64)).await?;
         match find_boundary(&data) {
             Some(index) => return Ok(end + index as u64),
             None => end += data.len() as u64,

@@ -13,6 +13,7 @@ use super::routes::ROUTES_PATH;
 use super::shedding::classify_client;
 use super::timing::TraceOptions;
 use super::{Response, ResponseBody, StreamService};
+use crate::client::Client;
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
@@ -133,6 +134,7 @@ impl Dispatcher {
         self: &Rc<Self>,
         request: ParsedRequest,
         body: Result<Bytes, Problem>,
+        client: &Rc<Client>,
     ) -> Response {
         let mut group = None;
         let result = match (request.route, body) {
@@ -142,7 +144,7 @@ impl Dispatcher {
                     head.trace = request.trace;
                 }
                 group = stream_request.get_name().and_then(|name| self.service.router.find_group(name));
-                self.service.execute_request(stream_request, body, request.client_class).await
+                self.service.execute_request(stream_request, body, request.client_class, client).await
             }
             (Ok(Route::Batch(grant)), Ok(body)) => {
                 Box::pin(async {

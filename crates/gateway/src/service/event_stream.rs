@@ -6,13 +6,14 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{LocalBoxStream, StreamExt};
+use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tokio::time::{Instant, Sleep};
 
-use super::StreamService;
-use super::read_ahead::ReadAhead;
-use crate::budget::{Budget, Permit};
+use super::BodyAborted;
+use super::tail_reader::TailReader;
+use crate::GatewayConfig;
+use crate::client::Client;
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::request::ReadQuery;
 use crate::protocol::sse::{EventEncoder, HEARTBEAT};
@@ -22,22 +23,22 @@ const MIN_RESPONSE_DURATION: Duration = Duration::from_millis(1100);
 /// Rotation is delayed by up to this fraction, so that readers do not reconnect at the same time.
 const ROTATION_JITTER: f64 = 0.2;
 
+#[derive(Clone, Copy)]
 enum Phase {
-    /// Nothing is sent yet. Holds the first chunk, unless the reader starts at the tail.
-    Starting(Option<Rc<Chunk>>),
+    /// Nothing is sent yet, and the reader is at the tail.
+    Starting,
     Streaming,
+    /// The response ends after the data event that is open.
+    FinishingEvent,
     /// Waiting for `earliest_end`. The client is expected to reconnect.
     Ending,
     Ended,
 }
 
-/// Yields whole frames and heartbeats, so the response never ends between two paired events.
+/// Yields frames and heartbeats. The response ends cleanly only between two frames.
 pub struct EventStream {
     phase: Phase,
-    tail: Tail,
-    /// The bytes from the position of `tail`, while they are read ahead.
-    backlog: Option<LocalBoxStream<'static, Bytes>>,
-    response_budget: Budget,
+    pub reader: TailReader,
     encoder: EventEncoder,
     cursors: CursorGenerator,
     /// Fires for heartbeats and for the end. Events never reset it.
@@ -45,14 +46,14 @@ pub struct EventStream {
     heartbeat_interval: Duration,
     earliest_end: Instant,
     rotation_time: Option<Instant>,
-    permit: Permit,
+    _reservation: Reservation,
 }
 
 impl EventStream {
     pub(super) fn new(
-        StreamService { config, response_budget, .. }: &StreamService,
-        tail: Tail,
-        permit: Permit,
+        config: &GatewayConfig,
+        client: Rc<Client>,
+        (tail, reservation): (Tail, Reservation),
         encoder: EventEncoder,
         first_chunk: Option<Rc<Chunk>>,
         query: &ReadQuery,
@@ -62,10 +63,8 @@ impl EventStream {
             |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
         let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
         let mut stream = Self {
-            phase: Phase::Starting(first_chunk),
-            backlog: ReadAhead::stream_backlog(&tail, response_budget),
-            tail,
-            response_budget: response_budget.clone(),
+            phase: if first_chunk.is_some() { Phase::Streaming } else { Phase::Starting },
+            reader: TailReader::new(tail, client, first_chunk),
             encoder,
             cursors: CursorGenerator::new(query.cursor),
             timer: Box::pin(tokio::time::sleep_until(now)),
@@ -74,58 +73,52 @@ impl EventStream {
                 .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
             earliest_end: now + MIN_RESPONSE_DURATION,
             rotation_time: rotation_time.into_iter().chain(query.token_deadline).min(),
-            permit,
+            _reservation: reservation,
         };
         stream.schedule_timer(now);
         stream
     }
 
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Bytes>> {
+    pub fn poll_next(
+        &mut self,
+        max_bytes: usize,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Bytes, BodyAborted>>> {
         loop {
-            let output = match &mut self.phase {
-                Phase::Starting(first_chunk) => {
-                    let first_chunk = first_chunk.take();
-                    self.start_response(first_chunk)
-                }
-                Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
-                Phase::Streaming => match self.poll_item(context) {
-                    Poll::Ready(item) => self.handle_item(item),
-                    Poll::Pending if self.tail.should_reconnect() => self.handle_item(TailItem::Draining),
-                    Poll::Pending => {
-                        ready!(self.timer.as_mut().poll(context));
-                        self.handle_timer()
+            let is_inside_event = self.encoder.is_inside_event();
+            let output =
+                match self.phase {
+                    Phase::Starting => {
+                        self.phase = Phase::Streaming;
+                        Some(self.encoder.encode_tail_position(
+                            self.reader.get_tail().get_offset(),
+                            self.cursors.get_cursor(),
+                        ))
                     }
-                },
-                Phase::Ending => return self.timer.as_mut().poll(context).map(|()| None),
-                Phase::Ended => return Poll::Ready(None),
-            };
-            if output.is_some() {
-                return Poll::Ready(output);
-            }
-        }
-    }
-
-    fn poll_item(&mut self, context: &mut Context<'_>) -> Poll<TailItem> {
-        if let Some(backlog) = &mut self.backlog {
-            match ready!(backlog.poll_next_unpin(context)).and_then(|data| self.tail.advance_over(data)) {
-                Some(chunk) => return Poll::Ready(TailItem::Chunk(chunk)),
-                None => self.backlog = None,
-            }
-        }
-        let item = ready!(self.tail.poll_next(context));
-        // The tail reads one chunk in each round trip, which a busy stream outruns.
-        if matches!(&item, TailItem::Chunk(chunk) if !chunk.is_up_to_date) {
-            self.backlog = ReadAhead::stream_backlog(&self.tail, &self.response_budget);
-        }
-        Poll::Ready(item)
-    }
-
-    fn start_response(&mut self, first_chunk: Option<Rc<Chunk>>) -> Option<Bytes> {
-        self.phase = Phase::Streaming;
-        match first_chunk {
-            Some(chunk) => self.encode_chunk(&chunk),
-            None => {
-                Some(self.encoder.encode_tail_position(self.tail.get_offset(), self.cursors.get_cursor()))
+                    Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
+                    Phase::FinishingEvent if !is_inside_event => self.handle_item(TailItem::Draining),
+                    Phase::Streaming | Phase::FinishingEvent => {
+                        match self.reader.poll_item(max_bytes, is_inside_event, context) {
+                            Poll::Ready(item) => self.handle_item(item),
+                            Poll::Pending if is_inside_event => return Poll::Pending,
+                            Poll::Pending if self.reader.get_tail().should_reconnect() => {
+                                self.handle_item(TailItem::Draining)
+                            }
+                            Poll::Pending => {
+                                ready!(self.timer.as_mut().poll(context));
+                                self.handle_timer()
+                            }
+                        }
+                    }
+                    // Some clients would take the incomplete event of a cleanly ended response for data.
+                    Phase::Ending | Phase::Ended if is_inside_event => {
+                        return Poll::Ready(Some(Err(BodyAborted)));
+                    }
+                    Phase::Ending => return self.timer.as_mut().poll(context).map(|()| None),
+                    Phase::Ended => return Poll::Ready(None),
+                };
+            if let Some(output) = output {
+                return Poll::Ready(Some(Ok(output)));
             }
         }
     }
@@ -134,7 +127,9 @@ impl EventStream {
         match item {
             TailItem::Chunk(chunk) => {
                 if let Some(arrival_time) = chunk.arrival_time {
-                    self.permit.get_metrics().delivery_delay.record_duration(arrival_time.elapsed());
+                    let worker = &self.reader.get_client().worker;
+                    worker.scheduler.record_live_work();
+                    worker.metrics.delivery_delay.record_duration(arrival_time.elapsed());
                 }
                 return self.encode_chunk(&chunk);
             }
@@ -145,14 +140,15 @@ impl EventStream {
     }
 
     fn encode_chunk(&mut self, chunk: &Chunk) -> Option<Bytes> {
-        let encoded = self.encoder.encode_chunk(chunk, self.cursors.get_cursor());
+        let encoded =
+            self.encoder.encode_chunk(chunk, self.cursors.get_cursor(), self.reader.continues_after(chunk));
         if encoded.needs_base64 {
             self.begin_ending();
         } else if chunk.close_reason.is_some() {
             self.phase = Phase::Ended;
         }
-        let metrics = self.permit.get_metrics();
-        metrics.sse_events.add(usize::from(encoded.frame.is_some()));
+        let metrics = &self.reader.get_client().worker.metrics;
+        metrics.sse_events.add(usize::from(encoded.frame.is_some() && !self.encoder.is_inside_event()));
         metrics.delivered_bytes.add(chunk.data.len());
         encoded.frame
     }
@@ -160,11 +156,12 @@ impl EventStream {
     fn handle_timer(&mut self) -> Option<Bytes> {
         let now = Instant::now();
         if self.rotation_time.is_some_and(|time| now >= time) {
-            self.begin_ending();
+            self.encoder.end_after_event();
+            self.phase = Phase::FinishingEvent;
             return None;
         }
         self.schedule_timer(now);
-        Some(Bytes::from_static(HEARTBEAT))
+        (!self.encoder.is_inside_event()).then(|| Bytes::from_static(HEARTBEAT))
     }
 
     fn schedule_timer(&mut self, now: Instant) {
@@ -173,7 +170,7 @@ impl EventStream {
     }
 
     fn begin_ending(&mut self) {
-        (self.phase, self.backlog) = (Phase::Ending, None);
+        self.phase = Phase::Ending;
         self.timer.as_mut().reset(self.earliest_end);
     }
 }

@@ -26,7 +26,11 @@ impl StreamService {
         match request {
             ExtendedRequest::Fork { request, location } => {
                 let encode_body = |media_type: &_| convert_to_stored_form(media_type, body.clone());
-                respond_to_creation(self.router.fork_stream(&request, encode_body).await?, location)
+                let admit_copy = async |byte_count| self.admit_bytes(byte_count).await;
+                respond_to_creation(
+                    self.router.fork_stream_with_pacing(&request, admit_copy, encode_body).await?,
+                    location,
+                )
             }
             ExtendedRequest::Trim { name, end } => {
                 let head = ResponseHead::from_info(204, self.router.trim_stream(&name, end).await?);

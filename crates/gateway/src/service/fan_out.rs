@@ -3,27 +3,29 @@
 //! Serving a reader costs a system call on HTTP/1.1, and about a twentieth of that on a shared HTTP/2
 //! connection. No fixed count suits both, so the count follows the measured time of a slice.
 
-use std::task::Poll;
 use std::time::Duration;
 
 use tailwater_router::RouterHandle;
 use tokio::time::Instant;
 
+use crate::scheduler::{Scheduler, WorkClass, run_queued_tasks};
+
 /// Fan-out delays each turn of the worker by about this long. An append crosses about seven turns.
-const TARGET_SLICE_TIME: Duration = Duration::from_millis(1);
+const TARGET_SLICE_TIME: Duration = WorkClass::Delivery.get_min_slice_time();
 const MIN_SLICE_COUNT: usize = 32;
 const MAX_SLICE_COUNT: usize = 2048;
 
 /// Wakes one slice after each flush of the router that leaves readers waiting. Never completes.
-pub async fn run_fan_out(router: RouterHandle) {
+pub async fn run_fan_out(router: RouterHandle, scheduler: Scheduler) {
     let mut slice_count = MIN_SLICE_COUNT;
     loop {
         std::future::poll_fn(|context| router.poll_fan_out(context)).await;
         // Acknowledgements and small streams go first, and are not measured.
         run_queued_tasks().await;
-        let start = Instant::now();
-        let has_more_readers = router.wake_readers(slice_count);
+        let wake_readers = async { (Instant::now(), router.wake_readers(slice_count)) };
+        let (start, has_more_readers) = scheduler.run_in_turns(WorkClass::Delivery, wake_readers).await;
         run_queued_tasks().await;
+        scheduler.end_turn(WorkClass::Delivery, start);
         let elapsed = start.elapsed();
         if has_more_readers || elapsed > TARGET_SLICE_TIME {
             slice_count = adjust_slice_count(slice_count, elapsed);
@@ -34,20 +36,6 @@ pub async fn run_fan_out(router: RouterHandle) {
 fn adjust_slice_count(slice_count: usize, elapsed: Duration) -> usize {
     let factor = TARGET_SLICE_TIME.div_duration_f64(elapsed).clamp(0.5, 2.0);
     ((slice_count as f64 * factor) as usize).clamp(MIN_SLICE_COUNT, MAX_SLICE_COUNT)
-}
-
-/// Moves this task to the end of the run queue. `yield_now` would also wait for the runtime's next poll
-/// of the sockets, which is a whole cycle of the worker.
-pub async fn run_queued_tasks() {
-    let mut has_yielded = false;
-    std::future::poll_fn(|context| {
-        if std::mem::replace(&mut has_yielded, true) {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await;
 }
 
 #[cfg(test)]

@@ -5,14 +5,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::event_stream::EventStream;
-use super::page_stream::PART_BYTES;
-use super::{Response, ResponseBody, StreamService};
-use crate::budget::Permit;
+use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
+use crate::budgets::TAIL_BYTES;
+use crate::client::Client;
 use crate::protocol::cursor::CursorGenerator;
 use crate::protocol::json;
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -40,17 +41,21 @@ fn run_with_open_timeout<T>(
 }
 
 impl StreamService {
-    async fn open_tail(&self, query: &ReadQuery) -> Result<(Tail, Permit), Problem> {
-        let permit = self.tail_budget.try_reserve(1).ok_or_else(|| {
+    async fn open_tail(&self, query: &ReadQuery) -> Result<(Tail, Reservation), Problem> {
+        let reservation = self.metrics.budgets.tails.try_reserve_bytes(TAIL_BYTES).ok_or_else(|| {
             let detail =
                 format!("the limit of {} live reads per worker is reached", self.config.max_tail_count);
             Problem::new(ErrorCode::Overloaded, detail)
         })?;
-        Ok((self.router.open_tail(query.name.clone(), query.start).await??, permit))
+        Ok((self.router.open_tail(query.name.clone(), query.start).await??, reservation))
     }
 
-    pub(super) async fn serve_long_poll(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let mut response = self.wait_for_bytes(query).await?;
+    pub(super) async fn serve_long_poll(
+        &self,
+        query: &ReadQuery,
+        client: &Rc<Client>,
+    ) -> Result<Response, Problem> {
+        let mut response = self.wait_for_bytes(query, client).await?;
         if response.head.close_reason.is_none() {
             response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
         }
@@ -63,8 +68,8 @@ impl StreamService {
     }
 
     /// Each reader of a large audience holds this future, so it has one timer at a time and boxes rare paths.
-    async fn wait_for_bytes(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let (mut tail, _permit) = run_with_open_timeout(self.open_tail(query)).await?;
+    async fn wait_for_bytes(&self, query: &ReadQuery, client: &Rc<Client>) -> Result<Response, Problem> {
+        let (mut tail, _reservation) = run_with_open_timeout(self.open_tail(query)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_sub(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
@@ -73,9 +78,9 @@ impl StreamService {
                 Ok(item) => item,
             },
             // Readers that are slightly behind share a chunk, instead of reading from the leader.
-            1..=PART_BYTES => run_with_open_timeout(wait_for_item(&mut tail).map(Ok)).await?,
+            1..=SMALL_BODY_BYTES => run_with_open_timeout(wait_for_item(&mut tail).map(Ok)).await?,
             _ => {
-                let read = self.read_range(query, ReadStart::At(build_token(&info, offset)));
+                let read = self.read_range(query, ReadStart::At(build_token(&info, offset)), client);
                 return Box::pin(run_with_open_timeout(read)).await;
             }
         };
@@ -84,15 +89,23 @@ impl StreamService {
         if chunk.data.is_empty() {
             return Ok(build_empty_poll_response(info, offset));
         }
-        self.respond_with_page(query, ReadPage { info, offset, data: chunk.data.clone() }).await
+        self.respond_with_page(query, ReadPage { info, offset, data: chunk.data.clone() }, client).await
     }
 
-    pub(super) async fn open_event_stream(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        run_with_open_timeout(self.build_event_response(query)).await
+    pub(super) async fn open_event_stream(
+        &self,
+        query: &ReadQuery,
+        client: &Rc<Client>,
+    ) -> Result<Response, Problem> {
+        run_with_open_timeout(self.build_event_response(query, client)).await
     }
 
-    async fn build_event_response(&self, query: &ReadQuery) -> Result<Response, Problem> {
-        let (mut tail, permit) = self.open_tail(query).await?;
+    async fn build_event_response(
+        &self,
+        query: &ReadQuery,
+        client: &Rc<Client>,
+    ) -> Result<Response, Problem> {
+        let (mut tail, reservation) = self.open_tail(query).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);
         let first_chunk = if has_backlog(&tail) { Some(read_first_chunk(&mut tail).await?) } else { None };
@@ -101,7 +114,8 @@ impl StreamService {
         }
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
         let encoder = EventEncoder::new(info.stream_id, framing).with_lineage(info.lineage.clone());
-        let events = EventStream::new(self, tail, permit, encoder, first_chunk, query);
+        let events =
+            EventStream::new(&self.config, client.clone(), (tail, reservation), encoder, first_chunk, query);
         let head = ResponseHead {
             heartbeat_seconds: query.heartbeat_seconds,
             static_headers: if framing.is_base64() { BASE64_EVENT_HEADERS } else { TEXT_EVENT_HEADERS },

@@ -2,34 +2,44 @@
 
 mod authorization;
 mod batch;
+mod bulk_write;
 mod catch_up;
 pub mod dispatch;
 mod event_stream;
 mod extended;
 pub mod fan_out;
 mod live;
+mod page_reader;
 mod page_stream;
 mod read_ahead;
 mod routes;
 pub mod shedding;
+mod tail_reader;
 pub mod timing;
 mod write;
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tailwater_router::{ClientClass, RouterHandle};
-use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use self::batch::BatchResults;
 use self::event_stream::EventStream;
 use self::page_stream::PageStream;
-use crate::budget::Budget;
+use crate::backlog::Backlog;
+use crate::client::{Client, WorkerResources};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::{ReadMode, StreamRequest};
 use crate::protocol::response::ResponseHead;
-use crate::{AccessGuard, GatewayConfig, GatewayMetrics};
+use crate::scheduler::Scheduler;
+use crate::{AccessGuard, ClientBudgets, GatewayConfig, GatewayMetrics};
+
+/// A larger request or response is bulk work.
+pub const SMALL_BODY_BYTES: usize = 64 << 10;
+/// A batch with more bytes is bulk work, in parts of about this size. A full batch of chat appends has fewer.
+pub const MAX_LIVE_BATCH_BYTES: usize = 512 << 10;
 
 /// One worker's implementation of the stream operations.
 pub struct StreamService {
@@ -37,9 +47,7 @@ pub struct StreamService {
     pub guard: AccessGuard,
     pub metrics: Arc<GatewayMetrics>,
     pub router: RouterHandle,
-    pub request_budget: Budget,
-    response_budget: Budget,
-    tail_budget: Budget,
+    pub worker: Rc<WorkerResources>,
     listing_permits: tokio::sync::Semaphore,
     refusal_pacer: shedding::RefusalPacer,
     route_map_cache: routes::RouteMapCache,
@@ -48,12 +56,14 @@ pub struct StreamService {
 
 impl StreamService {
     pub fn new(router: RouterHandle, config: GatewayConfig) -> Self {
-        let metrics = Arc::<GatewayMetrics>::default();
-        let body_bytes = config.max_buffered_body_bytes.max(2 * MAX_APPEND_BYTES);
+        let metrics = Arc::new(GatewayMetrics { budgets: ClientBudgets::new(&config), ..Default::default() });
+        let page_cache = Backlog::new(&metrics.budgets.page_cache, || ());
         Self {
-            request_budget: Budget::new(&metrics, |metrics| &metrics.buffered_request_bytes, body_bytes),
-            response_budget: Budget::new(&metrics, |metrics| &metrics.buffered_response_bytes, body_bytes),
-            tail_budget: Budget::new(&metrics, |metrics| &metrics.open_tails, config.max_tail_count),
+            worker: Rc::new(WorkerResources {
+                metrics: metrics.clone(),
+                scheduler: Scheduler::new(),
+                page_cache,
+            }),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             refusal_pacer: Default::default(),
             route_map_cache: Default::default(),
@@ -71,19 +81,23 @@ impl StreamService {
         request: StreamRequest,
         body: Bytes,
         class: ClientClass,
+        client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         // Reads are boxed: every append, and every HTTP/1.1 connection, holds a future of this size.
         match request {
+            StreamRequest::Append(head) if body.len() > SMALL_BODY_BYTES => {
+                Box::pin(self.execute_bulk_append(head, body)).await
+            }
             StreamRequest::Append(head) => self.submit_append(head, body, class)?.await.map(Response::from),
             StreamRequest::Create { name, create, location, precondition } => {
-                self.create_stream(name, create, location, precondition, body, class).await
+                Box::pin(self.create_stream(name, create, location, precondition, body, class)).await
             }
             StreamRequest::Delete(name, precondition) => self.delete_stream(name, precondition).await,
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
             StreamRequest::Read(query) => match query.mode {
-                ReadMode::CatchUp => Box::pin(self.read_range(&query, query.start)).await,
-                ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query)).await,
-                ReadMode::Sse => Box::pin(self.open_event_stream(&query)).await,
+                ReadMode::CatchUp => Box::pin(self.read_range(&query, query.start, client)).await,
+                ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query, client)).await,
+                ReadMode::Sse => Box::pin(self.open_event_stream(&query, client)).await,
             },
             StreamRequest::Extended(request) => Box::pin(self.execute_extended_request(*request, body)).await,
             StreamRequest::Preflight => Ok(ResponseHead::build_preflight().into()),
@@ -113,7 +127,7 @@ impl From<Problem> for Response {
 /// The body of a [`Response`].
 pub enum ResponseBody {
     Complete(Bytes),
-    Pages(PageStream),
+    Pages(Box<PageStream>),
     Events(Box<EventStream>),
     Results(Box<BatchResults>),
 }
@@ -133,12 +147,35 @@ impl ResponseBody {
         }
     }
 
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, BodyAborted>>> {
+    /// Returns whether the next part must wait for a turn of [`crate::scheduler::WorkClass::Bulk`].
+    pub fn needs_bulk_turn(&self) -> bool {
+        match self {
+            Self::Pages(pages) => pages.needs_bulk_turn(),
+            Self::Events(events) => events.reader.needs_bulk_turn(),
+            Self::Complete(_) | Self::Results(_) => false,
+        }
+    }
+
+    /// Replaces [`Self::poll_next`] while nothing can be sent, so that the body holds only evictable memory.
+    pub fn pause_output(&mut self, is_stream_blocked: bool, context: &mut Context<'_>) {
+        match self {
+            Self::Pages(pages) => pages.pause_output(is_stream_blocked, context),
+            Self::Events(events) => events.reader.pause_output(is_stream_blocked, context),
+            Self::Complete(_) | Self::Results(_) => {}
+        }
+    }
+
+    /// Yields the next part. A body that is read from a stream takes about `max_bytes` of it at most.
+    pub fn poll_next(
+        &mut self,
+        max_bytes: usize,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Bytes, BodyAborted>>> {
         match self {
             Self::Complete(bytes) => Poll::Ready((!bytes.is_empty()).then(|| Ok(std::mem::take(bytes)))),
-            Self::Pages(pages) => pages.poll_next(context),
+            Self::Pages(pages) => pages.poll_next(max_bytes, context),
             Self::Results(results) => results.poll_next(context).map(|lines| lines.map(Ok)),
-            Self::Events(events) => events.poll_next(context).map(|frame| frame.map(Ok)),
+            Self::Events(events) => events.poll_next(max_bytes, context),
         }
     }
 }

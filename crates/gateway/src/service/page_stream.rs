@@ -1,103 +1,65 @@
 //! The streamed body of a large read.
-//!
-//! A task of its own holds the pages and passes small copies to the transport. It can therefore
-//! release the pages when a client stops reading, although the transport then never polls the body.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use tailwater_types::StreamOffset;
-use tokio::sync::mpsc;
 
-use super::read_ahead::{PageSource, ReadAhead};
-use super::{BodyAborted, StreamService};
-use crate::GatewayMetrics;
+use super::BodyAborted;
+use super::page_reader::PageReader;
 use crate::protocol::json;
-use crate::protocol::problem::{ErrorCode, Problem};
 
-/// Most stream bytes that are passed to the transport at once.
-pub const PART_BYTES: usize = 64 << 10;
-
-/// The transport's end of a streamed read.
+/// Yields the bytes of a range, as a JSON array for a JSON stream.
 pub struct PageStream {
-    parts: mpsc::Receiver<Bytes>,
-    remaining_length: u64,
+    /// Moves to `pages` in the turn that sends the head, which has the waker for it.
+    first_page: Bytes,
+    pages: PageReader,
+    unsent: Range<StreamOffset>,
+    is_json: bool,
+    is_started: bool,
 }
 
 impl PageStream {
-    /// Starts streaming the non-empty `range`, which begins with `first_page`.
-    pub(super) fn spawn(
-        service: &StreamService,
-        source: PageSource,
+    /// `range` is not empty, and begins with `first_page`.
+    pub(super) fn new(
+        pages: PageReader,
         range: Range<StreamOffset>,
         first_page: Bytes,
         is_json: bool,
-    ) -> Result<Self, Problem> {
-        let byte_count = range.end - range.start;
-        let pages = ReadAhead::start(source, range.clone(), first_page.len(), &service.response_budget)
-            .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many large reads are in progress"))?;
-        let (sender, parts) = mpsc::channel(1);
-        let (timeout, metrics) = (service.config.client_timeout, service.metrics.clone());
-        tokio::task::spawn_local(
-            PageSender { range, is_json, sender, timeout, metrics }.send_pages(first_page, pages),
-        );
-        Ok(Self { parts, remaining_length: byte_count + u64::from(is_json) })
+    ) -> Self {
+        Self { first_page, pages, unsent: range, is_json, is_started: false }
     }
 
     pub fn get_remaining_length(&self) -> u64 {
-        self.remaining_length
+        self.unsent.end - self.unsent.start + u64::from(self.is_json && !self.unsent.is_empty())
     }
 
-    pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Option<Result<Bytes, BodyAborted>>> {
-        if self.remaining_length == 0 {
+    pub fn needs_bulk_turn(&self) -> bool {
+        self.pages.needs_bulk_turn(&self.unsent)
+    }
+
+    pub fn poll_next(
+        &mut self,
+        max_bytes: usize,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Bytes, BodyAborted>>> {
+        if self.unsent.is_empty() {
             return Poll::Ready(None);
         }
-        let part = ready!(self.parts.poll_recv(context)).ok_or(BodyAborted)?;
-        self.remaining_length -= part.len() as u64;
-        Poll::Ready(Some(Ok(part)))
-    }
-}
-
-struct PageSender {
-    range: Range<StreamOffset>,
-    is_json: bool,
-    sender: mpsc::Sender<Bytes>,
-    timeout: Duration,
-    metrics: Arc<GatewayMetrics>,
-}
-
-impl PageSender {
-    async fn send_pages(self, mut page: Bytes, mut pages: ReadAhead) -> Result<(), BodyAborted> {
-        let mut offset = self.range.start;
-        loop {
-            let next_offset = offset + page.len() as u64;
-            self.send_page(offset, page).await?;
-            if next_offset == self.range.end {
-                return Ok(());
-            }
-            offset = next_offset;
-            page = pages.take_next_page().await.map_err(|problem| {
-                tracing::debug!(stream_id = %pages.stream_id, offset, ?problem, "aborting a read");
-                BodyAborted
-            })?;
-        }
+        self.pages.hold_page(std::mem::take(&mut self.first_page), context);
+        let stored = ready!(self.pages.poll_part(self.unsent.clone(), max_bytes, context))?;
+        self.unsent.start += stored.len() as u64;
+        self.pages.get_client().worker.metrics.delivered_bytes.add(stored.len());
+        let is_first = !std::mem::replace(&mut self.is_started, true);
+        Poll::Ready(Some(Ok(match self.is_json {
+            true => json::build_array_part(&stored, is_first, self.unsent.is_empty()).into(),
+            false => stored,
+        })))
     }
 
-    async fn send_page(&self, mut offset: StreamOffset, page: Bytes) -> Result<(), BodyAborted> {
-        for stored in page.chunks(PART_BYTES) {
-            let is_first = offset == self.range.start;
-            offset += stored.len() as u64;
-            let part = if self.is_json {
-                json::build_array_part(stored, is_first, offset == self.range.end)
-            } else {
-                stored.to_vec()
-            };
-            self.sender.send_timeout(part.into(), self.timeout).await.map_err(|_| BodyAborted)?;
-            self.metrics.delivered_bytes.add(stored.len());
-        }
-        Ok(())
+    pub fn pause_output(&mut self, is_stream_blocked: bool, context: &mut Context<'_>) {
+        self.pages.hold_page(std::mem::take(&mut self.first_page), context);
+        self.pages.pause_output(is_stream_blocked, context);
     }
 }

@@ -5,14 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, LocalBoxStream, StreamExt};
-use tailwater_router::{PageQueue, RouterHandle, Tail};
+use tailwater_budget::{Budget, Reservation};
+use tailwater_router::{PageQueue, RouterHandle};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{OffsetToken, ReadRequest, ReadStart, StreamId, StreamName, StreamOffset};
 use tokio::time::timeout;
 
-use super::page_stream::PART_BYTES;
-use crate::budget::{Budget, Permit};
 use crate::protocol::problem::Problem;
 
 /// Local pages in flight. More would only queue on the peer connection, ahead of Raft messages.
@@ -23,6 +21,7 @@ const COLD_PAGE_COUNT: usize = 12;
 const COLD_PAGE_DELAY: Duration = Duration::from_millis(20);
 
 /// Reads further pages of one incarnation of a stream.
+#[derive(Clone)]
 pub struct PageSource {
     pub router: RouterHandle,
     pub name: StreamName,
@@ -59,53 +58,27 @@ impl PageSource {
     }
 }
 
-/// A [`PageQueue`] whose depth follows the latency of its pages, within the budget for responses.
+/// A [`PageQueue`] whose depth follows the latency of its pages, within the budget for optional pages.
 pub struct ReadAhead {
-    pub stream_id: StreamId,
     pages: PageQueue<Problem>,
-    /// Covers the pages in flight, and the one that is being sent.
-    permit: Permit,
-    growth_limit_bytes: usize,
+    end_offset: StreamOffset,
+    /// Covers the pages in flight.
+    memory: Reservation,
 }
 
 impl ReadAhead {
-    /// Starts to read `range`, of which the caller has the first `read_bytes`. Returns `None` if `budget`
-    /// has no room for two pages.
-    pub fn start(
-        source: PageSource,
-        range: Range<StreamOffset>,
-        read_bytes: usize,
-        budget: &Budget,
-    ) -> Option<Self> {
-        let permit =
-            budget.try_reserve((range.end - range.start).min(2 * MAX_READ_PAGE_BYTES as u64) as usize)?;
-        let (stream_id, unread) = (source.stream_id, range.start + read_bytes as u64..range.end);
-        let pages = PageQueue::start(unread, move |range| source.read_page(range));
-        let mut read_ahead = Self { stream_id, pages, permit, growth_limit_bytes: get_growth_limit(budget) };
+    /// Starts to read `range`. Returns `None` if it has one page, or if `budget` is exhausted.
+    pub fn start(source: PageSource, range: Range<StreamOffset>, budget: &Budget) -> Option<Self> {
+        let is_long = range.end - range.start > MAX_READ_PAGE_BYTES as u64;
+        let memory = budget.try_reserve_bytes(MAX_READ_PAGE_BYTES).filter(|_| is_long)?;
+        let (end_offset, pages) = (range.end, PageQueue::start(range, move |range| source.read_page(range)));
+        let mut read_ahead = Self { pages, end_offset, memory };
         read_ahead.increase_depth(LOCAL_PAGE_COUNT);
         Some(read_ahead)
     }
 
-    /// Reads the backlog of `tail` in parts, which end early after a failure. Returns `None` if the backlog
-    /// is short or `budget` is needed elsewhere; the tail then reads it one chunk at a time.
-    pub fn stream_backlog(tail: &Tail, budget: &Budget) -> Option<LocalBoxStream<'static, Bytes>> {
-        let (name, range) = tail.find_backlog()?;
-        let is_long = range.end - range.start > MAX_READ_PAGE_BYTES as u64;
-        if !is_long || !budget.create_permit().try_grow(2 * MAX_READ_PAGE_BYTES, get_growth_limit(budget)) {
-            return None;
-        }
-        let source =
-            PageSource { router: tail.get_router().clone(), name, stream_id: tail.get_info().stream_id };
-        let (end, read_ahead) = (range.end, Self::start(source, range, 0, budget)?);
-        let parts =
-            stream::unfold((read_ahead, Bytes::new()), move |(mut read_ahead, mut page)| async move {
-                if page.is_empty() && read_ahead.pages.get_offset() < end {
-                    page = read_ahead.take_next_page().await.ok()?;
-                }
-                let part = page.split_to(page.len().min(PART_BYTES));
-                (!part.is_empty()).then_some((part, (read_ahead, page)))
-            });
-        Some(parts.boxed_local())
+    pub fn has_pages(&self) -> bool {
+        self.pages.get_offset() < self.end_offset
     }
 
     /// Returns the next bytes. Some must remain.
@@ -119,14 +92,9 @@ impl ReadAhead {
 
     fn increase_depth(&mut self, max_depth: usize) {
         while self.pages.can_increase_depth(max_depth)
-            && self.permit.try_grow(MAX_READ_PAGE_BYTES, self.growth_limit_bytes)
+            && self.memory.try_resize(self.memory.get_byte_count() + MAX_READ_PAGE_BYTES)
         {
             self.pages.increase_depth();
         }
     }
-}
-
-/// Returns the use of `budget` up to which optional pages are read. The rest is for further readers.
-fn get_growth_limit(budget: &Budget) -> usize {
-    budget.get_capacity() / 3
 }

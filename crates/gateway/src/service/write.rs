@@ -5,9 +5,10 @@ use futures::FutureExt;
 use tailwater_router::ClientClass;
 use tailwater_types::{Create, ForkOutcome, MediaType, Mutation, Outcome, Precondition, StreamName};
 
+use super::bulk_write::convert_body;
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
-use crate::protocol::request::{AppendHead, convert_to_stored_form};
+use crate::protocol::request::AppendHead;
 use crate::protocol::response::ResponseHead;
 
 /// How long the deletion of a fork waits for the release of its source.
@@ -77,7 +78,8 @@ impl StreamService {
         body: Bytes,
         class: ClientClass,
     ) -> Result<Response, Problem> {
-        create.data = convert_to_stored_form(&MediaType::parse(&create.content_type), body)?;
+        let _admission = self.admit_bytes(body.len()).await;
+        create.data = convert_body(MediaType::parse(&create.content_type), body).await?;
         respond_to_creation(
             self.router
                 .submit_client_write(name, Mutation::Create(create).into_operation(precondition), class)

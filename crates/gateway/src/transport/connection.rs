@@ -9,18 +9,24 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use tailwater_http::{FieldList, MAX_HEAD_BYTES, MAX_UNPARSED_BYTES, ServerSession};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::Instant;
 
-use super::backlog::{Backlog, Evicted, HeldBytes};
-use super::exchange::{OUTPUT_LIMIT_BYTES, Responder};
+use super::exchange::{OUTPUT_LIMIT_BYTES, RequestContext, Responder};
 use super::exchange_table::ExchangeTable;
 use super::response_head::DateCache;
 use super::{StallCounter, TICKS_PER_TIMEOUT};
+use crate::backlog::{Backlog, Evicted, HeldBytes};
+use crate::client::{Client, WorkerResources};
+use crate::scheduler::{Ticket, WorkClass};
+use crate::service::MAX_LIVE_BATCH_BYTES;
 use crate::service::dispatch::Dispatcher;
 
 /// Most bytes that one turn reads: about 150 chat appends.
-pub const TURN_INPUT_BYTES: usize = 64 << 10;
+const TURN_INPUT_BYTES: usize = 64 << 10;
 /// The same for a connection that carries only reads: about 170 long-polls.
-pub const READ_TURN_INPUT_BYTES: usize = 16 << 10;
+const READ_TURN_INPUT_BYTES: usize = 16 << 10;
+/// A connection is busy after a turn that has read this much: about 20 chat appends.
+const BUSY_READ_BYTES: usize = 8 << 10;
 /// No input is read above this much unsent output, which bounds the replies to a client that does not
 /// read. It is more than bodies alone can cause, so downloads do not delay requests.
 const INPUT_PAUSE_BYTES: usize = 4 * OUTPUT_LIMIT_BYTES;
@@ -33,7 +39,7 @@ pub struct SharedBuffers {
     date: DateCache,
     backlog: Backlog,
     /// The bytes that the latest turn has read.
-    pub read_bytes: usize,
+    read_bytes: usize,
 }
 
 impl SharedBuffers {
@@ -74,9 +80,6 @@ pub struct TurnOptions {
     /// Present for a periodic check: `idle_timeout` in checks.
     pub idle_tick_limit: Option<u32>,
     pub is_draining: bool,
-    pub is_input_paused: bool,
-    /// At most [`TURN_INPUT_BYTES`].
-    pub max_input_bytes: usize,
 }
 
 pub struct Connection<S> {
@@ -91,6 +94,12 @@ pub struct Connection<S> {
     is_input_closed: bool,
     /// Whether the socket may hold bytes of its own, as TLS does.
     needs_flush: bool,
+    /// Present while the connection is busy. A quiet one reads at any time.
+    input_class: Option<WorkClass>,
+    /// The bytes read since the last turn that began a request.
+    body_run_bytes: u32,
+    input_ticket: Ticket,
+    bulk_ticket: Ticket,
     input_stall: StallCounter,
     output_stall: StallCounter,
     idleness: StallCounter,
@@ -98,25 +107,25 @@ pub struct Connection<S> {
 
 impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
     pub fn new(socket: S, dispatcher: Rc<Dispatcher>, is_tls: bool) -> Self {
+        let client = Rc::new(Client::new(dispatcher.service.worker.clone()));
         Self {
             socket,
             session: ServerSession::default(),
-            exchanges: ExchangeTable::new(dispatcher, is_tls),
+            exchanges: ExchangeTable::new(RequestContext { dispatcher, client }, is_tls),
             unparsed: None,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
             is_input_deferred: false,
             is_input_closed: false,
             needs_flush: false,
+            input_class: None,
+            body_run_bytes: 0,
+            input_ticket: Ticket::default(),
+            bulk_ticket: Ticket::default(),
             input_stall: StallCounter::default(),
             output_stall: StallCounter::default(),
             idleness: StallCounter::default(),
         }
-    }
-
-    /// Returns whether the latest requests of the connection were all `GET`.
-    pub fn carries_only_reads(&self) -> bool {
-        self.exchanges.carries_only_reads()
     }
 
     /// Runs one turn. It is ready with `Ok` when the session has finished and all output is sent.
@@ -124,16 +133,36 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         &mut self,
         context: &mut Context<'_>,
         buffers: &mut SharedBuffers,
+        worker: &WorkerResources,
         options: TurnOptions,
     ) -> Poll<Result<(), Disconnect>> {
         buffers.output.clear();
         buffers.read_bytes = 0;
         buffers.date.begin_turn();
+        let WorkerResources { scheduler, metrics, .. } = worker;
+        let has_input_turn = self
+            .input_class
+            .is_none_or(|class| scheduler.try_begin_turn(class, &mut self.input_ticket, context.waker()));
+        let mut charged_turn =
+            self.input_class.filter(|_| has_input_turn).map(|class| (class, Instant::now()));
+        let (request_count, shed_count) = (metrics.requests.get_value(), metrics.shed_writes.get_value());
         self.send_unsent(context)?;
-        let has_more_input = !self.is_input_closed
-            && !options.is_input_paused
-            && self.unsent_bytes < INPUT_PAUSE_BYTES
-            && self.receive_input(context, buffers, options.max_input_bytes)?;
+        let was_input_paused = self.is_input_paused();
+        let has_more_input = has_input_turn
+            && !was_input_paused
+            && !self.is_input_closed
+            && self.receive_input(context, buffers)?;
+        if has_input_turn {
+            let is_busy =
+                buffers.read_bytes >= BUSY_READ_BYTES || metrics.shed_writes.get_value() > shed_count;
+            let has_new_request = metrics.requests.get_value() > request_count;
+            self.body_run_bytes = if has_new_request {
+                0
+            } else {
+                self.body_run_bytes.saturating_add(buffers.read_bytes as u32)
+            };
+            self.input_class = is_busy.then(|| self.classify_input());
+        }
         if let Some(idle_tick_limit) = options.idle_tick_limit {
             self.check_progress(idle_tick_limit, &mut buffers.output)?;
         }
@@ -141,22 +170,62 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             self.session.begin_shutdown(&mut buffers.output);
         }
         let SharedBuffers { output, date, backlog, .. } = buffers;
-        let unsent_bytes = self.unsent_bytes;
-        let responder = &mut Responder { session: &mut self.session, output, date, backlog, unsent_bytes };
-        self.exchanges.advance_exchanges(context.waker(), responder);
+        let (unsent_bytes, output_limit_bytes) = (self.unsent_bytes, self.compute_output_limit(backlog));
+        let session = &mut self.session;
+        let mut responder = Responder {
+            session,
+            output,
+            date,
+            backlog,
+            unsent_bytes,
+            output_limit_bytes,
+            allows_bulk: false,
+            excluded_bytes: 0,
+        };
+        self.exchanges.advance_exchanges(context.waker(), &mut responder);
+        if self.exchanges.has_bulk_work()
+            && unsent_bytes < output_limit_bytes
+            && scheduler.try_begin_turn(WorkClass::Bulk, &mut self.bulk_ticket, context.waker())
+        {
+            // The other responses of this turn do not count, or a busy connection's bulk work would starve.
+            (responder.allows_bulk, responder.excluded_bytes) = (true, responder.output.len());
+            charged_turn.get_or_insert_with(|| (WorkClass::Bulk, Instant::now()));
+            self.exchanges.advance_bulk_exchanges(&mut responder);
+        }
         self.send_output(context, buffers)?;
+        charged_turn.inspect(|&(class, start)| scheduler.end_turn(class, start));
 
         if self.session.is_finished() && self.unsent.is_empty() && !self.needs_flush {
             return Poll::Ready(Ok(()));
         }
-        let can_parse = self.is_input_deferred
-            && !options.is_input_paused
-            && self.session.is_accepting_input()
-            && self.unsent_bytes < INPUT_PAUSE_BYTES;
-        if has_more_input || can_parse || self.exchanges.has_work(self.unsent_bytes < OUTPUT_LIMIT_BYTES) {
+        let has_unparsed_input =
+            was_input_paused || (self.is_input_deferred && self.session.is_accepting_input());
+        let can_parse = has_unparsed_input && has_input_turn && !self.is_input_paused();
+        let has_capacity = self.unsent_bytes < output_limit_bytes;
+        let needs_ticket = has_capacity && self.exchanges.has_bulk_work() && !self.bulk_ticket.is_queued();
+        if has_more_input || can_parse || needs_ticket || self.exchanges.has_work(has_capacity) {
             context.waker().wake_by_ref();
         }
         Poll::Pending
+    }
+
+    fn is_input_paused(&self) -> bool {
+        self.unsent_bytes >= INPUT_PAUSE_BYTES
+            || (!self.session.is_multiplexed() && self.exchanges.has_paused_upload())
+    }
+
+    fn classify_input(&self) -> WorkClass {
+        match self.body_run_bytes as usize {
+            _ if self.exchanges.carries_only_reads() => WorkClass::Read,
+            ..=MAX_LIVE_BATCH_BYTES => WorkClass::Append,
+            _ => WorkClass::Bulk,
+        }
+    }
+
+    /// Each connection keeps less unsent output as the backlog fills, so that thousands of slow ones fit into it.
+    fn compute_output_limit(&self, backlog: &Backlog) -> usize {
+        let limit_bytes = OUTPUT_LIMIT_BYTES >> (backlog.get_used_percent() / 10).min(5);
+        (limit_bytes * self.exchanges.get_request_count().max(1)).min(OUTPUT_LIMIT_BYTES)
     }
 
     /// Returns whether the socket may have more input, in which case no wake-up is registered.
@@ -164,8 +233,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         &mut self,
         context: &mut Context<'_>,
         buffers: &mut SharedBuffers,
-        max_input_bytes: usize,
     ) -> Result<bool, Disconnect> {
+        let max_input_bytes =
+            if self.exchanges.carries_only_reads() { READ_TURN_INPUT_BYTES } else { TURN_INPUT_BYTES };
         let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
         // Reading continues during a response, in order to notice a client that has gone.
         let is_full = self.is_input_deferred && prefix.len() >= MAX_HEAD_BYTES;

@@ -7,14 +7,14 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, ServerSession};
 
-use super::backlog::{Backlog, HeldBytes};
 use super::response_head::{DateCache, write_response_head};
-use super::upload::Upload;
+use super::upload::{Upload, UploadMemory};
 use super::{StallCounter, TICKS_PER_TIMEOUT};
-use crate::budget::Permit;
+use crate::backlog::{Backlog, HeldBytes};
+use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::dispatch::{Dispatcher, ParsedRequest, RawHead};
-use crate::service::{Response, ResponseBody};
+use crate::service::{Response, ResponseBody, SMALL_BODY_BYTES};
 
 /// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
 pub const OUTPUT_LIMIT_BYTES: usize = 64 << 10;
@@ -27,11 +27,17 @@ pub struct Responder<'a> {
     pub backlog: &'a Backlog,
     /// Output of earlier turns that the socket has not accepted.
     pub unsent_bytes: usize,
+    /// At most [`OUTPUT_LIMIT_BYTES`].
+    pub output_limit_bytes: usize,
+    /// Whether the scheduler has granted this turn to bulk work.
+    pub allows_bulk: bool,
+    /// The length of the prefix of `output` that does not count against the limit.
+    pub excluded_bytes: usize,
 }
 
 impl Responder<'_> {
     pub fn has_capacity(&self) -> bool {
-        self.unsent_bytes + self.output.len() < OUTPUT_LIMIT_BYTES
+        self.unsent_bytes + self.output.len() - self.excluded_bytes < self.output_limit_bytes
     }
 }
 
@@ -41,7 +47,16 @@ pub enum Progress {
     Pending,
     /// It continues when the connection's output has room.
     NeedsRoom,
+    /// It continues in a turn that allows bulk work.
+    NeedsBulkTurn,
     Finished,
+}
+
+/// What the requests of one connection share.
+#[derive(Clone)]
+pub struct RequestContext {
+    pub dispatcher: Rc<Dispatcher>,
+    pub client: Rc<Client>,
 }
 
 pub enum Exchange {
@@ -62,49 +77,53 @@ pub struct OutgoingBody {
     body: ResponseBody,
     /// What flow control or the output limit has left of the body's last part.
     remainder: Option<HeldBytes>,
+    /// Whether the response waits for flow-control credit.
+    is_blocked: bool,
     stall: StallCounter,
 }
 
 impl Exchange {
     pub fn begin(
-        dispatcher: &Rc<Dispatcher>,
+        shared: &RequestContext,
         head: Result<&RequestHead<'_>, HeadError>,
         is_tls: bool,
         request_count: usize,
     ) -> Self {
+        let dispatcher = &shared.dispatcher;
         dispatcher.service.metrics.requests.add(1);
         let head = match head {
             Ok(head) => head,
             Err(error) => {
-                return Self::execute_request(dispatcher, reject_head(error).into(), Ok(Bytes::new()), None);
+                return Self::execute_request(shared, reject_head(error).into(), Ok(Bytes::new()), None);
             }
         };
         let RequestHead { method, path, query, authority, .. } = *head;
         let mut request = dispatcher
             .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
         dispatcher.admit_request(&mut request, request_count);
-        let Some(limit_bytes) = request.get_body_limit() else {
-            return Self::execute_request(dispatcher, request, Ok(Bytes::new()), None);
+        // Health checks and metrics need no budget.
+        let Some(limit_bytes) = request.get_body_limit().filter(|_| !matches!(method, "GET" | "HEAD")) else {
+            return Self::execute_request(shared, request, Ok(Bytes::new()), None);
         };
-        match Upload::new(&dispatcher.service.request_budget, head.content_length, limit_bytes) {
+        match Upload::new(&shared.client, head.content_length, limit_bytes) {
             Ok(upload) => {
                 let expects_continue = head.expects_continue;
                 Self::Receiving(Box::new(IncomingRequest { request, upload, expects_continue }))
             }
-            Err(problem) => Self::execute_request(dispatcher, request, Err(problem), None),
+            Err(problem) => Self::execute_request(shared, request, Err(problem), None),
         }
     }
 
     fn execute_request(
-        dispatcher: &Rc<Dispatcher>,
+        shared: &RequestContext,
         request: ParsedRequest,
         body: Result<Bytes, Problem>,
-        permit: Option<Permit>,
+        memory: Option<UploadMemory>,
     ) -> Self {
-        let dispatcher = dispatcher.clone();
+        let RequestContext { dispatcher, client } = shared.clone();
         Self::Executing(Box::pin(async move {
-            let _permit = permit;
-            dispatcher.execute_request(request, body).await
+            let _memory = memory;
+            dispatcher.execute_request(request, body, &client).await
         }))
     }
 
@@ -112,33 +131,41 @@ impl Exchange {
     pub fn is_runnable(&self) -> bool {
         match self {
             Self::Vacant | Self::Sending(_) => false,
-            Self::Receiving(incoming) => incoming.expects_continue,
+            Self::Receiving(incoming) => incoming.expects_continue || incoming.upload.needs_credit(),
             Self::Executing(_) => true,
         }
     }
 
-    pub fn receive_body(&mut self, dispatcher: &Rc<Dispatcher>, bytes: &[u8]) {
+    /// Returns whether the request's body waits for memory.
+    pub fn is_upload_paused(&self) -> bool {
+        matches!(self, Self::Receiving(incoming) if incoming.upload.is_paused())
+    }
+
+    pub fn receive_body(&mut self, shared: &RequestContext, bytes: &[u8]) {
         if let Self::Receiving(incoming) = self
-            && let Err(problem) = incoming.upload.add_bytes(bytes, &dispatcher.service.request_budget)
+            && let Err(problem) = incoming.upload.add_bytes(bytes, shared.client.get_budgets())
         {
-            self.finish_upload(dispatcher, Err(problem));
+            self.finish_upload(shared, Err(problem));
         }
     }
 
-    pub fn end_body(&mut self, dispatcher: &Rc<Dispatcher>, result: Result<(), Malformed>) {
+    pub fn end_body(&mut self, shared: &RequestContext, result: Result<(), Malformed>) {
         let reject_body =
             |cause| Problem::new(ErrorCode::IncompleteBody, format!("the upload was aborted: {cause}"));
-        self.finish_upload(dispatcher, result.map_err(reject_body));
+        self.finish_upload(shared, result.map_err(reject_body));
     }
 
-    fn finish_upload(&mut self, dispatcher: &Rc<Dispatcher>, result: Result<(), Problem>) {
+    fn finish_upload(&mut self, shared: &RequestContext, result: Result<(), Problem>) {
         *self = match (std::mem::replace(self, Self::Vacant), result) {
             (Self::Receiving(incoming), Ok(())) => {
-                let (body, permit) = incoming.upload.into_body();
-                Self::execute_request(dispatcher, incoming.request, Ok(body), Some(permit))
+                let (body, memory) = incoming.upload.into_body();
+                if (1..=SMALL_BODY_BYTES).contains(&body.len()) {
+                    shared.client.worker.scheduler.record_live_work();
+                }
+                Self::execute_request(shared, incoming.request, Ok(body), Some(memory))
             }
             (Self::Receiving(incoming), Err(problem)) => {
-                Self::execute_request(dispatcher, incoming.request, Err(problem), None)
+                Self::execute_request(shared, incoming.request, Err(problem), None)
             }
             (other, _) => other,
         };
@@ -148,21 +175,20 @@ impl Exchange {
     pub fn check_progress(
         &mut self,
         key: RequestKey,
-        dispatcher: &Rc<Dispatcher>,
+        shared: &RequestContext,
         session: &mut ServerSession,
     ) -> bool {
         match self {
             Self::Receiving(incoming) => {
-                if let Err(problem) = incoming.upload.check_progress(dispatcher.service.config.client_timeout)
+                if let Err(problem) =
+                    incoming.upload.check_progress(shared.dispatcher.service.config.client_timeout)
                 {
                     session.abandon_body(key);
-                    self.finish_upload(dispatcher, Err(problem));
+                    self.finish_upload(shared, Err(problem));
                 }
                 false
             }
-            Self::Sending(outgoing) => {
-                outgoing.stall.count_tick(outgoing.remainder.is_some(), TICKS_PER_TIMEOUT)
-            }
+            Self::Sending(outgoing) => outgoing.stall.count_tick(outgoing.is_blocked, TICKS_PER_TIMEOUT),
             Self::Vacant | Self::Executing(_) => false,
         }
     }
@@ -181,6 +207,9 @@ impl Exchange {
                 if std::mem::take(&mut incoming.expects_continue) {
                     responder.session.send_continue(key, responder.output);
                 }
+                if let Poll::Ready(total_bytes) = incoming.upload.poll_credit(context) {
+                    responder.session.allow_body_bytes(key, total_bytes as u32, responder.output);
+                }
                 Progress::Pending
             }
             Self::Executing(future) => {
@@ -194,7 +223,12 @@ impl Exchange {
                 }) {
                     return Progress::Finished;
                 }
-                *self = Self::Sending(OutgoingBody { body, remainder: None, stall: StallCounter::default() });
+                *self = Self::Sending(OutgoingBody {
+                    body,
+                    remainder: None,
+                    is_blocked: false,
+                    stall: StallCounter::default(),
+                });
                 self.advance_response(key, context, responder)
             }
             Self::Sending(outgoing) => {
@@ -216,26 +250,41 @@ impl OutgoingBody {
         context: &mut Context<'_>,
         responder: &mut Responder<'_>,
     ) -> Result<Progress, Aborted> {
-        loop {
+        self.is_blocked = false;
+        let progress = loop {
             let part = match &self.remainder {
                 Some(remainder) => remainder.get_bytes().map_err(|_| Aborted)?,
-                // A tail that waits for room stays a cursor. A complete body moves to the backlog.
-                None if !responder.has_capacity() && !matches!(self.body, ResponseBody::Complete(_)) => {
-                    return Ok(Progress::NeedsRoom);
-                }
-                None => match self.body.poll_next(context) {
-                    Poll::Pending => return Ok(Progress::Pending),
-                    Poll::Ready(Some(part)) => part.map_err(|_| Aborted)?,
-                    Poll::Ready(None) => {
-                        responder.session.send_data(key, &[], true, responder.output);
-                        return Ok(Progress::Finished);
+                // A tail that waits stays a cursor. A complete body moves to the backlog.
+                None => {
+                    let window_bytes = responder.session.request_send_window(key);
+                    match self.body {
+                        ResponseBody::Complete(_) => {}
+                        _ if window_bytes == 0 => break Progress::Pending,
+                        _ if !responder.allows_bulk && self.body.needs_bulk_turn() => {
+                            break Progress::NeedsBulkTurn;
+                        }
+                        _ if !responder.has_capacity() => break Progress::NeedsRoom,
+                        _ => {}
                     }
-                },
+                    match self.body.poll_next(window_bytes.min(responder.output_limit_bytes), context) {
+                        Poll::Pending => return Ok(Progress::Pending),
+                        Poll::Ready(Some(part)) => part.map_err(|_| Aborted)?,
+                        Poll::Ready(None) => {
+                            responder.session.send_data(key, &[], true, responder.output);
+                            return Ok(Progress::Finished);
+                        }
+                    }
+                }
             };
-            if let Some(progress) = self.send_part(key, part, context, responder) {
-                return Ok(progress);
+            match self.send_part(key, part, context, responder) {
+                Some(Progress::Finished) => return Ok(Progress::Finished),
+                Some(progress) => break progress,
+                None => {}
             }
-        }
+        };
+        self.is_blocked = matches!(progress, Progress::Pending);
+        self.body.pause_output(responder.session.is_stream_blocked(key), context);
+        Ok(progress)
     }
 
     /// Returns `None` if the next part may follow at once.

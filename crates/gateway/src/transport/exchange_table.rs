@@ -1,16 +1,14 @@
 //! The requests in progress on one connection, and the order in which they are polled.
 
 use std::collections::VecDeque;
-use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use futures::task::waker_ref;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink, ServerSession};
 
-use super::exchange::{Exchange, Progress, Responder};
+use super::exchange::{Exchange, Progress, RequestContext, Responder};
 use super::wake_queue::{RequestWaker, WakeQueue};
-use crate::service::dispatch::Dispatcher;
 
 /// Most requests that one turn polls, so that other tasks wait well under a millisecond.
 const MAX_TURN_POLL_COUNT: usize = 256;
@@ -23,10 +21,12 @@ struct Slot {
     waker: Arc<RequestWaker>,
     /// Whether the key is in `room_keys`.
     needs_room: bool,
+    /// Whether the key is in `bulk_keys`.
+    needs_bulk_turn: bool,
 }
 
 pub struct ExchangeTable {
-    dispatcher: Rc<Dispatcher>,
+    shared: RequestContext,
     /// Indexed by [`RequestKey`].
     slots: Vec<Slot>,
     wake_queue: WakeQueue,
@@ -34,6 +34,8 @@ pub struct ExchangeTable {
     ready_keys: VecDeque<u32>,
     /// Responses that wait for room in the output, in round-robin order.
     room_keys: VecDeque<u32>,
+    /// Responses that wait for a bulk turn, in round-robin order.
+    bulk_keys: VecDeque<u32>,
     active_count: u32,
     /// Whether a request has begun since the last periodic check.
     has_new_request: bool,
@@ -43,14 +45,15 @@ pub struct ExchangeTable {
 }
 
 impl ExchangeTable {
-    pub fn new(dispatcher: Rc<Dispatcher>, is_tls: bool) -> Self {
-        let (slots, wake_queue, ready_keys, room_keys) = Default::default();
+    pub fn new(shared: RequestContext, is_tls: bool) -> Self {
+        let (slots, wake_queue, ready_keys, room_keys, bulk_keys) = Default::default();
         Self {
-            dispatcher,
+            shared,
             slots,
             wake_queue,
             ready_keys,
             room_keys,
+            bulk_keys,
             active_count: 0,
             has_new_request: false,
             read_run_length: 0,
@@ -60,6 +63,18 @@ impl ExchangeTable {
 
     pub fn carries_only_reads(&self) -> bool {
         self.read_run_length >= MIN_READ_RUN_LENGTH
+    }
+
+    pub fn get_request_count(&self) -> usize {
+        self.active_count as usize
+    }
+
+    pub fn has_bulk_work(&self) -> bool {
+        !self.bulk_keys.is_empty()
+    }
+
+    pub fn has_paused_upload(&self) -> bool {
+        self.slots.iter().any(|slot| slot.exchange.is_upload_paused())
     }
 
     /// Returns whether another turn has work without a further wake-up.
@@ -85,13 +100,25 @@ impl ExchangeTable {
         }
     }
 
+    /// Polls the responses that have waited for this bulk turn.
+    pub fn advance_bulk_exchanges(&mut self, responder: &mut Responder<'_>) {
+        for _ in 0..MAX_TURN_POLL_COUNT {
+            let Some(key) = self.bulk_keys.pop_front_if(|_| responder.has_capacity()) else { break };
+            self.slots[key as usize].needs_bulk_turn = false;
+            self.advance_exchange(key as usize, responder);
+        }
+    }
+
     fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
-        let Slot { exchange, waker, needs_room } = &mut self.slots[key];
+        let Slot { exchange, waker, needs_room, needs_bulk_turn } = &mut self.slots[key];
         match exchange.advance_response(key, &mut Context::from_waker(&waker_ref(waker)), responder) {
             Progress::NeedsRoom if !std::mem::replace(needs_room, true) => {
                 self.room_keys.push_back(key as u32)
             }
-            Progress::Pending | Progress::NeedsRoom => {}
+            Progress::NeedsBulkTurn if !std::mem::replace(needs_bulk_turn, true) => {
+                self.bulk_keys.push_back(key as u32)
+            }
+            Progress::Pending | Progress::NeedsRoom | Progress::NeedsBulkTurn => {}
             Progress::Finished => self.cancel_request(key),
         }
     }
@@ -99,8 +126,8 @@ impl ExchangeTable {
     /// Performs one periodic check. Returns whether the connection has been idle since the last one.
     pub fn check_progress(&mut self, session: &mut ServerSession, output: &mut Vec<u8>) -> bool {
         for key in 0..self.slots.len() {
-            if self.slots[key].exchange.check_progress(key, &self.dispatcher, session) {
-                self.dispatcher.service.metrics.timed_out_connections.add(1);
+            if self.slots[key].exchange.check_progress(key, &self.shared, session) {
+                self.shared.dispatcher.service.metrics.timed_out_connections.add(1);
                 session.abort_response(key, output);
                 self.cancel_request(key);
             }
@@ -116,7 +143,7 @@ impl ExchangeTable {
     /// Also releases the table's memory. Wakers that are still held elsewhere become ineffective.
     pub fn cancel_all_requests(&mut self) {
         let read_run_length = self.read_run_length;
-        *self = Self { read_run_length, ..Self::new(self.dispatcher.clone(), self.is_tls) };
+        *self = Self { read_run_length, ..Self::new(self.shared.clone(), self.is_tls) };
     }
 
     fn queue_if_runnable(&mut self, key: RequestKey) {
@@ -134,25 +161,30 @@ impl RequestSink for ExchangeTable {
         }
         while self.slots.len() <= key {
             let waker = self.wake_queue.create_waker(self.slots.len());
-            self.slots.push(Slot { exchange: Exchange::Vacant, waker, needs_room: false });
+            self.slots.push(Slot {
+                exchange: Exchange::Vacant,
+                waker,
+                needs_room: false,
+                needs_bulk_turn: false,
+            });
         }
         let is_read = head.as_ref().is_ok_and(|head| head.method == "GET");
         self.read_run_length = if is_read { self.read_run_length.saturating_add(1) } else { 0 };
         let exchange = &mut self.slots[key].exchange;
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
-        *exchange = Exchange::begin(&self.dispatcher, head, self.is_tls, self.active_count as usize);
+        *exchange = Exchange::begin(&self.shared, head, self.is_tls, self.active_count as usize);
         self.active_count += 1;
         self.has_new_request = true;
         self.queue_if_runnable(key);
     }
 
     fn receive_body(&mut self, key: RequestKey, bytes: &[u8]) {
-        self.slots[key].exchange.receive_body(&self.dispatcher, bytes);
+        self.slots[key].exchange.receive_body(&self.shared, bytes);
         self.queue_if_runnable(key);
     }
 
     fn end_body(&mut self, key: RequestKey, result: Result<(), Malformed>) {
-        self.slots[key].exchange.end_body(&self.dispatcher, result);
+        self.slots[key].exchange.end_body(&self.shared, result);
         self.queue_if_runnable(key);
     }
 

@@ -12,15 +12,12 @@ use tailwater_router::RouterHandle;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::unconstrained;
-use tokio::time::Instant;
 
 use super::TICKS_PER_TIMEOUT;
-use super::backlog::Backlog;
-use super::connection::{
-    Connection, Disconnect, READ_TURN_INPUT_BYTES, SharedBuffers, TURN_INPUT_BYTES, TurnOptions,
-};
-use super::input_gate::{InputGate, InputPass, MAX_SLICE_TIME, READ_SLICE_TIME, SLICE_TIME};
+use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
+use crate::backlog::Backlog;
 use crate::protocol::problem::{ErrorCode, Problem};
+use crate::scheduler::WorkClass;
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
 use crate::service::fan_out::run_fan_out;
@@ -28,8 +25,6 @@ use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 
 /// Connections that a periodic check wakes in one cycle of the worker.
 const TICK_SLICE_COUNT: usize = 256;
-/// About 20 chat appends.
-const BUSY_READ_BYTES: usize = 8 << 10;
 /// How long input is discarded before a close, so that a TCP reset does not overtake the last response.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
 
@@ -40,8 +35,6 @@ pub struct Gateway(Rc<GatewayState>);
 struct GatewayState {
     dispatcher: Rc<Dispatcher>,
     buffers: RefCell<SharedBuffers>,
-    input_gate: InputGate,
-    read_gate: InputGate,
     /// The task of every open connection, to wake for periodic checks and when draining begins.
     connections: RefCell<Slab<Waker>>,
     is_draining: Cell<bool>,
@@ -51,17 +44,14 @@ struct GatewayState {
 impl Gateway {
     /// Creates the gateway, on the worker's `LocalSet`. `admin` serves the paths outside `/v1/stream/`.
     pub fn new(router: RouterHandle, config: GatewayConfig, admin: AdminHandler) -> Self {
-        tokio::task::spawn_local(run_fan_out(router.clone()));
-        let [input_gate, read_gate] = [SLICE_TIME, READ_SLICE_TIME].map(InputGate::new);
-        tokio::task::spawn_local(input_gate.clone().run_slices(MAX_SLICE_TIME));
-        tokio::task::spawn_local(read_gate.clone().run_slices(READ_SLICE_TIME));
-        let service = StreamService::new(router, config);
-        let backlog = Backlog::new(service.request_budget.get_capacity(), service.metrics.clone());
+        let service = StreamService::new(router.clone(), config);
+        tokio::task::spawn_local(run_fan_out(router, service.worker.scheduler.clone()));
+        tokio::task::spawn_local(service.worker.scheduler.clone().run_slices());
+        let metrics = service.metrics.clone();
+        let backlog = Backlog::new(&service.metrics.budgets.backlog, move || metrics.evicted_clients.add(1));
         let gateway = Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
             buffers: RefCell::new(SharedBuffers::new(backlog)),
-            input_gate,
-            read_gate,
             connections: RefCell::default(),
             is_draining: Cell::new(false),
             tick_count: Cell::new(0),
@@ -90,6 +80,11 @@ impl Gateway {
         self.serve_socket(socket, false)
     }
 
+    /// Runs `work`, such as a TLS handshake, in the share of the worker's time that bulk work gets.
+    pub fn run_bulk_work<T>(&self, work: impl Future<Output = T>) -> impl Future<Output = T> {
+        self.get_service().worker.scheduler.run_in_turns(WorkClass::Bulk, work)
+    }
+
     /// Like [`Self::serve_connection`], for a socket whose TLS handshake is complete.
     pub fn serve_tls_connection(
         self,
@@ -115,15 +110,15 @@ impl Gateway {
             }
             let _registration =
                 Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
-            let (mut pass, mut seen_tick_count) = (InputPass::default(), self.0.tick_count.get());
+            let mut seen_tick_count = self.0.tick_count.get();
             let (gateway, served_connection) = (&self, &mut connection);
             let run_turn = move |context: &mut Context<'_>| {
-                gateway.run_turn(
-                    served_connection,
-                    &mut pass,
-                    gateway.take_tick(&mut seen_tick_count),
-                    context,
-                )
+                let options = TurnOptions {
+                    idle_tick_limit: gateway.take_tick(&mut seen_tick_count),
+                    is_draining: gateway.0.is_draining.get(),
+                };
+                let (buffers, worker) = (&mut gateway.0.buffers.borrow_mut(), &gateway.get_service().worker);
+                served_connection.run_turn(context, buffers, worker, options)
             };
             match unconstrained(poll_fn(run_turn)).await {
                 Ok(()) => Box::pin(close_socket(&mut connection.socket, &[])).await,
@@ -132,39 +127,6 @@ impl Gateway {
                 Err(error) => tracing::debug!(%error, "client connection failed"),
             }
         }
-    }
-
-    /// A connection is busy after a turn that has read much, or has had a write refused.
-    fn run_turn(
-        &self,
-        connection: &mut Connection<impl AsyncRead + AsyncWrite + Unpin>,
-        pass: &mut InputPass,
-        idle_tick_limit: Option<u32>,
-        context: &mut Context<'_>,
-    ) -> Poll<Result<(), Disconnect>> {
-        // The choice changes only in a turn that reads, which also replaces `pass`.
-        let (gate, max_input_bytes) = match connection.carries_only_reads() {
-            true => (&self.0.read_gate, READ_TURN_INPUT_BYTES),
-            false => (&self.0.input_gate, TURN_INPUT_BYTES),
-        };
-        let shed_writes = &self.get_service().metrics.shed_writes;
-        let is_input_paused = !gate.try_pass(pass, context.waker());
-        let start = (!is_input_paused && !matches!(pass, InputPass::Quiet)).then(Instant::now);
-        let (buffers, previous_shed_count) = (&mut *self.0.buffers.borrow_mut(), shed_writes.get_value());
-        let options = TurnOptions {
-            idle_tick_limit,
-            is_draining: self.0.is_draining.get(),
-            is_input_paused,
-            max_input_bytes,
-        };
-        let result = connection.run_turn(context, buffers, options);
-        start.into_iter().for_each(|start| gate.record_turn(start));
-        if !is_input_paused {
-            let is_busy =
-                buffers.read_bytes >= BUSY_READ_BYTES || shed_writes.get_value() > previous_shed_count;
-            *pass = if is_busy { InputPass::Busy } else { InputPass::Quiet };
-        }
-        result
     }
 
     /// Starts each periodic check. One timer serves all connections, which keeps idle ones small.

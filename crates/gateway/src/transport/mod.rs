@@ -2,14 +2,12 @@
 //!
 //! A connection is one task, and its requests are entries of a table that the task polls when their
 //! wakers fire. A turn reads once, advances the woken requests, and writes once. All connections of a
-//! worker share one input and one output buffer; bytes that outlive a turn go to the [`backlog`].
+//! worker share one input and one output buffer; bytes that outlive a turn go to the [`crate::backlog`].
 
-mod backlog;
 mod connection;
 mod exchange;
 mod exchange_table;
 mod gateway;
-mod input_gate;
 mod response_head;
 mod upload;
 mod wake_queue;

@@ -1,16 +1,29 @@
 //! Collects a request's body within the size, memory and time limits.
+//!
+//! A large body is invited in growing steps, so a declared length alone holds no memory. If a step does not fit,
+//! the upload pauses until its whole length is reserved. Partial bodies therefore never wait for each other.
 
+use std::rc::Rc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use tailwater_budget::{PendingReservation, Reservation};
 
 use super::{StallCounter, TICKS_PER_TIMEOUT};
-use crate::budget::{Budget, Permit};
+use crate::ClientBudgets;
+use crate::budgets::REQUEST_BYTES;
+use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::reject_body_size;
+use crate::service::SMALL_BODY_BYTES;
 
-/// Larger bodies share three quarters of the budget, so that they cannot starve ordinary appends.
-const SMALL_BODY_BYTES: usize = 64 << 10;
+const FIRST_CREDIT_BYTES: usize = 512 << 10;
+/// A body up to this size is covered by [`REQUEST_BYTES`].
+const INCLUDED_BODY_BYTES: usize = 512;
+/// A connection's further incomplete uploads count as bulk.
+const MAX_ORDINARY_UPLOAD_COUNT: usize = 16;
 /// A whole upload may take this many times `client_timeout`.
 const UPLOAD_TIMEOUT_FACTOR: u32 = 10;
 
@@ -18,41 +31,64 @@ const UPLOAD_TIMEOUT_FACTOR: u32 = 10;
 pub struct Upload {
     body: Vec<u8>,
     max_length: usize,
-    permit: Permit,
+    memory: UploadMemory,
     stall: StallCounter,
     age: StallCounter,
+    _token: Rc<()>,
+}
+
+/// An upload's share of the budgets.
+pub struct UploadMemory {
+    /// Covers the request's state, and the bytes that have arrived beyond `credit`.
+    base: Reservation,
+    /// Present once the body is known to be large.
+    credit: Option<Box<Credit>>,
+}
+
+struct Credit {
+    /// The client may send this many bytes.
+    reservation: Reservation,
+    whole_length: Option<PendingReservation>,
+    is_announced: bool,
+}
+
+fn refuse_upload() -> Problem {
+    Problem::new(ErrorCode::Overloaded, "too many request bodies are in progress")
 }
 
 impl Upload {
-    pub fn new(budget: &Budget, declared_length: Option<u64>, limit_bytes: usize) -> Result<Self, Problem> {
+    pub fn new(client: &Client, declared_length: Option<u64>, limit_bytes: usize) -> Result<Self, Problem> {
         if declared_length.is_some_and(|length| length > limit_bytes as u64) {
             return Err(reject_body_size(limit_bytes));
         }
+        let (budgets, (token, upload_count)) = (client.get_budgets(), client.register_upload());
+        let is_bulk =
+            upload_count >= MAX_ORDINARY_UPLOAD_COUNT || declared_length > Some(SMALL_BODY_BYTES as u64);
+        let budget = if is_bulk { &budgets.bulk_uploads } else { &budgets.uploads };
+        let base = budget.try_reserve_bytes(REQUEST_BYTES).ok_or_else(refuse_upload)?;
         Ok(Self {
             body: Vec::new(),
             max_length: declared_length.map_or(limit_bytes, |length| length as usize),
-            permit: budget.create_permit(),
+            memory: UploadMemory { base, credit: None },
             stall: StallCounter::default(),
             age: StallCounter::default(),
+            _token: token,
         })
     }
 
-    /// Memory is reserved as the bytes arrive, so a declared length alone holds none.
-    pub fn add_bytes(&mut self, bytes: &[u8], budget: &Budget) -> Result<(), Problem> {
+    pub fn add_bytes(&mut self, bytes: &[u8], budgets: &ClientBudgets) -> Result<(), Problem> {
         let length = self.body.len() + bytes.len();
         if length > self.max_length {
             return Err(reject_body_size(self.max_length));
         }
+        let is_large = self.max_length > SMALL_BODY_BYTES && length >= SMALL_BODY_BYTES / 2;
+        let credit_bytes = if is_large { self.request_credit(length, budgets) } else { 0 };
         if length > self.body.capacity() {
-            let capacity = length.max(2 * self.body.capacity()).min(self.max_length);
-            let limit = if capacity > SMALL_BODY_BYTES {
-                budget.get_capacity() / 4 * 3
-            } else {
-                budget.get_capacity()
-            };
-            if !self.permit.try_grow(capacity - self.body.capacity(), limit) {
-                let detail = format!("request bodies in progress have reached {limit} bytes");
-                return Err(Problem::new(ErrorCode::Overloaded, detail));
+            let doubled_capacity = (2 * self.body.capacity()).min(SMALL_BODY_BYTES).min(self.max_length);
+            let capacity = length.max(doubled_capacity).max(credit_bytes);
+            let uninvited_bytes = capacity.saturating_sub(credit_bytes + INCLUDED_BODY_BYTES);
+            if !self.memory.base.try_resize(REQUEST_BYTES + uninvited_bytes) {
+                return Err(refuse_upload());
             }
             self.body.reserve_exact(capacity - self.body.len());
         }
@@ -63,19 +99,80 @@ impl Upload {
         Ok(())
     }
 
+    /// Doubles the credit once `length` has reached half of it, and returns its size.
+    fn request_credit(&mut self, length: usize, budgets: &ClientBudgets) -> usize {
+        let credit = self.memory.credit.get_or_insert_with(|| {
+            let reservation = budgets.upload_credit.create_reservation();
+            Box::new(Credit { reservation, whole_length: None, is_announced: true })
+        });
+        let credit_bytes = credit.reservation.get_byte_count();
+        if credit.whole_length.is_none() && credit_bytes < self.max_length && length >= credit_bytes / 2 {
+            if credit.reservation.try_resize(FIRST_CREDIT_BYTES.max(2 * credit_bytes).min(self.max_length)) {
+                credit.is_announced = false;
+            } else {
+                credit.whole_length = Some(budgets.queued_uploads.reserve_bytes(self.max_length));
+            }
+        }
+        credit.reservation.get_byte_count()
+    }
+
+    /// Returns whether [`Self::poll_credit`] has work.
+    pub fn needs_credit(&self) -> bool {
+        self.memory
+            .credit
+            .as_ref()
+            .is_some_and(|credit| !credit.is_announced || credit.whole_length.is_some())
+    }
+
+    /// Returns whether the upload has used its credit, and waits for memory.
+    pub fn is_paused(&self) -> bool {
+        self.memory.credit.as_ref().is_some_and(|credit| {
+            credit.whole_length.is_some() && self.body.len() >= credit.reservation.get_byte_count()
+        })
+    }
+
+    /// Yields each new limit on the bytes that the client may send.
+    pub fn poll_credit(&mut self, context: &mut Context<'_>) -> Poll<usize> {
+        let Some(credit) = &mut self.memory.credit else { return Poll::Pending };
+        if let Some(Poll::Ready(reservation)) =
+            credit.whole_length.as_mut().map(|pending| pending.poll_unpin(context))
+        {
+            **credit = Credit { reservation, whole_length: None, is_announced: false };
+            self.stall.record_progress();
+        }
+        if std::mem::replace(&mut credit.is_announced, true) {
+            return Poll::Pending;
+        }
+        // One byte beyond the limit shows that a body without a declared length is too large.
+        let credit_bytes = credit.reservation.get_byte_count();
+        Poll::Ready(credit_bytes + usize::from(credit_bytes == self.max_length))
+    }
+
     /// Performs one periodic check.
     pub fn check_progress(&mut self, timeout: Duration) -> Result<(), Problem> {
         let is_too_old = self.age.count_tick(true, TICKS_PER_TIMEOUT * UPLOAD_TIMEOUT_FACTOR);
         if self.stall.count_tick(true, TICKS_PER_TIMEOUT) || is_too_old {
             let total = timeout * UPLOAD_TIMEOUT_FACTOR;
             let detail = format!("the upload stalled for {timeout:?} or took longer than {total:?}");
-            return Err(Problem::new(ErrorCode::BodyTimeout, detail));
+            return Err(if self.is_paused() {
+                refuse_upload()
+            } else {
+                Problem::new(ErrorCode::BodyTimeout, detail)
+            });
         }
         Ok(())
     }
 
-    /// Returns the body, without spare capacity, and its share of the budget.
-    pub fn into_body(self) -> (Bytes, Permit) {
-        (self.body.into_boxed_slice().into(), self.permit)
+    /// Returns the body, without spare capacity, and its share of the budgets.
+    pub fn into_body(mut self) -> (Bytes, UploadMemory) {
+        // The router accounts for the state of a write. A fork, which has no body, can wait in the gateway.
+        if !self.body.is_empty() {
+            self.memory.base.shrink_to(self.body.len());
+        }
+        if let Some(credit) = &mut self.memory.credit {
+            credit.whole_length = None;
+            credit.reservation.shrink_to(self.body.len());
+        }
+        (self.body.into_boxed_slice().into(), self.memory)
     }
 }

@@ -43,12 +43,12 @@ fn store_nothing_from_aborted_uploads() {
         let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
         client.create_stream("s", &[TEXT], "").await;
         let wait_for_buffered =
-            async |count| wait_until(|| metrics.buffered_request_bytes.get_value() == count).await;
+            async |is_held| wait_until(|| (metrics.budgets.get_request_bytes() > 0) == is_held).await;
         for rest in ["content-length: 9\r\n\r\nabc", "transfer-encoding: chunked\r\n\r\n3\r\nabc\r\n"] {
             let socket = server.send_raw(format!("{APPEND_HEAD}{rest}")).await;
-            wait_for_buffered(3).await;
+            wait_for_buffered(true).await;
             drop(socket);
-            wait_for_buffered(0).await;
+            wait_for_buffered(false).await;
         }
         let (mut sender, connection) = h2::client::handshake(server.send_raw("").await).await.unwrap();
         tokio::spawn(connection);
@@ -57,30 +57,11 @@ fn store_nothing_from_aborted_uploads() {
                 http::Request::post("http://test/v1/stream/s").header(TEXT.0, TEXT.1).body(()).unwrap();
             let (_response, mut upload) = sender.send_request(request, false).unwrap();
             upload.send_data("abc".into(), false).unwrap();
-            wait_for_buffered(3).await;
+            wait_for_buffered(true).await;
             upload.send_reset(reason);
-            wait_for_buffered(0).await;
+            wait_for_buffered(false).await;
         }
         assert_eq!(client.send("POST", "s", &[TEXT], "x").await.get_next_offset(), 1);
-    });
-}
-
-#[test]
-fn keep_room_for_small_appends_when_uploads_fill_budget() {
-    let config = GatewayConfig { max_buffered_body_bytes: 2 * MAX_APPEND_BYTES, ..GatewayConfig::default() };
-    run_test_with_config(config, async |server| {
-        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
-        client.create_stream("s", &[TEXT], "").await;
-        let body = vec![b'x'; MAX_APPEND_BYTES];
-        let mut socket =
-            server.send_raw(format!("{APPEND_HEAD}content-length: {MAX_APPEND_BYTES}\r\n\r\n")).await;
-        socket.write_all(&body[1..]).await.unwrap();
-        wait_until(|| metrics.buffered_request_bytes.get_value() >= MAX_APPEND_BYTES as u64 - 1).await;
-
-        client.send("POST", "s", &[TEXT], &body).await.assert_problem(503, "overloaded").await;
-        client.append_bytes("s", &[TEXT], "small").await;
-        socket.write_all(b"x").await.unwrap();
-        assert!(read_until_closed(socket).await.starts_with("HTTP/1.1 204"));
     });
 }
 
@@ -112,14 +93,14 @@ fn release_pages_of_blocked_readers() {
         client.append_bytes("s", &[TEXT], &body).await;
 
         let unread = client.send_get("s").await;
-        assert!(metrics.buffered_response_bytes.get_value() > 0);
-        wait_until(|| metrics.buffered_response_bytes.get_value() == 0).await;
+        wait_until(|| metrics.budgets.get_response_bytes() >= 2 << 20).await;
+        wait_until(|| metrics.budgets.get_response_bytes() == 0).await;
         assert!(unread.try_read_body().await.is_err());
 
         let _blocked =
             server.send_raw("GET /v1/stream/s?offset=0&live=sse HTTP/1.1\r\nhost: test\r\n\r\n").await;
         wait_until(|| metrics.timed_out_connections.get_value() == 1).await;
-        assert_eq!(metrics.open_tails.get_value(), 0);
+        assert_eq!(metrics.budgets.get_tail_count(), 0);
     });
 }
 
@@ -169,32 +150,5 @@ fn answer_pipelined_requests_in_order_to_late_reader() {
         let bodies =
             output.split("HTTP/1.1 ").skip(1).map(|response| response.split_once("\r\n\r\n").unwrap().1);
         assert!(bodies.map(str::len).eq((0..REQUEST_COUNT).map(|offset| 10_000 - offset).chain([0])));
-    });
-}
-
-#[test]
-fn bound_memory_of_blocked_tails_and_serve_other_readers() {
-    const CAPACITY_BYTES: usize = 2 * MAX_APPEND_BYTES;
-    let config = GatewayConfig { max_buffered_body_bytes: CAPACITY_BYTES, ..GatewayConfig::default() };
-    run_test_with_config(config, async |server| {
-        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
-        let socket = server.send_raw("").await;
-        let handshake = h2::client::Builder::new().initial_window_size(0).handshake::<_, &[u8]>(socket);
-        let (mut sender, connection) = handshake.await.unwrap();
-        tokio::spawn(connection);
-        let (body, mut blocked_bodies) = ("x".repeat(200_000), Vec::new());
-        for index in 0..120 {
-            client.create_stream(&format!("s{index}"), &[TEXT], &body).await;
-            let request = http::Request::get(format!("http://test/v1/stream/s{index}?offset=0&live=sse"));
-            let (response, _) = sender.send_request(request.body(()).unwrap(), true).unwrap();
-            blocked_bodies.push(response.await.unwrap().into_body());
-            assert!(metrics.backlog_bytes.get_value() <= CAPACITY_BYTES as u64);
-        }
-        assert!(blocked_bodies[0].data().await.unwrap().is_err(), "the oldest reader is evicted");
-        let mut tail = client.send_get("s0?offset=0&live=sse").await;
-        assert_eq!(tail.read_frame().await, (body, 200_000));
-
-        drop((sender, blocked_bodies));
-        wait_until(|| metrics.backlog_bytes.get_value() == 0).await;
     });
 }

@@ -17,7 +17,7 @@ fn answer_long_poll_on_append_closure_and_deletion() {
             let target = format!("{name}?offset=1&live=long-poll");
             client.create_stream(name, &[TEXT], "a").await;
             let write = async {
-                wait_until(|| metrics.open_tails.get_value() == 1).await;
+                wait_until(|| metrics.budgets.get_tail_count() == 1).await;
                 client.send(method, name, headers, body).await
             };
             tokio::join!(client.send_get(&target), write).0
@@ -118,7 +118,7 @@ fn serve_thousands_of_tails_on_one_http2_connection_and_drain() {
             );
         }
         tails.truncate(500);
-        wait_until(|| metrics.open_tails.get_value() == 500).await;
+        wait_until(|| metrics.budgets.get_tail_count() == 500).await;
         server.gateway.begin_drain();
         for tail in &mut tails {
             assert_eq!(tail.read_event().await, None);
@@ -136,7 +136,8 @@ fn deliver_long_backlog_and_later_append_despite_short_or_refused_pages() {
         for (max_page_bytes, is_refused) in [(None, false), (Some(300_001), false), (None, true)] {
             server.read_limits.set(ReadLimits { max_page_bytes, max_concurrent_count: None });
             let mut tail = client.send_get("s?offset=-1&live=sse").await;
-            assert!(metrics.buffered_response_bytes.get_value() > 0, "the backlog is not read ahead");
+            // More than one page shows that the backlog is read ahead.
+            wait_until(|| metrics.budgets.get_response_bytes() > 1 << 20).await;
             server.refusal.set(is_refused.then_some(Unavailability::Overloaded));
             let mut received = String::new();
             let receive_events = async {
@@ -147,7 +148,7 @@ fn deliver_long_backlog_and_later_append_despite_short_or_refused_pages() {
                 }
             };
             let append_after_backlog = async {
-                wait_until(|| metrics.buffered_response_bytes.get_value() == 0).await;
+                wait_until(|| metrics.budgets.get_response_bytes() == 0).await;
                 server.refusal.set(None);
                 client.append_bytes("s", &[TEXT], "!").await;
             };

@@ -1,5 +1,6 @@
 //! The gateway over loopback sockets, with the real router and state machine and no replication.
 
+mod backpressure;
 mod batch;
 mod client;
 mod conditions;

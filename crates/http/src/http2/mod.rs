@@ -1,7 +1,7 @@
 //! The server side of an HTTP/2 connection: its state, responses and shutdown.
 //!
-//! Received data is passed on at once and its flow-control credit is returned, so a receive window
-//! never reaches zero. The sink bounds memory by refusing requests.
+//! Received data is passed on at once, and the connection's credit is returned. A stream's window grows only
+//! when the sink allows it, so a large body waits without delaying the connection's other requests.
 
 mod control;
 mod head;
@@ -15,9 +15,10 @@ use slab::Slab;
 use crate::frame::{self, ReceiveWindow};
 use crate::hpack::{Decoder, ResponseEncoder};
 use crate::response::BodyFraming;
-use crate::{HeadWriter, MAX_HEAD_BYTES, MAX_STREAM_COUNT, Malformed, RequestKey};
+use crate::{HeadWriter, MAX_DISCARDED_BYTES, MAX_HEAD_BYTES, MAX_STREAM_COUNT, Malformed, RequestKey};
 
-const STREAM_WINDOW_BYTES: u32 = 1 << 20;
+/// The part of a body that a client may send before the sink has allowed it.
+const STREAM_WINDOW_BYTES: u32 = 128 << 10;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 /// The flood limit. A frame that advances no request, or cancels one before its response, costs one
 /// credit, and each response frame earns one. A proxy can still cancel all of its streams at once.
@@ -57,7 +58,8 @@ struct Stream {
     id: u32,
     /// Negative after the client has lowered `SETTINGS_INITIAL_WINDOW_SIZE`.
     send_window_bytes: i64,
-    receive_window: ReceiveWindow,
+    /// The limit on `received_bytes` that the client has been told.
+    allowed_bytes: u32,
     content_length: Option<u64>,
     received_bytes: u64,
     response: ResponseState,
@@ -172,9 +174,7 @@ impl Http2Session {
         let length = length as usize;
         frame::write_data(output, stream.id, &bytes[..length], is_last && length == bytes.len());
         if length < bytes.len() {
-            if !std::mem::replace(&mut stream.is_blocked, true) && stream.send_window_bytes > 0 {
-                self.blocked_ids.push(stream.id);
-            }
+            self.block_response(key);
         } else if is_last {
             self.end_response(key, output);
         }
@@ -182,6 +182,34 @@ impl Http2Session {
             self.add_frame_credit();
         }
         length
+    }
+
+    pub fn request_send_window(&mut self, key: RequestKey) -> usize {
+        let window_bytes = self.streams[key].send_window_bytes.min(self.send_window_bytes).max(0);
+        if window_bytes == 0 {
+            self.block_response(key);
+        }
+        window_bytes as usize
+    }
+
+    pub fn is_stream_blocked(&self, key: RequestKey) -> bool {
+        self.streams[key].send_window_bytes <= 0
+    }
+
+    fn block_response(&mut self, key: RequestKey) {
+        let stream = &mut self.streams[key];
+        if !std::mem::replace(&mut stream.is_blocked, true) && stream.send_window_bytes > 0 {
+            self.blocked_ids.push(stream.id);
+        }
+    }
+
+    pub fn allow_body_bytes(&mut self, key: RequestKey, total_bytes: u32, output: &mut Vec<u8>) {
+        let stream = &mut self.streams[key];
+        let may_need_credit = stream.content_length.is_none_or(|length| length > stream.allowed_bytes.into());
+        if stream.is_request_open && may_need_credit && total_bytes > stream.allowed_bytes {
+            frame::write_window_update(output, stream.id, total_bytes - stream.allowed_bytes);
+            stream.allowed_bytes = total_bytes;
+        }
     }
 
     pub fn abort_response(&mut self, key: RequestKey, output: &mut Vec<u8>) {
@@ -223,6 +251,8 @@ impl Http2Session {
             self.remove_stream(key);
         } else if stream.is_body_abandoned {
             self.reset_stream(key, frame::NO_ERROR, output);
+        } else {
+            self.allow_body_bytes(key, MAX_DISCARDED_BYTES as u32 + 1, output);
         }
     }
 

@@ -6,7 +6,7 @@ use super::{
     CONNECTION_WINDOW_BYTES, ConnectionError, Http2Session, Phase, ResponseState, STREAM_WINDOW_BYTES,
     Stream, head, write_goaway,
 };
-use crate::frame::{self, Frame, ReceiveWindow};
+use crate::frame::{self, Frame};
 use crate::{
     FieldList, HeadError, MAX_DISCARDED_BYTES, MAX_HEAD_BYTES, MAX_STREAM_COUNT, Malformed, RequestKey,
     RequestSink,
@@ -153,7 +153,7 @@ impl Http2Session {
         let key = self.streams.insert(Stream {
             id: block.stream_id,
             send_window_bytes: self.initial_stream_window_bytes,
-            receive_window: ReceiveWindow::default(),
+            allowed_bytes: STREAM_WINDOW_BYTES,
             content_length,
             received_bytes: 0,
             response: ResponseState::Unanswered,
@@ -196,7 +196,9 @@ impl Http2Session {
         if is_last {
             return self.end_request(key, output, sink);
         }
-        stream.receive_window.consume_frame(frame, stream.id, STREAM_WINDOW_BYTES, output);
+        if let padding_bytes @ 1.. = frame.payload.len() - data.len() {
+            frame::write_window_update(output, stream.id, padding_bytes as u32);
+        }
         self.spend_credit(usize::from(data.is_empty()))
     }
 

@@ -101,6 +101,16 @@ impl RouterHandle {
         request: &ForkRequest,
         encode_data: impl Fn(&MediaType) -> std::result::Result<Bytes, E>,
     ) -> std::result::Result<Outcome, E> {
+        self.fork_stream_with_pacing(request, async |_| (), encode_data).await
+    }
+
+    /// Like [`Self::fork_stream`]. Each page is copied after `admit_copy` of its size, whose result it holds meanwhile.
+    pub async fn fork_stream_with_pacing<E: From<ProcedureError>, Admission>(
+        &self,
+        request: &ForkRequest,
+        admit_copy: impl AsyncFn(usize) -> Admission,
+        encode_data: impl Fn(&MediaType) -> std::result::Result<Bytes, E>,
+    ) -> std::result::Result<Outcome, E> {
         for _ in 0..MAX_ATTEMPT_COUNT {
             let source = self.describe_source(&request.source).await?;
             let media_type = MediaType::parse(&source.info.content_type);
@@ -108,7 +118,7 @@ impl RouterHandle {
                 return Err(ProcedureError::from(StreamError::MediaTypeMismatch).into());
             }
             let attempt = Attempt { router: self, request, source, data: encode_data(&media_type)? };
-            if let Some(outcome) = attempt.create_fork().await? {
+            if let Some(outcome) = attempt.create_fork(&admit_copy).await? {
                 return Ok(outcome);
             }
         }
@@ -118,10 +128,13 @@ impl RouterHandle {
 
 impl Attempt<'_> {
     /// Returns `None` if the request must start again.
-    async fn create_fork(&self) -> Result<Option<Outcome>> {
+    async fn create_fork<Admission>(
+        &self,
+        admit_copy: impl AsyncFn(usize) -> Admission,
+    ) -> Result<Option<Outcome>> {
         let outcome = self.begin_fork().await?;
         let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { return Ok(Some(outcome)) };
-        let result = self.pin_and_copy(fork_id, outcome).await;
+        let result = self.pin_and_copy(fork_id, outcome, admit_copy).await;
         // A group without a leader would delay the answer again. The copy timeout covers that case.
         let is_unreachable = matches!(
             result,
@@ -173,7 +186,12 @@ impl Attempt<'_> {
         }
     }
 
-    async fn pin_and_copy(&self, fork_id: StreamId, mut outcome: Outcome) -> Result<Option<Outcome>> {
+    async fn pin_and_copy<Admission>(
+        &self,
+        fork_id: StreamId,
+        mut outcome: Outcome,
+        admit_copy: impl AsyncFn(usize) -> Admission,
+    ) -> Result<Option<Outcome>> {
         let fork = Incarnation { name: self.request.name.clone(), stream_id: fork_id };
         let pin = ForkStep::Pin { source_id: self.source.info.stream_id, fork, fence: self.source.pin_fence };
         match detect_removal(self.router.execute_step(&self.request.source, pin).await) {
@@ -187,6 +205,9 @@ impl Attempt<'_> {
                 let (data, close) = (self.data.clone(), self.request.close);
                 self.execute_step(ForkStep::Complete { fork_id, data, close }).await
             } else {
+                let _admission =
+                    admit_copy((remaining.end - remaining.start).min(MAX_READ_PAGE_BYTES as u64) as usize)
+                        .await;
                 self.copy_page(fork_id, remaining, &mut pages).await.map_err(clear_ambiguity)
             };
             let Some(next_outcome) = detect_removal(result)? else { return Ok(None) };

@@ -19,6 +19,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use slab::Slab;
+use tailwater_budget::{Budget, Reservation};
 use tailwater_types::{GroupId, StreamId, StreamName, StreamOffset};
 
 use self::attachment::Attachments;
@@ -65,7 +66,8 @@ pub(crate) struct Tails {
     wake_queue: WakeQueue,
     /// At most one timer for each subscription slot. An idle subscription without a TTL has none.
     timers: BTreeSet<(Millis, u32)>,
-    window_bytes: usize,
+    /// The bytes of all windows.
+    window_memory: Reservation,
     is_draining: bool,
 }
 
@@ -84,7 +86,7 @@ impl Tails {
             refresh_queue: RefreshQueue::default(),
             wake_queue: WakeQueue::default(),
             timers: BTreeSet::new(),
-            window_bytes: 0,
+            window_memory: Budget::new(config.get_window_budget_bytes()).create_reservation(),
             is_draining: false,
         }
     }
@@ -99,7 +101,7 @@ impl Tails {
     }
 
     pub fn get_window_bytes(&self) -> usize {
-        self.window_bytes
+        self.window_memory.get_byte_count()
     }
 
     fn find_subscription(&self, stream: StreamKey) -> Option<usize> {

@@ -1,6 +1,5 @@
 //! Readers: positions in a subscribed stream.
 
-use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 
@@ -74,12 +73,26 @@ impl Tails {
         &self.subscriptions[self.readers[slot].subscription_slot as usize].info
     }
 
-    pub fn find_reader_backlog(&self, slot: usize) -> Option<(StreamName, Range<StreamOffset>)> {
+    pub fn get_reader_name(&self, slot: usize) -> &StreamName {
+        &self.subscriptions[self.readers[slot].subscription_slot as usize].name
+    }
+
+    pub fn read_buffered_chunk(&mut self, slot: usize) -> Option<Rc<Chunk>> {
         let Reader { subscription_slot, offset, .. } = self.readers[slot];
-        let subscription = &self.subscriptions[subscription_slot as usize];
-        let is_buffered = subscription.window.as_ref().is_some_and(|window| window.contains_offset(offset));
-        let backlog = offset..subscription.info.tail_offset;
-        (!is_buffered && !backlog.is_empty()).then(|| (subscription.name.clone(), backlog))
+        self.read_window(subscription_slot as usize, offset)
+    }
+
+    pub fn take_fetched_chunk(&mut self, slot: usize) -> Option<Rc<Chunk>> {
+        match self.readers[slot].next_item.take_if(|item| matches!(item, TailItem::Chunk(_))) {
+            Some(TailItem::Chunk(chunk)) => Some(chunk),
+            _ => None,
+        }
+    }
+
+    /// Abandons the fetch at the previous position.
+    pub fn move_reader(&mut self, slot: usize, offset: StreamOffset) {
+        let reader = &mut self.readers[slot];
+        (reader.offset, reader.next_item, reader.is_fetching) = (offset, None, false);
     }
 
     pub fn poll_reader(&mut self, slot: usize, context: &Context<'_>) -> Poll<TailItem> {
@@ -99,17 +112,17 @@ impl Tails {
     }
 
     /// Moves the reader past `data`, unless a poll has something else to report.
-    pub fn advance_reader(&mut self, slot: usize, data: Bytes) -> Option<Rc<Chunk>> {
-        let reader = &mut self.readers[slot];
-        let subscription = &self.subscriptions[reader.subscription_slot as usize];
+    pub fn advance_reader(&mut self, slot: usize, data: Bytes, is_required: bool) -> Option<Rc<Chunk>> {
+        let Reader { subscription_slot, offset, .. } = self.readers[slot];
+        let subscription = &self.subscriptions[subscription_slot as usize];
         let info = &subscription.info;
-        let is_removed = subscription.is_deleted || reader.offset < info.start_offset;
-        if is_removed || self.is_draining || reader.is_fetching || reader.next_item.is_some() {
+        if !is_required && (subscription.is_deleted || offset < info.start_offset || self.is_draining) {
             return None;
         }
-        let chunk = build_chunk(info, reader.offset, data);
-        reader.offset = chunk.get_end_offset();
-        assert!(reader.offset <= info.tail_offset, "bytes end at {}, after the tail", reader.offset);
+        let chunk = build_chunk(info, offset, data);
+        let end_offset = chunk.get_end_offset();
+        assert!(end_offset <= info.tail_offset, "bytes end at {end_offset}, after the tail");
+        self.move_reader(slot, end_offset);
         Some(chunk)
     }
 

@@ -162,7 +162,9 @@ impl Tails {
     fn get_window_limit(&self, slot: usize) -> usize {
         let own_bytes = self.subscriptions[slot].window.as_ref().map_or(0, |window| window.get_byte_count());
         let shared_bytes = self.requests.config.get_window_budget_bytes() / 2;
-        shared_bytes.saturating_sub(self.window_bytes - own_bytes).clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        shared_bytes
+            .saturating_sub(self.get_window_bytes() - own_bytes)
+            .clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Changes the window of a subscription with readers, and empties it if the budget is exceeded.
@@ -172,12 +174,12 @@ impl Tails {
             return;
         }
         let window = subscription.window.get_or_insert_default();
-        self.window_bytes -= window.get_byte_count();
+        let other_bytes = self.window_memory.get_byte_count() - window.get_byte_count();
         update(window);
-        if self.window_bytes + window.get_byte_count() > self.requests.config.get_window_budget_bytes() {
+        if !self.window_memory.try_resize(other_bytes + window.get_byte_count()) {
             window.clear();
+            self.window_memory.shrink_to(other_bytes);
         }
-        self.window_bytes += window.get_byte_count();
         if subscription.sweep_time == NEVER {
             subscription.sweep_time = self.requests.now + SWEEP_INTERVAL;
             self.update_timer(slot);
@@ -187,7 +189,8 @@ impl Tails {
     fn free_window(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
         subscription.sweep_time = NEVER;
-        self.window_bytes -= subscription.window.take().map_or(0, |window| window.get_byte_count());
+        let freed_bytes = subscription.window.take().map_or(0, |window| window.get_byte_count());
+        self.window_memory.shrink_to(self.get_window_bytes() - freed_bytes);
     }
 
     /// Starts or cancels the linger time, according to whether the subscription has readers.

@@ -73,10 +73,6 @@ impl Window {
         self.append_bytes + self.cached_bytes
     }
 
-    pub fn contains_offset(&self, offset: StreamOffset) -> bool {
-        self.appends.front().is_some_and(|(start, _)| (*start..self.end_offset).contains(&offset))
-    }
-
     /// Adds the new part of `data`, and evicts older appends above `max_bytes`. After a gap, the window restarts
     /// at `offset`.
     pub fn add_bytes(&mut self, offset: StreamOffset, mut data: Bytes, max_bytes: usize) {
@@ -136,18 +132,19 @@ impl Window {
         Some(build_pushed_chunk(info, offset, data, arrival.map(|(_, time)| time)))
     }
 
-    /// Returns the bytes from `offset` on. They are copied only if they span several appends.
+    /// Returns the bytes from `offset` on. They are copied if they span several appends, or if a slow
+    /// reader of the chunk would keep a much larger append in memory.
     fn read_bytes(&self, offset: StreamOffset) -> Option<Bytes> {
         let index = self.appends.partition_point(|(start, _)| *start <= offset).checked_sub(1)?;
         let available_bytes = self.end_offset.checked_sub(offset).filter(|count| *count > 0)?;
         let byte_count = available_bytes.min(MAX_CHUNK_BYTES as u64) as usize;
         let (start, first) = &self.appends[index];
         let skip_count = (offset - start) as usize;
-        if skip_count + byte_count <= first.len() {
+        if skip_count + byte_count <= first.len() && first.len() <= MAX_CHUNK_BYTES {
             return Some(first.slice(skip_count..skip_count + byte_count));
         }
         let mut coalesced = Vec::with_capacity(byte_count);
-        coalesced.extend_from_slice(&first[skip_count..]);
+        coalesced.extend_from_slice(&first[skip_count..first.len().min(skip_count + byte_count)]);
         for (_, data) in self.appends.range(index + 1..) {
             coalesced.extend_from_slice(&data[..data.len().min(byte_count - coalesced.len())]);
         }

@@ -1,5 +1,7 @@
 //! SSE framing of text, JSON and binary streams.
 
+use base64::Engine as _;
+use base64::engine::general_purpose::STANDARD as BASE64;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
@@ -38,20 +40,44 @@ fn get_next_offset(control: &serde_json::Value) -> usize {
     OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap().offset as usize
 }
 
-/// Encodes `stored` in chunks of `chunk_size`. Returns each data event with its next offset.
+/// Encodes `stored` in chunks of `chunk_size`, of which two in three continue their event. Returns each data event
+/// with its next offset.
 fn encode_in_chunks(framing: Framing, stored: &[u8], chunk_size: usize) -> Vec<(String, usize)> {
     let mut encoder = EventEncoder::new(STREAM_ID, framing);
-    let mut events = Vec::new();
+    let (mut events, mut frame) = (Vec::new(), Vec::new());
     for (index, data) in stored.chunks(chunk_size).enumerate() {
         let offset = index * chunk_size;
-        let encoded =
-            encoder.encode_chunk(&build_chunk(offset, data, offset + data.len() == stored.len()), 1);
-        assert!(!encoded.needs_base64);
-        if let Some((Some(data), control)) = encoded.frame.map(|frame| decode_frame(&frame)) {
-            events.push((data, get_next_offset(&control)));
+        let chunk = build_chunk(offset, data, offset + data.len() == stored.len());
+        let encoded = encoder.encode_chunk(&chunk, 1, index % 3 != 0 && !chunk.is_up_to_date);
+        assert!(!encoded.needs_base64 && encoder.held_bytes.len() <= MAX_HELD_BYTES);
+        frame.extend_from_slice(&encoded.frame.unwrap_or_default());
+        if let Some(index) = memchr::memmem::find(&frame, b"\"streamCursor\":\"1\"}\nid:") {
+            let rest = frame.split_off(index + "\"streamCursor\":\"1".len() + CURSOR_SUFFIX_BYTES);
+            let (data, control) = decode_frame(&std::mem::replace(&mut frame, rest));
+            events.extend(data.map(|data| (data, get_next_offset(&control))));
         }
     }
+    assert!(frame.is_empty());
     events
+}
+
+#[test]
+fn stream_large_messages_without_holding_them() {
+    let message = format!("{{\r\n \"text\":\r\"{}\"\n}}", "é".repeat(MAX_HELD_BYTES));
+    let array = format!("[{message},1,{message},{message},2]");
+    let expected: Vec<serde_json::Value> = serde_json::from_str(&array).unwrap();
+    let stored = json::encode_messages(array.as_bytes()).unwrap();
+    for framing in [Framing::Json, Framing::JsonBase64] {
+        for chunk_size in [1, 2, 100, message.len(), message.len() + 1, 3500] {
+            let mut decoded = Vec::new();
+            for (data, next_offset) in encode_in_chunks(framing, &stored, chunk_size) {
+                let data = if framing.is_base64() { BASE64.decode(data).unwrap() } else { data.into() };
+                decoded.extend(serde_json::from_slice::<Vec<serde_json::Value>>(&data).unwrap());
+                assert!(json::check_message_start(&stored[next_offset..]).is_ok());
+            }
+            assert_eq!(decoded, expected, "{framing:?} in chunks of {chunk_size}");
+        }
+    }
 }
 
 proptest! {
@@ -101,7 +127,7 @@ fn send_final_carriage_return_with_closure() {
     let mut encoder = EventEncoder::new(STREAM_ID, Framing::Text);
     let closure = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(2, b"", true) };
     for (chunk, expected) in [(build_chunk(0, b"a\r", true), (Some("a"), 1)), (closure, (Some("\n"), 2))] {
-        let (data, control) = decode_frame(&encoder.encode_chunk(&chunk, 1).frame.unwrap());
+        let (data, control) = decode_frame(&encoder.encode_chunk(&chunk, 1, false).frame.unwrap());
         assert_eq!((data.as_deref(), get_next_offset(&control)), expected);
     }
 }
@@ -109,8 +135,9 @@ fn send_final_carriage_return_with_closure() {
 #[test]
 fn share_frame_and_replace_only_its_cursor() {
     let chunk = build_chunk(5, b"hello", true);
-    let encode_frame =
-        |cursor| EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, cursor).frame.unwrap();
+    let encode_frame = |cursor| {
+        EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, cursor, false).frame.unwrap()
+    };
     assert_eq!(encode_frame(99).as_ptr(), encode_frame(99).as_ptr());
     let (data, control) = decode_frame(&encode_frame(1099));
     assert_eq!(data.as_deref(), Some("hello"));
@@ -122,7 +149,7 @@ fn stop_before_invalid_text_and_withhold_closure() {
     for data in [&b"ab\xffc"[..], b"ab\xe2\x82"] {
         let chunk = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(0, data, true) };
         assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&chunk)), Framing::Base64);
-        let encoded = EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, 1);
+        let encoded = EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, 1, false);
         assert!(encoded.needs_base64);
         let (data, control) = decode_frame(&encoded.frame.unwrap());
         assert_eq!((data.as_deref(), get_next_offset(&control)), (Some("ab"), 2));

@@ -1,19 +1,17 @@
-//! The bytes that wait for clients: unsent output and incomplete input.
+//! The bytes that wait for clients: unsent output and incomplete input, or the pages of responses.
 //!
 //! Their total is bounded. When it is exceeded, the bytes that have waited longest without progress are
-//! dropped and their connection or response is aborted. Blocked clients therefore cannot take the
+//! dropped and their owner is woken. Blocked clients therefore cannot take the
 //! memory that a client which keeps reading needs for a moment.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::sync::Arc;
 use std::task::Waker;
 
 use bytes::{Buf, Bytes};
 use rustc_hash::FxHashMap;
-
-use crate::GatewayMetrics;
+use tailwater_budget::{Budget, Reservation};
 
 /// Charged for each entry in addition to its buffer.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
@@ -28,8 +26,9 @@ struct BacklogState {
     /// By end address. A buffer that many readers share, such as an SSE frame, is charged once.
     buffers: FxHashMap<usize, Buffer>,
     last_sequence: u64,
+    memory: Reservation,
     capacity_bytes: usize,
-    metrics: Arc<GatewayMetrics>,
+    count_eviction: Box<dyn Fn()>,
 }
 
 struct Entry {
@@ -47,29 +46,34 @@ struct Buffer {
 pub struct Evicted;
 
 impl Backlog {
-    pub fn new(capacity_bytes: usize, metrics: Arc<GatewayMetrics>) -> Self {
+    pub fn new(budget: &Budget, count_eviction: impl Fn() + 'static) -> Self {
         let (entries, buffers) = Default::default();
         Self(Rc::new(RefCell::new(BacklogState {
             entries,
             buffers,
             last_sequence: 0,
-            capacity_bytes,
-            metrics,
+            memory: budget.create_reservation(),
+            capacity_bytes: budget.get_capacity_bytes(),
+            count_eviction: Box::new(count_eviction),
         })))
+    }
+
+    pub fn get_used_percent(&self) -> usize {
+        let state = self.0.borrow();
+        100 * state.memory.get_byte_count() / state.capacity_bytes
     }
 
     /// Holds `bytes[consumed_length..]`, which must not be empty. `owner` is woken on eviction.
     pub fn hold_bytes(&self, mut bytes: Bytes, consumed_length: usize, owner: &Waker) -> HeldBytes {
         let state = &mut *self.0.borrow_mut();
-        let new_buffer = Buffer { entry_count: 0, byte_count: bytes.len() };
+        let new_buffer = Buffer { entry_count: 0, byte_count: bytes.len().min(state.capacity_bytes / 2) };
         let buffer = state.buffers.entry(get_end_address(&bytes)).or_insert(new_buffer);
         let added_bytes = if buffer.entry_count == 0 { buffer.byte_count } else { 0 };
         buffer.entry_count += 1;
-        state.metrics.backlog_bytes.add(added_bytes + ENTRY_OVERHEAD_BYTES);
-        while state.metrics.backlog_bytes.get_value() as usize > state.capacity_bytes
-            && let Some((_, entry)) = state.entries.pop_first()
-        {
-            state.metrics.evicted_clients.add(1);
+        while !state.memory.try_resize(state.memory.get_byte_count() + added_bytes + ENTRY_OVERHEAD_BYTES) {
+            let (_, entry) =
+                state.entries.pop_first().expect("one entry is charged at most half of the capacity");
+            (state.count_eviction)();
             state.release_buffer(&entry.bytes);
             entry.owner.wake();
         }
@@ -95,11 +99,12 @@ impl BacklogState {
         let address = get_end_address(bytes);
         let buffer = self.buffers.get_mut(&address).expect("each entry's buffer is registered");
         buffer.entry_count -= 1;
-        self.metrics.backlog_bytes.subtract(ENTRY_OVERHEAD_BYTES);
+        let mut released_bytes = ENTRY_OVERHEAD_BYTES;
         if buffer.entry_count == 0 {
-            self.metrics.backlog_bytes.subtract(buffer.byte_count);
+            released_bytes += buffer.byte_count;
             self.buffers.remove(&address);
         }
+        self.memory.shrink_to(self.memory.get_byte_count() - released_bytes);
     }
 }
 
@@ -141,12 +146,12 @@ mod tests {
 
     #[test]
     fn charge_shared_buffers_once_and_evict_bytes_without_progress() {
-        let metrics = Arc::<GatewayMetrics>::default();
-        let backlog = Backlog::new(25_000, metrics.clone());
+        let (budget, (sender, evictions)) = (Budget::new(25_000), std::sync::mpsc::channel());
+        let backlog = Backlog::new(&budget, move || sender.send(()).unwrap());
         let hold_bytes = |bytes: &Bytes| backlog.hold_bytes(bytes.clone(), 1, Waker::noop());
         let [shared, blocked, newest] = [1, 2, 3].map(|byte| Bytes::from(vec![byte; 10_000]));
         let mut readers = [hold_bytes(&shared), hold_bytes(&shared)];
-        assert_eq!(metrics.backlog_bytes.get_value() as usize, 10_000 + 2 * ENTRY_OVERHEAD_BYTES);
+        assert_eq!(budget.get_used_bytes(), 10_000 + 2 * ENTRY_OVERHEAD_BYTES);
 
         let blocked = hold_bytes(&blocked);
         readers.iter_mut().for_each(|reader| reader.consume_prefix(9));
@@ -155,6 +160,6 @@ mod tests {
         assert_eq!(readers[0].get_bytes(), Ok(shared.slice(10..)));
 
         drop((readers, blocked, newest));
-        assert_eq!((metrics.backlog_bytes.get_value(), metrics.evicted_clients.get_value()), (0, 1));
+        assert_eq!((budget.get_used_bytes(), evictions.try_iter().count()), (0, 1));
     }
 }

@@ -1,0 +1,95 @@
+//! The memory that the clients of one worker can hold. See `journal/client-budgets.md`.
+
+use tailwater_budget::Budget;
+use tailwater_types::limits::MAX_APPEND_BYTES;
+
+use crate::GatewayConfig;
+
+/// Reserved for each SSE response and waiting long-poll: its state, and one small part that waits for output.
+pub(crate) const TAIL_BYTES: usize = 4 << 10;
+/// Reserved for the head and the state of a request that waits in the gateway.
+pub(crate) const REQUEST_BYTES: usize = 3 << 10;
+
+/// One worker's tree of budgets.
+///
+/// No read waits for memory that a slow client holds: such memory is either optional or can be evicted.
+pub struct ClientBudgets {
+    pub(crate) tails: Budget,
+    /// Requests that wait in the gateway, and their bodies.
+    requests: Budget,
+    /// In `requests`: bodies that are reserved as they arrive, and the results of batches.
+    pub(crate) uploads: Budget,
+    /// In `uploads`: large bodies, and the requests of connections with many incomplete ones.
+    pub(crate) bulk_uploads: Budget,
+    /// In `bulk_uploads`: the bytes that large bodies have been invited to send.
+    pub(crate) upload_credit: Budget,
+    /// In `requests`: large bodies that have waited for their whole length, so that each can complete.
+    pub(crate) queued_uploads: Budget,
+    /// In `requests`: catch-up reads without a response.
+    pub(crate) queued_reads: Budget,
+    /// Stream bytes on their way to readers.
+    responses: Budget,
+    /// In `responses`: the first and the small pages in flight.
+    pub(crate) small_reads: Budget,
+    /// In `responses`: other pages in flight. More would queue on the peer connections, ahead of Raft messages.
+    pub(crate) bulk_reads: Budget,
+    /// In `responses`: optional pages.
+    pub(crate) read_ahead: Budget,
+    /// In `responses`: pages that wait for their client. An evicted one is read again.
+    pub(crate) page_cache: Budget,
+    /// Unsent output and incomplete input. An eviction aborts its connection or response.
+    pub(crate) backlog: Budget,
+}
+
+impl ClientBudgets {
+    pub(crate) fn new(config: &GatewayConfig) -> Self {
+        let share_bytes = config.max_buffered_body_bytes.max(2 * MAX_APPEND_BYTES);
+        let tail_bytes = config.max_tail_count * TAIL_BYTES;
+        let root = Budget::new(tail_bytes + 4 * share_bytes);
+        let create_child = |parent: &Budget, percent: usize| parent.create_child(share_bytes * percent / 100);
+        let (requests, responses) = (create_child(&root, 175), create_child(&root, 125));
+        let uploads = create_child(&requests, 100);
+        let bulk_uploads = create_child(&uploads, 75);
+        Self {
+            tails: root.create_child(tail_bytes),
+            upload_credit: create_child(&bulk_uploads, 40),
+            queued_uploads: create_child(&requests, 50),
+            queued_reads: create_child(&requests, 25),
+            small_reads: create_child(&responses, 25),
+            bulk_reads: create_child(&responses, 10),
+            read_ahead: create_child(&responses, 30),
+            page_cache: create_child(&responses, 60),
+            backlog: create_child(&root, 100),
+            requests,
+            uploads,
+            bulk_uploads,
+            responses,
+        }
+    }
+
+    /// Returns the number of open SSE responses and waiting long-polls.
+    pub fn get_tail_count(&self) -> usize {
+        self.tails.get_used_bytes() / TAIL_BYTES
+    }
+
+    /// Returns the bytes held for requests and their bodies.
+    pub fn get_request_bytes(&self) -> usize {
+        self.requests.get_used_bytes()
+    }
+
+    /// Returns the bytes held for the pages of responses.
+    pub fn get_response_bytes(&self) -> usize {
+        self.responses.get_used_bytes()
+    }
+
+    /// Returns the unsent output and incomplete input that is held for slow clients.
+    pub fn get_backlog_bytes(&self) -> usize {
+        self.backlog.get_used_bytes()
+    }
+}
+
+impl Default for ClientBudgets {
+    fn default() -> Self {
+        Self::new(&GatewayConfig::default())
+    }
+}

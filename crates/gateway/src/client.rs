@@ -1,0 +1,49 @@
+//! A connection's access to the resources of its worker.
+
+use std::cell::OnceCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tailwater_budget::Budget;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+
+use crate::backlog::Backlog;
+use crate::scheduler::Scheduler;
+use crate::{ClientBudgets, GatewayMetrics};
+
+/// What the connections of one worker share.
+pub struct WorkerResources {
+    pub metrics: Arc<GatewayMetrics>,
+    pub scheduler: Scheduler,
+    pub page_cache: Backlog,
+}
+
+/// One connection, which is the unit of fairness.
+pub struct Client {
+    pub worker: Rc<WorkerResources>,
+    page_budget: OnceCell<Budget>,
+    upload_token: OnceCell<Rc<()>>,
+}
+
+impl Client {
+    pub fn new(worker: Rc<WorkerResources>) -> Self {
+        Self { worker, page_budget: OnceCell::new(), upload_token: OnceCell::new() }
+    }
+
+    pub fn get_budgets(&self) -> &ClientBudgets {
+        &self.worker.metrics.budgets
+    }
+
+    /// Returns the limit on the pages that this connection has requested but not sent. It bounds the connection's
+    /// part of the worker's queues, and keeps its responses from evicting each other's pages.
+    pub fn get_page_budget(&self) -> &Budget {
+        self.page_budget.get_or_init(|| Budget::new(4 * MAX_READ_PAGE_BYTES))
+    }
+
+    /// Returns a token for one incomplete upload to hold, and the number of such tokens that existed before.
+    pub fn register_upload(&self) -> (Rc<()>, usize) {
+        let token = self.upload_token.get_or_init(Rc::default);
+        let upload_count = Rc::strong_count(token) - 1;
+        (token.clone(), upload_count)
+    }
+}

@@ -1,0 +1,54 @@
+//! Writes with large bodies. They are validated off the worker thread, and wait for the scheduler.
+
+use bytes::Bytes;
+use tailwater_router::ClientClass;
+use tailwater_types::MediaType;
+
+use super::{Response, SMALL_BODY_BYTES, StreamService};
+use crate::protocol::json;
+use crate::protocol::problem::Problem;
+use crate::protocol::request::{AppendHead, check_stored_size, convert_to_stored_form};
+use crate::scheduler::BulkWrite;
+
+/// Like [`convert_to_stored_form`]. Validating the largest JSON array takes about 100 ms.
+pub(super) async fn convert_body(media_type: MediaType, body: Bytes) -> Result<Bytes, Problem> {
+    if media_type != MediaType::Json || body.len() <= SMALL_BODY_BYTES {
+        return convert_to_stored_form(&media_type, body);
+    }
+    let conversion = tokio::task::spawn_blocking(move || json::encode_messages(&body));
+    check_stored_size(conversion.await.expect("the conversion does not panic")?)
+}
+
+/// Returns the append with its body in stored form, if that is large.
+pub(super) async fn convert_append(
+    mut head: AppendHead,
+    mut body: Bytes,
+) -> Result<(AppendHead, Bytes), Problem> {
+    if let Some(media_type) =
+        head.append.media_type.clone().filter(|_| head.allows_body && body.len() > SMALL_BODY_BYTES)
+    {
+        head.append.data = convert_body(media_type, std::mem::take(&mut body)).await?;
+        head.is_body_converted = true;
+    }
+    Ok((head, body))
+}
+
+impl StreamService {
+    /// Waits until a write of `byte_count` bytes may be submitted. Hold the result until it has finished.
+    pub(super) async fn admit_bytes(&self, byte_count: usize) -> Option<BulkWrite> {
+        if byte_count <= SMALL_BODY_BYTES {
+            return None;
+        }
+        Some(self.worker.scheduler.admit_bulk_write(byte_count).await)
+    }
+
+    pub(super) async fn execute_bulk_append(
+        &self,
+        head: AppendHead,
+        body: Bytes,
+    ) -> Result<Response, Problem> {
+        let _admission = self.admit_bytes(body.len()).await;
+        let (head, body) = convert_append(head, body).await?;
+        self.submit_append(head, body, ClientClass::Busy)?.await.map(Response::from)
+    }
+}

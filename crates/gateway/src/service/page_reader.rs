@@ -1,0 +1,216 @@
+//! Reads the pages of one response at the pace of its client. See `journal/client-budgets.md`.
+//!
+//! A page is requested only when the client can take bytes, and waits for the client in the worker's page cache.
+//! An evicted page is read again, so any number of slow clients neither exceed the budget nor get aborted.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::rc::Rc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::LocalBoxFuture;
+use tailwater_budget::{Budget, Reservation};
+use tailwater_types::StreamOffset;
+use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::read_ahead::{PageSource, ReadAhead};
+use super::{BodyAborted, SMALL_BODY_BYTES};
+use crate::backlog::{Evicted, HeldBytes};
+use crate::client::Client;
+use crate::protocol::problem::Problem;
+
+/// The page size after an eviction. Each page that the client takes promptly doubles it.
+const MIN_PAGE_BYTES: usize = 32 << 10;
+/// A client that needs longer for one page gets smaller pages, and none in advance.
+const SLOW_PAGE_TIME: Duration = Duration::from_secs(1);
+/// A read that takes longer waits for the object store or an election. It stops delaying other reads, and only
+/// the router's budget bounds it.
+const READ_RESERVATION_TIME: Duration = Duration::from_millis(100);
+const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Calls `submit_read` once `budget` has `byte_count` bytes, and again while the leader is short of memory.
+pub async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
+    budget: &Budget,
+    byte_count: usize,
+    submit_read: impl Fn() -> Reply,
+) -> Result<T, Problem> {
+    let deadline = Instant::now() + OVERLOAD_TIMEOUT;
+    loop {
+        let reservation = budget.reserve_bytes(byte_count).await;
+        let mut reply = pin!(submit_read());
+        let prompt_result = timeout(READ_RESERVATION_TIME, &mut reply).await;
+        drop(reservation);
+        let result = match prompt_result {
+            Ok(result) => result,
+            Err(_) => reply.await,
+        };
+        if !result.as_ref().is_err_and(Problem::is_overload) || Instant::now() >= deadline {
+            return result;
+        }
+        sleep(OVERLOAD_RETRY_DELAY).await;
+    }
+}
+
+/// What a page holds besides its entry in the cache.
+enum PageOrigin {
+    /// A share of the connection's page budget.
+    Single(Reservation),
+    /// The pages that follow it.
+    ReadAhead(Box<ReadAhead>),
+}
+
+type LoadedPage = Result<(Bytes, PageOrigin), Problem>;
+
+enum State {
+    Empty,
+    Loading(LocalBoxFuture<'static, LoadedPage>),
+    Holding { page: HeldBytes, arrival_time: Instant },
+    Failed,
+}
+
+/// Yields consecutive parts of a stream.
+pub struct PageReader {
+    source: PageSource,
+    client: Rc<Client>,
+    state: State,
+    origin: Option<PageOrigin>,
+    page_bytes: usize,
+}
+
+impl PageReader {
+    pub fn new(source: PageSource, client: Rc<Client>) -> Self {
+        Self { source, client, state: State::Empty, origin: None, page_bytes: MAX_READ_PAGE_BYTES }
+    }
+
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns whether the next part would need a new read.
+    pub fn needs_page(&mut self) -> bool {
+        self.detect_eviction();
+        matches!(self.state, State::Empty)
+    }
+
+    /// The turn that requests a page also covers its first part, so no page is evicted unused while it waits.
+    pub fn needs_bulk_turn(&self, unread: &Range<StreamOffset>) -> bool {
+        unread.end - unread.start > SMALL_BODY_BYTES as u64 && !matches!(self.state, State::Loading(_))
+    }
+
+    /// Takes `page`, unless it is empty, as the next bytes.
+    pub fn hold_page(&mut self, page: Bytes, context: &Context<'_>) {
+        if !page.is_empty() {
+            let page = self.client.worker.page_cache.hold_bytes(page, 0, context.waker());
+            self.state = State::Holding { page, arrival_time: Instant::now() };
+        }
+    }
+
+    /// Yields 1 to `max_bytes` bytes from the start of `unread`, which follows the previous part and is not empty.
+    pub fn poll_part(
+        &mut self,
+        unread: Range<StreamOffset>,
+        max_bytes: usize,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<Bytes, BodyAborted>> {
+        if self.needs_page() {
+            let load = load_page(
+                self.source.clone(),
+                self.client.clone(),
+                unread,
+                self.page_bytes,
+                self.origin.take(),
+            );
+            self.state = State::Loading(load.boxed_local());
+        }
+        ready!(self.poll_load(context));
+        let State::Holding { page, arrival_time } = &mut self.state else {
+            return Poll::Ready(Err(BodyAborted));
+        };
+        let mut part = page.get_bytes().map_err(|Evicted| BodyAborted)?;
+        if part.len() > max_bytes {
+            page.consume_prefix(max_bytes);
+            part.truncate(max_bytes);
+        } else {
+            let is_slow = arrival_time.elapsed() > SLOW_PAGE_TIME;
+            self.end_page(if is_slow { self.page_bytes / 2 } else { 2 * self.page_bytes });
+        }
+        Poll::Ready(Ok(part))
+    }
+
+    /// Moves an arrived page to the cache. A response that waits for its own flow-control window gives its share of
+    /// the connection's budget to the others.
+    pub fn pause_output(&mut self, is_stream_blocked: bool, context: &mut Context<'_>) {
+        _ = self.poll_load(context);
+        self.detect_eviction();
+        if let (true, Some(PageOrigin::Single(share))) = (is_stream_blocked, &mut self.origin) {
+            share.shrink_to(0);
+        }
+    }
+
+    fn poll_load(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        let State::Loading(load) = &mut self.state else { return Poll::Ready(()) };
+        match ready!(load.poll_unpin(context)) {
+            Ok((page, origin)) => {
+                self.hold_page(page, context);
+                self.origin = Some(origin);
+            }
+            Err(problem) => {
+                tracing::debug!(stream_id = %self.source.stream_id, ?problem, "cannot read a page");
+                self.state = State::Failed;
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn detect_eviction(&mut self) {
+        if matches!(&self.state, State::Holding { page, .. } if page.get_bytes().is_err()) {
+            self.end_page(MIN_PAGE_BYTES);
+        }
+    }
+
+    fn end_page(&mut self, next_page_bytes: usize) {
+        self.page_bytes = next_page_bytes.clamp(MIN_PAGE_BYTES, MAX_READ_PAGE_BYTES);
+        self.state = State::Empty;
+        self.origin.take_if(|origin| {
+            self.page_bytes < MAX_READ_PAGE_BYTES || matches!(origin, PageOrigin::Single(_))
+        });
+    }
+}
+
+async fn load_page(
+    source: PageSource,
+    client: Rc<Client>,
+    unread: Range<StreamOffset>,
+    page_bytes: usize,
+    previous_origin: Option<PageOrigin>,
+) -> LoadedPage {
+    let budgets = client.get_budgets();
+    let byte_count = (unread.end - unread.start).min(page_bytes as u64) as usize;
+    let read_ahead = match previous_origin {
+        Some(PageOrigin::ReadAhead(read_ahead)) if read_ahead.has_pages() => Some(read_ahead),
+        _ if byte_count == MAX_READ_PAGE_BYTES => {
+            ReadAhead::start(source.clone(), unread.clone(), &budgets.read_ahead).map(Box::new)
+        }
+        _ => None,
+    };
+    // After a failure, the single read below retries or reports the cause.
+    if let Some(mut read_ahead) = read_ahead
+        && let Ok(page) = read_ahead.take_next_page().await
+    {
+        return Ok((page, PageOrigin::ReadAhead(read_ahead)));
+    }
+    let share = client.get_page_budget().reserve_bytes(byte_count).await;
+    let budget = if byte_count <= SMALL_BODY_BYTES && byte_count < page_bytes {
+        &budgets.small_reads
+    } else {
+        &budgets.bulk_reads
+    };
+    let range = unread.start..unread.start + byte_count as u64;
+    let page = read_within_budget(budget, byte_count, || source.read_page(range.clone())).await?;
+    Ok((page, PageOrigin::Single(share)))
+}

@@ -1,0 +1,184 @@
+//! Clients that together need more memory than the budgets have. They wait, and none is refused or aborted.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use h2::client::SendRequest;
+use tailwater_gateway::GatewayConfig;
+use tailwater_types::limits::MAX_APPEND_BYTES;
+use tokio::io::AsyncWriteExt;
+
+use crate::client::{CLOSED, JSON, TEXT, read_until_closed};
+use crate::server::{TestServer, run_test_with_config, wait_until};
+
+const SHARE_BYTES: usize = 2 * MAX_APPEND_BYTES;
+
+fn run_with_smallest_budgets(test: impl AsyncFnOnce(TestServer)) {
+    run_test_with_config(
+        GatewayConfig { max_buffered_body_bytes: SHARE_BYTES, ..GatewayConfig::default() },
+        test,
+    );
+}
+
+/// Returns text in which no part repeats.
+fn generate_text(length: usize) -> String {
+    (0..length / 8).map(|index| format!("{index:07} ")).collect()
+}
+
+/// Opens an HTTP/2 connection whose responses stop after `window_bytes`, until they are read.
+async fn connect_with_window(server: &TestServer, window_bytes: u32) -> SendRequest<Bytes> {
+    let socket = server.send_raw("").await;
+    socket.set_nodelay(true).unwrap();
+    let mut builder = h2::client::Builder::new();
+    builder.initial_window_size(window_bytes).initial_connection_window_size(1 << 30);
+    let (sender, connection) = builder.handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    sender
+}
+
+async fn open_body(sender: &mut SendRequest<Bytes>, target: &str) -> h2::RecvStream {
+    let request = http::Request::get(format!("http://test/v1/stream/{target}")).body(()).unwrap();
+    let response = sender.send_request(request, true).unwrap().0.await.unwrap();
+    assert_eq!(response.status(), 200);
+    response.into_body()
+}
+
+async fn read_text(mut body: h2::RecvStream) -> String {
+    let mut bytes = Vec::new();
+    while let Some(data) = body.data().await.map(Result::unwrap) {
+        body.flow_control().release_capacity(data.len()).unwrap();
+        bytes.extend_from_slice(&data);
+    }
+    String::from_utf8(bytes).unwrap()
+}
+
+#[test]
+fn serve_other_readers_beside_stalled_ones_which_later_continue() {
+    run_with_smallest_budgets(async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        let text = generate_text(1_500_000);
+        client.create_stream("s", &[TEXT, CLOSED], &text).await;
+        let (mut sender, mut stalled_bodies) = (connect_with_window(&server, 10_000).await, Vec::new());
+        for offset in 0..120 {
+            let download = open_body(&mut sender, &format!("s?offset={offset}")).await;
+            stalled_bodies
+                .push((download, open_body(&mut sender, &format!("s?offset={offset}&live=sse")).await));
+            assert!(
+                metrics.budgets.get_response_bytes() + metrics.budgets.get_backlog_bytes() <= SHARE_BYTES
+            );
+        }
+        assert!(read_text(open_body(&mut sender, "s").await).await == text);
+
+        for (offset, (download, events)) in stalled_bodies.into_iter().enumerate().step_by(59) {
+            assert!(read_text(download).await == text[offset..]);
+            let events = read_text(events).await;
+            let data_lines =
+                events.split("event: data\ndata:").skip(1).filter_map(|event| event.lines().next());
+            assert!(
+                data_lines.map(|line| line.strip_prefix(' ').unwrap_or(line)).collect::<String>()
+                    == text[offset..]
+            );
+        }
+        wait_until(|| metrics.budgets.get_response_bytes() + metrics.budgets.get_backlog_bytes() == 0).await;
+        assert_eq!(metrics.evicted_clients.get_value(), 0);
+    });
+}
+
+#[test]
+fn deliver_large_message_to_live_and_late_readers() {
+    run_with_smallest_budgets(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[JSON], "").await;
+        let open_tails = || join_all((0..8).map(|_| client.send_get("s?offset=-1&live=sse")));
+        let mut tails = open_tails().await;
+        join_all(tails.iter_mut().map(|tail| tail.read_control())).await;
+        let array = format!("[\"{}\"]", generate_text(7_000_000));
+        client.append_bytes("s", &[JSON, CLOSED], &array).await;
+        tails.extend(open_tails().await);
+        let expected_start = format!("event: data\ndata:{array}\nid:");
+        for tail in tails {
+            assert!(tail.read_body().await.starts_with(expected_start.as_bytes()));
+        }
+    });
+}
+
+#[test]
+fn finish_open_event_before_draining() {
+    run_with_smallest_budgets(async |server| {
+        let message = format!("\"{}\"", generate_text(1_000_000));
+        server.create_http1_client().create_stream("s", &[JSON], format!("[{message},{message}]")).await;
+        let body = open_body(&mut connect_with_window(&server, 10_000).await, "s?offset=-1&live=sse").await;
+        server.gateway.begin_drain();
+        let events = read_text(body).await;
+        assert!(events.starts_with(&format!("event: data\ndata:[{message}]\n")) && events.ends_with("\n\n"));
+    });
+}
+
+#[test]
+fn queue_large_uploads_and_keep_capacity_for_small_appends() {
+    run_with_smallest_budgets(async |server| {
+        let clients = [server.create_http1_client(), server.create_http2_client().await];
+        let (metrics, body) = (server.gateway.get_metrics(), vec![b'x'; MAX_APPEND_BYTES]);
+        clients[0].create_stream("s", &[TEXT], "").await;
+        let head =
+            "POST /v1/stream/s HTTP/1.1\r\nhost: test\r\ncontent-type: text/plain\r\nconnection: close";
+        let mut socket =
+            server.send_raw(format!("{head}\r\ncontent-length: {MAX_APPEND_BYTES}\r\n\r\n")).await;
+        socket.write_all(&body[1..]).await.unwrap();
+        wait_until(|| metrics.budgets.get_request_bytes() >= MAX_APPEND_BYTES).await;
+
+        let request_count = metrics.requests.get_value();
+        let queued_appends =
+            join_all((0..4).map(|index| clients[index % 2].append_bytes("s", &[TEXT], &body)));
+        tokio::join!(queued_appends, async {
+            wait_until(|| metrics.requests.get_value() == request_count + 4).await;
+            assert_eq!(clients[1].send("POST", "s", &[TEXT], "small").await.get_next_offset(), 5);
+            socket.write_all(b"x").await.unwrap();
+            assert!(read_until_closed(socket).await.starts_with("HTTP/1.1 204"));
+        });
+        assert_eq!(metrics.budgets.get_request_bytes(), 0);
+    });
+}
+
+#[test]
+fn bound_requests_that_await_their_bodies_without_refusing_other_connections() {
+    run_with_smallest_budgets(async |server| {
+        let mut sender = connect_with_window(&server, 10_000).await;
+        let mut begin_upload = |_| {
+            let request = http::Request::post("http://test/v1/stream/s").body(()).unwrap();
+            sender.send_request(request, false).unwrap()
+        };
+        let mut uploads: Vec<_> = (0..5000).map(&mut begin_upload).collect();
+        assert_eq!((&mut uploads[4999].0).await.unwrap().status(), 503);
+        server.create_http1_client().create_stream("s", &[TEXT], "small").await;
+    });
+}
+
+#[test]
+fn answer_each_item_of_large_batch_and_bound_error_body() {
+    run_with_smallest_budgets(async |server| {
+        let client = server.create_http2_client().await;
+        client.create_stream("s", &[JSON], "").await;
+        let messages: Vec<_> = (0..9).map(|index| format!("\"{index}{}\"", generate_text(200_000))).collect();
+        let build_item = |message: &String| {
+            format!(
+                "{{\"stream\":\"s\",\"content-type\":\"{}\",\"length\":{}}}\n{message}",
+                JSON.1,
+                message.len()
+            )
+        };
+        let body: String = messages.iter().map(build_item).collect();
+        let results = client.send("POST", "/v1/batch", &[], body).await.read_body().await;
+        let results = String::from_utf8_lossy(&results);
+        assert!(
+            (0..9).all(|index| results.contains(&format!("{{\"index\":{index},\"status\":204"))),
+            "{results}"
+        );
+        assert!(client.send_get("s").await.read_body().await == format!("[{}]", messages.join(",")));
+
+        for length in [60_000, 8_000_000] {
+            let line = format!("{{\"stream\":\"s\",\"length\":\"{}\"}}", "\x7f".repeat(length));
+            let reply = client.send("POST", "/v1/batch", &[], line).await;
+            assert!(reply.get_status() == 400 && reply.read_body().await.len() < 1000);
+        }
+    });
+}

@@ -1,0 +1,93 @@
+// The HTTP requests of a heavy client, and a count of their outcomes.
+import http from "node:http";
+import http2 from "node:http2";
+import { setTimeout as sleep } from "node:timers/promises";
+import tls from "node:tls";
+
+export class HeavyClient {
+  isRunning = true;
+  #outcomes = {};
+  #agent = new http.Agent({ keepAlive: true });
+  #connections = [];
+  #url;
+  #secureContext;
+
+  constructor(url, authority) {
+    this.#url = new URL(url);
+    this.#secureContext = authority && tls.createSecureContext({ ca: authority });
+  }
+
+  countOutcome(name) {
+    if (this.isRunning) this.#outcomes[name] = (this.#outcomes[name] ?? 0) + 1;
+  }
+
+  /** Closes all connections, and returns the counted outcomes. */
+  stop() {
+    this.isRunning = false;
+    [this.#agent, ...this.#connections].forEach((connection) => connection.destroy());
+    return this.#outcomes;
+  }
+
+  /** Returns the unread HTTP/1.1 response, or `undefined` after a failure. `target` is a stream or a path. */
+  openResponse(method, target, headers = {}, body = undefined) {
+    const url = new URL(target.startsWith("/") ? target : `/v1/stream/${target}`, this.#url);
+    return new Promise((resolve) => {
+      const request = http.request(url, { method, headers, agent: this.#agent }, resolve);
+      request.on("error", () => resolve(undefined)).end(body);
+    });
+  }
+
+  /** Reads `response` to its end. Returns its status, or "aborted". */
+  async drainResponse(response, delayMs = 0) {
+    try {
+      for await (const _ of response) if (delayMs > 0) await sleep(delayMs);
+      return response.statusCode;
+    } catch {
+      return "aborted";
+    }
+  }
+
+  async sendRequest(...request) {
+    return this.drainResponse(await this.openResponse(...request));
+  }
+
+  async createStream(name, contentType, bodies = []) {
+    for (const [method, body] of [["PUT"], ...bodies.map((body) => ["POST", body])]) {
+      while ((await this.sendRequest(method, name, { "content-type": contentType }, body)) === 503) await sleep(200);
+    }
+  }
+
+  /** Calls `getOutcome` again and again in `concurrency` loops, until the client stops. */
+  repeatRequests(concurrency, getOutcome) {
+    const runLoop = async (_, index) => {
+      while (this.isRunning) {
+        const outcome = await getOutcome(index);
+        this.countOutcome(outcome);
+        if (outcome === 503) await sleep(100);
+      }
+    };
+    return Promise.all(Array.from({ length: concurrency }, runLoop));
+  }
+
+  /** Opens `count` HTTP/2 requests that never send a body and never accept one. */
+  async openStalledRequests(count, buildHeaders) {
+    let session;
+    for (let index = 0; index < count && this.isRunning; index++) {
+      if (index % 2000 === 0) {
+        session = http2.connect(this.#url, { maxSessionMemory: 1000, settings: { initialWindowSize: 0 } });
+        this.#connections.push(session.on("error", () => {}));
+        await sleep(1);
+      }
+      const request = session.request(buildHeaders(index));
+      request.on("response", (headers) => this.countOutcome(headers[":status"]));
+      request.on("error", () => this.countOutcome("aborted"));
+    }
+  }
+
+  /** Opens a TLS connection, leaves it open, and counts its key exchange group. */
+  openTlsConnection() {
+    const socket = tls.connect({ host: this.#url.hostname, port: this.#url.port, secureContext: this.#secureContext });
+    socket.on("secureConnect", () => this.countOutcome(socket.getEphemeralKeyInfo().name));
+    this.#connections.push(socket.on("error", () => this.countOutcome("aborted")));
+  }
+}
