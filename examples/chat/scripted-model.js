@@ -3,8 +3,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 const WORD_INTERVAL_MS = 150;
 
 export const RESPONSE_TEXT = `The server appends each word of this response to a stream, and the page reads that \
-stream from the cluster. Reload the page now: it saved its offset, so it continues at the next byte, even \
-next to characters such as é, € or →.
+stream from the cluster. Reload the page now, or open its address in another tab: the response continues \
+there, even next to characters such as é, € or →.
 
 You can also go offline for a moment, or kill the node that the page is reading from. No word is lost or \
 repeated. The Stop button closes the stream, which ends the generation on the server too.`;

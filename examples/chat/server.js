@@ -1,19 +1,23 @@
 // The application server. It starts responses, but the page reads them from the cluster directly.
+// It has no authentication: anyone who knows a conversation's address can read and continue it.
 
 import { randomUUID } from "node:crypto";
 import { readdirSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { extname } from "node:path";
-import { Client, StreamClosedError } from "@tailwater/client";
+import { Client } from "@tailwater/client";
+import { Conversations } from "./conversations.js";
 
 const MAX_PROMPT_BYTES = 64 * 1024;
+const PAGE_PATH = /^\/c\/[\w-]{1,64}\/?$/;
+const CONVERSATION_PATH = /^\/api\/conversations\/([\w-]{1,64})(?:\/turns\/([\w-]{1,64}))?$/;
 const CONTENT_TYPES = { ".html": "text/html", ".css": "text/css", ".js": "text/javascript" };
 
 /** Returns pairs of a request path and a file URL. */
 function listFiles(pathPrefix, directoryUrl) {
   return readdirSync(directoryUrl)
     .filter((name) => extname(name) in CONTENT_TYPES)
-    .map((name) => [pathPrefix + name.replace(/^index\.html$/, ""), new URL(name, directoryUrl)]);
+    .map((name) => [pathPrefix + name, new URL(name, directoryUrl)]);
 }
 
 const STATIC_FILES = new Map([
@@ -27,31 +31,30 @@ function sendJson(response, status, value) {
 
 /** `pageEndpoints` are the addresses of the cluster as browsers reach it. */
 export function createRequestHandler({ endpoints, pageEndpoints = endpoints, generateResponse }) {
-  const client = new Client({ endpoints });
+  const conversations = new Conversations(new Client({ endpoints }), generateResponse);
 
-  async function startResponse(prompt) {
-    const stream = client.getStream(`chat/${randomUUID()}`);
-    // If this process dies, the writer timeout closes the stream, so that pages stop waiting.
-    await stream.create({ writerTimeoutSeconds: 60, ttlSeconds: 24 * 3600 });
-    const producer = stream.createProducer();
-    // The generation outlives the request. After a page has closed the stream, the next append aborts it.
-    producer.pipeFrom(generateResponse({ prompt, signal: producer.signal })).catch((error) => {
-      if (!(error instanceof StreamClosedError)) console.error(`${stream.name}: ${error}`);
-    });
-    return stream.name;
+  async function handlePut(request, response, conversationId, turnId) {
+    if (!(Number(request.headers["content-length"]) <= MAX_PROMPT_BYTES)) {
+      return sendJson(response, 413, { error: `Content-Length must be at most ${MAX_PROMPT_BYTES}` });
+    }
+    const prompt = Buffer.concat(await request.toArray()).toString();
+    if (turnId) await conversations.startTurn(conversationId, turnId, prompt);
+    else await conversations.createConversation(conversationId);
+    sendJson(response, 200, {});
   }
 
   async function routeRequest(request, response) {
     const [path] = request.url.split("?");
-    if (path === "/api/endpoints") return sendJson(response, 200, pageEndpoints);
-    if (path === "/api/responses" && request.method === "POST") {
-      if (!(Number(request.headers["content-length"]) <= MAX_PROMPT_BYTES)) {
-        return sendJson(response, 413, { error: `Content-Length must be at most ${MAX_PROMPT_BYTES}` });
-      }
-      const prompt = Buffer.concat(await request.toArray()).toString();
-      return sendJson(response, 201, { stream: await startResponse(prompt) });
-    }
-    const fileUrl = STATIC_FILES.get(path);
+    const redirectTo = (location) => response.writeHead(307, { Location: location }).end();
+    // The page has one origin, which `http.cors_origins` names and in which the tabs share their connections.
+    const [, port] = /^localhost(:\d+)$/i.exec(request.headers.host) ?? [];
+    if (port) return redirectTo(`http://127.0.0.1${port}${path}`);
+    if (path === "/" || path === "/index.html") return redirectTo(`/c/${randomUUID()}`);
+    if (path === "/api/endpoints") return sendJson(response, 200, { endpoints: pageEndpoints });
+    const [, conversationId, turnId] = CONVERSATION_PATH.exec(path) ?? [];
+    if (conversationId && request.method === "PUT")
+      return handlePut(request, response, conversationId, turnId);
+    const fileUrl = STATIC_FILES.get(PAGE_PATH.test(path) ? "/index.html" : path);
     if (!fileUrl) return sendJson(response, 404, { error: "no such path" });
     const content = await readFile(fileUrl);
     response.writeHead(200, { "Content-Type": `${CONTENT_TYPES[extname(fileUrl.pathname)]}; charset=utf-8` });

@@ -65,7 +65,9 @@ export class DevCluster {
       stdio: ["pipe", "ignore", "inherit"],
     });
     const closure = once(child, "close");
+    const restartedNodes = [];
     context.after(async () => {
+      for (const { process, exit } of restartedNodes) await (process.kill("SIGKILL") && exit);
       child.kill();
       await closure.finally(() => lock.close());
       await rm(directory, { recursive: true });
@@ -75,10 +77,11 @@ export class DevCluster {
       closure.then(() => assert.fail("tailwater dev exited")),
       waitUntil("cluster.json exists", () => child.exitCode !== null || existsSync(clusterPath)),
     ]);
-    return new DevCluster(JSON.parse(await readFile(clusterPath, "utf8")));
+    return new DevCluster(JSON.parse(await readFile(clusterPath, "utf8")), restartedNodes);
   }
 
-  constructor({ nodes, object_store }) {
+  constructor({ nodes, object_store }, restartedNodes) {
+    this.restartedNodes = restartedNodes;
     this.nodes = nodes;
     this.storeUrl = object_store.url;
   }
@@ -89,6 +92,15 @@ export class DevCluster {
 
   killNode(nodeIndex) {
     process.kill(this.nodes[nodeIndex].pid, "SIGKILL");
+  }
+
+  /** Starts a killed node again, once its process has exited. */
+  async restartNode(nodeIndex) {
+    const node = this.nodes[nodeIndex];
+    await waitUntil(`process ${node.pid} exits`, () => !existsSync(`/proc/${node.pid}`));
+    const process = spawn(node.command[0], node.command.slice(1), { stdio: ["pipe", "ignore", "ignore"] });
+    this.restartedNodes.push({ process, exit: once(process, "exit") });
+    node.pid = process.pid;
   }
 
   /** Waits until no node holds stream bytes in memory or in a hot file. */

@@ -93,6 +93,8 @@ export class Transport {
         signal: attempt.signal,
         // A followed redirect can turn an append into a successful GET.
         redirect: "error",
+        // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
+        ...(query?.live && { cache: "no-store" }),
       }),
     );
     if (!response.ok) {

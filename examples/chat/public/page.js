@@ -1,88 +1,140 @@
 import { Client } from "/client/index.js";
+import { followStream, requestPoll } from "/shared-reader.js";
 
+const SEND_TIMEOUT_MS = 10_000;
 const STATUS_LABELS = { completed: "Completed", cancelled: "Stopped", failed: "The generation failed" };
-const [log, form, input, sendButton, stopButton, template] = [
-  "main",
-  "form",
-  "input",
-  "#send",
-  "#stop",
-  "template",
-].map((selector) => document.querySelector(selector));
+const SELECTORS = ["main", "#notice", "form", "input", "#send", "#stop", "template"];
+const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.map((selector) =>
+  document.querySelector(selector),
+);
 
-/** Each turn has `prompt`, `stream`, `text`, `offset` and `closeReason`. */
-const turns = JSON.parse(sessionStorage.getItem("turns")) ?? [];
-const endpoints = await (await fetch("/api/endpoints")).json();
-const client = new Client({ endpoints, onRetry: () => showStatus("Reconnecting…") });
+const conversationId = location.pathname.split("/")[2];
+const conversationName = `chat/${conversationId}`;
+const { endpoints } = await callServer("GET", "/api/endpoints");
+const client = new Client({
+  endpoints,
+  retryTimeoutMs: Number.POSITIVE_INFINITY,
+  onConnectionStateChange: () => updatePage(),
+});
 
-// One write saves the text together with its offset, so a reload cannot separate them.
-function saveTurns() {
-  sessionStorage.setItem("turns", JSON.stringify(turns));
-}
+/** By turn ID. Each has the `stream` of its response, its `element` and, after its end, its `finalStatus`. */
+const turns = new Map();
+/** The message that the server has not confirmed. A repeated send keeps its `turnId`, so it is stored once. */
+let unsentMessage = JSON.parse(sessionStorage.getItem(conversationName));
+let isSending = false;
+let errorText = unsentMessage ? "Your message was not sent. Send it again." : "";
 
-function showStatus(status) {
-  log.lastElementChild.querySelector(".status").textContent = status;
-}
-
-function showResponse({ text, offset, closeReason }) {
-  log.lastElementChild.querySelector(".response").textContent = text;
-  const byteCount = Number(offset?.split("_")[1] ?? 0);
-  showStatus(`${STATUS_LABELS[closeReason] ?? "Streaming"} at byte ${byteCount}`);
-  log.scrollTop = log.scrollHeight;
-}
-
-function showTurn(turn) {
-  log.append(template.content.cloneNode(true));
-  log.lastElementChild.querySelector(".prompt").textContent = turn.prompt;
-  showResponse(turn);
-}
-
-async function readResponse(turn) {
-  stopButton.disabled = false;
-  const reader = client.getStream(turn.stream).readText({ offset: turn.offset });
-  for await (const { data, offset, closeReason } of reader) {
-    Object.assign(turn, { text: turn.text + data, offset, closeReason });
-    saveTurns();
-    showResponse(turn);
-  }
-}
-
-async function sendPrompt(prompt) {
-  const turn = { prompt, text: "" };
-  showTurn(turn);
-  showStatus("Sending…");
-  const response = await fetch("/api/responses", { method: "POST", body: prompt });
+async function callServer(method, path, body) {
+  const response = await fetch(path, { method, body, signal: AbortSignal.timeout(SEND_TIMEOUT_MS) });
   const answer = await response.json();
   if (!response.ok) throw new Error(answer.error);
-  turn.stream = answer.stream;
-  turns.push(turn);
-  saveTurns();
-  await readResponse(turn);
+  return answer;
+}
+
+function listOpenTurns() {
+  return [...turns.values()].filter(({ finalStatus }) => !finalStatus);
+}
+
+/** Applies `change` and the current state. The log follows its end only if the user has not scrolled up. */
+function updatePage(change = () => {}) {
+  const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 4;
+  const isReconnecting = client.connectionState === "reconnecting";
+  change();
+  for (const { element, finalStatus } of turns.values()) {
+    setText(
+      element.querySelector(".status"),
+      finalStatus ?? (isReconnecting ? "Reconnecting…" : "Streaming"),
+    );
+  }
+  setText(notice, errorText || (isReconnecting ? "Reconnecting…" : ""));
+  input.readOnly = isSending;
+  stopButton.disabled = listOpenTurns().length === 0;
+  sendButton.disabled = isSending || !stopButton.disabled;
+  if (isAtEnd) log.scrollTop = log.scrollHeight;
+}
+
+/** A screen reader would announce an unchanged text again. */
+function setText(element, text) {
+  if (element.textContent !== text) element.textContent = text;
 }
 
 function showError(error) {
-  showStatus(`Error: ${error.message}`);
+  errorText = `Error: ${error.message}`;
+  updatePage();
 }
 
-async function lockForm(operation) {
-  sendButton.disabled = true;
-  await operation.catch(showError);
-  sendButton.disabled = false;
-  stopButton.disabled = true;
+function confirmMessage(turnId) {
+  if (turnId !== unsentMessage?.turnId) return;
+  if (input.value === unsentMessage.prompt) form.reset();
+  [unsentMessage, errorText] = [null, ""];
+  sessionStorage.removeItem(conversationName);
 }
 
-form.addEventListener("submit", (event) => {
+function addTurn({ turnId, prompt }) {
+  confirmMessage(turnId);
+  // A send that is repeated after a restart of the server can append its turn again.
+  if (turns.has(turnId)) return;
+  const element = log.appendChild(template.content.firstElementChild.cloneNode(true));
+  element.querySelector(".prompt").textContent = prompt;
+  const stream = client.getStream(`${conversationName}/${turnId}`);
+  const turn = { stream, element };
+  turns.set(turnId, turn);
+  followStream({
+    name: stream.name,
+    readChunks: (options) => stream.readText(options),
+    poolName: "responses",
+    pollIntervalMs: 500,
+    onChunk({ data, closeReason }) {
+      turn.finalStatus = STATUS_LABELS[closeReason];
+      updatePage(() => data && element.querySelector(".response").append(data));
+    },
+  }).catch((error) => {
+    turn.finalStatus = `Error: ${error.message}`;
+    updatePage();
+  });
+}
+
+async function followConversation() {
+  const stream = client.getStream(conversationName);
+  while (!(await stream.getMetadata())) {
+    const waitForRetry = () => new Promise((resolve) => setTimeout(resolve, 1000));
+    await callServer("PUT", `/api/conversations/${conversationId}`).catch(waitForRetry);
+  }
+  await followStream({
+    name: stream.name,
+    readChunks: (options) => stream.readMessages(options),
+    poolName: "conversations",
+    pollIntervalMs: 2000,
+    onChunk: ({ data }) => updatePage(() => data.forEach(addTurn)),
+  });
+}
+
+// The text stays in the input until the server or the conversation's stream confirms it.
+form.addEventListener("submit", async (event) => {
   event.preventDefault();
-  lockForm(sendPrompt(input.value));
-  form.reset();
+  const prompt = input.value;
+  if (unsentMessage?.prompt !== prompt) unsentMessage = { turnId: crypto.randomUUID(), prompt };
+  const { turnId } = unsentMessage;
+  sessionStorage.setItem(conversationName, JSON.stringify(unsentMessage));
+  [isSending, errorText] = [true, ""];
+  log.scrollTop = log.scrollHeight;
+  updatePage();
+  try {
+    await callServer("PUT", `/api/conversations/${conversationId}/turns/${turnId}`, prompt);
+    confirmMessage(turnId);
+    requestPoll(conversationName);
+  } catch (error) {
+    if (unsentMessage) errorText = `Your message was not sent (${error.message}). Send it again.`;
+  }
+  isSending = false;
+  updatePage();
 });
 
-// The reader continues to the closure, so the page shows exactly the stored text.
+// The readers continue to the closure, so every tab shows exactly the stored text.
 stopButton.addEventListener("click", () => {
-  client.getStream(turns.at(-1).stream).close("cancelled").catch(showError);
+  for (const { stream } of listOpenTurns()) stream.close("cancelled").catch(showError);
 });
 
-for (const turn of turns) showTurn(turn);
-const lastTurn = turns.at(-1);
-if (lastTurn && !lastTurn.closeReason) lockForm(readResponse(lastTurn));
-else sendButton.disabled = false;
+if (unsentMessage) input.value = unsentMessage.prompt;
+updatePage();
+followConversation().catch(showError);
