@@ -1,6 +1,6 @@
 //! The memory allocator. In a virtual machine, the first touch of a huge page can take 8 ms.
 
-use libmimalloc_sys::{mi_collect, mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_collect, mi_option_allow_thp, mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 use tailwater_server::CachingAllocator;
 
@@ -12,10 +12,16 @@ static ALLOCATOR: CachingAllocator<MiMalloc> = unsafe { CachingAllocator::new(Mi
 /// that each checkpoint reuses the previous one's pages instead of faulting new ones in.
 const PURGE_DELAY_MS: std::ffi::c_long = 300_000;
 
+/// By default, a purge skips every huge page with any live byte. After an overload, that is nearly all of them.
+const SPLIT_HUGE_PAGES: std::ffi::c_long = 1;
+
 /// Must run before any other thread starts.
 pub fn configure_allocator() {
     // SAFETY: Setting an option is safe while no other thread uses the allocator.
-    unsafe { mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS) };
+    unsafe {
+        mi_option_set_default(mi_option_purge_delay, PURGE_DELAY_MS);
+        mi_option_set_default(mi_option_allow_thp, SPLIT_HUGE_PAGES);
+    }
 }
 
 /// Returns the free pages to the system now, instead of after [`PURGE_DELAY_MS`].
