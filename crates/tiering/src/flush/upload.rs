@@ -7,13 +7,14 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::stream::{self, StreamExt};
+use tailwater_budget::{Budget, Reservation};
 use tailwater_streams::Command;
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
 use tokio::sync::SemaphorePermit;
 use tokio::time::sleep;
 
 use super::encode::{EncodedObject, encode_object, is_checkpointed, is_committed};
-use crate::budget::{ConcurrencyLimit, MemoryBudget, Reservation};
+use crate::budget::ConcurrencyLimit;
 use crate::host::propose_command;
 use crate::transfer::MAX_PUT_ATTEMPTS;
 use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
@@ -33,7 +34,7 @@ struct PendingUpload<'a> {
 pub(crate) struct Uploader {
     context: Arc<TieringContext>,
     requests: ConcurrencyLimit,
-    memory: MemoryBudget,
+    memory: Budget,
     object_target_bytes: usize,
 }
 
@@ -42,7 +43,7 @@ impl Uploader {
         let budget_bytes = context.config.upload_budget_bytes.max(MIN_BUDGET_BYTES);
         Self {
             requests: ConcurrencyLimit::new(context.config.max_concurrent_uploads),
-            memory: MemoryBudget::new(budget_bytes),
+            memory: Budget::new(budget_bytes),
             object_target_bytes: budget_bytes / 8,
             context,
         }

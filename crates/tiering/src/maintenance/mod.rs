@@ -20,6 +20,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_budget::Budget;
 use tailwater_replica_store::GroupView;
 use tailwater_segment::SegmentError;
 use tailwater_streams::{Command, GroupHeader};
@@ -35,7 +36,7 @@ pub use self::restore::{MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 use self::rewrite::ManifestEditor;
 use self::sweep::SweepCursor;
 use crate::bucket::RequestError;
-use crate::budget::{ConcurrencyLimit, MemoryBudget, RateLimit};
+use crate::budget::{ConcurrencyLimit, RateLimit};
 use crate::host::propose_command;
 use crate::phase::get_phase_delay;
 use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, UploadProgress, WriteAccess};
@@ -74,8 +75,8 @@ pub(crate) struct Maintenance {
     rewrites: ConcurrencyLimit,
     /// Batches of proposals. They use the workers' CPU time, which requests need.
     batches: ConcurrencyLimit,
-    rewrite_memory: MemoryBudget,
-    plan_memory: MemoryBudget,
+    rewrite_memory: Budget,
+    plan_memory: Budget,
     bandwidth: RateLimit,
     max_object_bytes: u64,
     max_plan_bytes: usize,
@@ -92,8 +93,8 @@ impl Maintenance {
             requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
             rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),
             batches: ConcurrencyLimit::new(MAX_CONCURRENT_BATCHES),
-            rewrite_memory: MemoryBudget::new(rewrite_bytes),
-            plan_memory: MemoryBudget::new(plan_bytes),
+            rewrite_memory: Budget::new(rewrite_bytes),
+            plan_memory: Budget::new(plan_bytes),
             bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,

@@ -9,12 +9,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, TryStreamExt};
+use tailwater_budget::Budget;
 use tailwater_streams::{ReceiptQuery, StoredRead};
 use tailwater_types::{GroupId, Outcome, Priority, ReadPage};
 
 use self::cold::ColdReader;
 use self::local::{LocalReader, RangePart, ReceiptSource};
-use crate::budget::{MemoryBudget, RateLimit};
+use crate::budget::RateLimit;
 use crate::{Counter, TieringContext};
 
 /// A page with at least this many cold bytes is taken for part of a scan, and is paced.
@@ -42,15 +43,15 @@ pub enum StoredReadError {
 pub struct StoredReader {
     context: Arc<TieringContext>,
     cold: Arc<ColdReader>,
-    cold_memory: Arc<MemoryBudget>,
-    scan_memory: Arc<MemoryBudget>,
+    cold_memory: Arc<Budget>,
+    scan_memory: Arc<Budget>,
     scan_rate: Arc<RateLimit>,
 }
 
 impl StoredReader {
     /// Creates the node's reader.
     pub fn new(context: Arc<TieringContext>) -> Self {
-        let create_budget = || Arc::new(MemoryBudget::new(context.config.cold_read_bytes / 2));
+        let create_budget = || Arc::new(Budget::new(context.config.cold_read_bytes / 2));
         Self {
             cold: Arc::new(ColdReader::new(context.clone())),
             cold_memory: create_budget(),
