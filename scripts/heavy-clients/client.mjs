@@ -1,6 +1,7 @@
 // The HTTP requests of a heavy client, and a count of their outcomes.
 import http from "node:http";
 import http2 from "node:http2";
+import net from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
 
@@ -69,19 +70,34 @@ export class HeavyClient {
     return Promise.all(Array.from({ length: concurrency }, runLoop));
   }
 
-  /** Opens `count` HTTP/2 requests that never send a body and never accept one. */
-  async openStalledRequests(count, buildHeaders) {
+  /** Opens `count` HTTP/2 requests that never accept a body. */
+  openStalledRequests(count, buildHeaders) {
     let session;
-    for (let index = 0; index < count && this.isRunning; index++) {
+    for (let index = 0; index < count; index++) {
       if (index % 2000 === 0) {
         session = http2.connect(this.#url, { maxSessionMemory: 1000, settings: { initialWindowSize: 0 } });
         this.#connections.push(session.on("error", () => {}));
-        await sleep(1);
       }
       const request = session.request(buildHeaders(index));
       request.on("response", (headers) => this.countOutcome(headers[":status"]));
       request.on("error", () => this.countOutcome("aborted"));
     }
+  }
+
+  /** Opens an HTTP/2 connection with `count` POST requests whose bodies never follow. `path` has under 127 bytes. */
+  openBodilessPosts(count, path) {
+    const buildFrame = (type, flags, streamId, payload) => {
+      const frame = Buffer.from([0, 0, payload.length, type, flags, 0, 0, 0, 0, ...payload]);
+      frame.writeUInt32BE(streamId, 5);
+      return frame;
+    };
+    const [HEADERS, SETTINGS, END_HEADERS] = [1, 4, 4];
+    // HPACK for :method POST, :scheme http, :authority and :path. `node:http2` is too slow for so many requests.
+    const block = Buffer.from(`\x83\x86\x01\x09localhost\x04${String.fromCharCode(path.length)}${path}`, "latin1");
+    const heads = Array.from({ length: count }, (_, index) => buildFrame(HEADERS, END_HEADERS, 2 * index + 1, block));
+    const socket = net.connect(this.#url.port, this.#url.hostname).on("error", () => this.countOutcome("aborted"));
+    socket.write(Buffer.concat([Buffer.from("PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"), buildFrame(SETTINGS, 0, 0, []), ...heads]));
+    this.#connections.push(socket.resume());
   }
 
   /** Opens a TLS connection, leaves it open, and counts its key exchange group. */

@@ -48,12 +48,7 @@ export const scenarios = {
       client.openStalledRequests(10_000, (index) => ({ ":path": `/v1/stream/large?offset=${index * 6000}&live=sse` })),
   },
   "awaited-bodies": {
-    run: (client) =>
-      client.openStalledRequests(200_000, (index) => ({
-        ":method": "POST",
-        ":path": `/v1/stream/${"s".repeat(900)}${index}`,
-        "content-type": TEXT,
-      })),
+    run: (client) => mapIndexes(100, () => client.openBodilessPosts(10_000, "/v1/stream/s")),
   },
   "slow-downloads": {
     prepare: createLargeStream,

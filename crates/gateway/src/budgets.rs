@@ -9,6 +9,8 @@ use crate::GatewayConfig;
 pub(crate) const TAIL_BYTES: usize = 4 << 10;
 /// Reserved for the head and the state of a request that waits in the gateway.
 pub(crate) const REQUEST_BYTES: usize = 3 << 10;
+/// The smallest size to which the router reduces a first page. Any more comes from its spare budget.
+pub(crate) const FIRST_READ_BYTES: usize = 8 << 10;
 
 /// One worker's tree of budgets.
 ///

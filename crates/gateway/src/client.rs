@@ -8,8 +8,11 @@ use tailwater_budget::Budget;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 
 use crate::backlog::Backlog;
+use crate::budgets::FIRST_READ_BYTES;
 use crate::scheduler::Scheduler;
 use crate::{ClientBudgets, GatewayMetrics};
+
+const MAX_FIRST_READ_COUNT: usize = 256;
 
 /// What the connections of one worker share.
 pub struct WorkerResources {
@@ -22,12 +25,18 @@ pub struct WorkerResources {
 pub struct Client {
     pub worker: Rc<WorkerResources>,
     page_budget: OnceCell<Budget>,
+    first_read_budget: OnceCell<Budget>,
     upload_token: OnceCell<Rc<()>>,
 }
 
 impl Client {
     pub fn new(worker: Rc<WorkerResources>) -> Self {
-        Self { worker, page_budget: OnceCell::new(), upload_token: OnceCell::new() }
+        Self {
+            worker,
+            page_budget: OnceCell::new(),
+            first_read_budget: OnceCell::new(),
+            upload_token: OnceCell::new(),
+        }
     }
 
     pub fn get_budgets(&self) -> &ClientBudgets {
@@ -38,6 +47,16 @@ impl Client {
     /// part of the worker's queues, and keeps its responses from evicting each other's pages.
     pub fn get_page_budget(&self) -> &Budget {
         self.page_budget.get_or_init(|| Budget::new(4 * MAX_READ_PAGE_BYTES))
+    }
+
+    /// Notes that the connection has several requests at once. Any other needs no limit on its first reads.
+    pub fn record_concurrent_request(&self) {
+        self.first_read_budget.get_or_init(|| Budget::new(MAX_FIRST_READ_COUNT * FIRST_READ_BYTES));
+    }
+
+    /// Returns the limit on this connection's first reads in the worker's queue.
+    pub fn get_first_read_budget(&self) -> Option<&Budget> {
+        self.first_read_budget.get()
     }
 
     /// Returns a token for one incomplete upload to hold, and the number of such tokens that existed before.

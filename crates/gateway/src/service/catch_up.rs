@@ -9,7 +9,7 @@ use tailwater_types::{
     ClusterId, MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset,
 };
 
-use super::page_reader::{PageReader, read_within_budget};
+use super::page_reader::{PageReader, start_read};
 use super::page_stream::PageStream;
 use super::read_ahead::PageSource;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
@@ -26,8 +26,6 @@ use crate::protocol::sse::{MAX_CHARACTER_BYTES, is_text_type};
 const RESPONSE_TARGET_BYTES: u64 = 16 << 20;
 /// A longer body is streamed, so that it needs no memory while its client does not read.
 const MAX_COMPLETE_BODY_BYTES: usize = 2 << 10;
-/// The smallest size to which the router reduces a first page. Any more comes from its spare budget.
-const FIRST_READ_BYTES: usize = 8 << 10;
 
 impl StreamService {
     pub(super) async fn read_metadata(
@@ -63,7 +61,7 @@ impl StreamService {
         let _reservation = (budgets.queued_reads.try_reserve_bytes(REQUEST_BYTES))
             .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many reads are waiting"))?;
         let submit_read = async || Ok(self.router.submit_read(request.clone()).await??);
-        let page = read_within_budget(&budgets.small_reads, FIRST_READ_BYTES, submit_read).await?;
+        let page = start_read(client, submit_read).await?;
         self.respond_with_page(query, page, client).await
     }
 

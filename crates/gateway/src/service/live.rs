@@ -11,6 +11,7 @@ use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, S
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::event_stream::EventStream;
+use super::page_reader::start_read;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::budgets::TAIL_BYTES;
 use crate::client::Client;
@@ -41,13 +42,16 @@ fn run_with_open_timeout<T>(
 }
 
 impl StreamService {
-    async fn open_tail(&self, query: &ReadQuery) -> Result<(Tail, Reservation), Problem> {
-        let reservation = self.metrics.budgets.tails.try_reserve_bytes(TAIL_BYTES).ok_or_else(|| {
+    fn reserve_tail(&self) -> Result<Reservation, Problem> {
+        self.metrics.budgets.tails.try_reserve_bytes(TAIL_BYTES).ok_or_else(|| {
             let detail =
                 format!("the limit of {} live reads per worker is reached", self.config.max_tail_count);
             Problem::new(ErrorCode::Overloaded, detail)
-        })?;
-        Ok((self.router.open_tail(query.name.clone(), query.start).await??, reservation))
+        })
+    }
+
+    async fn open_tail(&self, query: &ReadQuery) -> Result<Tail, Problem> {
+        Ok(self.router.open_tail(query.name.clone(), query.start).await??)
     }
 
     pub(super) async fn serve_long_poll(
@@ -69,7 +73,8 @@ impl StreamService {
 
     /// Each reader of a large audience holds this future, so it has one timer at a time and boxes rare paths.
     async fn wait_for_bytes(&self, query: &ReadQuery, client: &Rc<Client>) -> Result<Response, Problem> {
-        let (mut tail, _reservation) = run_with_open_timeout(self.open_tail(query)).await?;
+        let _reservation = self.reserve_tail()?;
+        let mut tail = run_with_open_timeout(self.open_tail(query)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_sub(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
@@ -105,7 +110,8 @@ impl StreamService {
         query: &ReadQuery,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let (mut tail, reservation) = self.open_tail(query).await?;
+        let reservation = self.reserve_tail()?;
+        let mut tail = start_read(client, || self.open_tail(query)).await?;
         let info = tail.get_info();
         let media_type = MediaType::parse(&info.content_type);
         let first_chunk = if has_backlog(&tail) { Some(read_first_chunk(&mut tail).await?) } else { None };

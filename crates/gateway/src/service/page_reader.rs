@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::LocalBoxFuture;
+use futures::future::{LocalBoxFuture, OptionFuture};
 use tailwater_budget::{Budget, Reservation};
 use tailwater_types::StreamOffset;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::read_ahead::{PageSource, ReadAhead};
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
+use crate::budgets::FIRST_READ_BYTES;
 use crate::client::Client;
 use crate::protocol::problem::Problem;
 
@@ -33,18 +34,30 @@ const READ_RESERVATION_TIME: Duration = Duration::from_millis(100);
 const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Calls `submit_read` once `budget` has `byte_count` bytes, and again while the leader is short of memory.
-pub async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
+/// Runs the first read of a response, whose size is unknown.
+pub async fn start_read<T, Reply: Future<Output = Result<T, Problem>>>(
+    client: &Client,
+    submit_read: impl Fn() -> Reply,
+) -> Result<T, Problem> {
+    let budget = &client.get_budgets().small_reads;
+    read_within_budget(client.get_first_read_budget(), budget, FIRST_READ_BYTES, submit_read).await
+}
+
+/// Calls `submit_read` once both budgets have `byte_count` bytes, and again while the leader is short of memory.
+async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
+    client_budget: Option<&Budget>,
     budget: &Budget,
     byte_count: usize,
     submit_read: impl Fn() -> Reply,
 ) -> Result<T, Problem> {
     let deadline = Instant::now() + OVERLOAD_TIMEOUT;
     loop {
+        let client_share =
+            OptionFuture::from(client_budget.map(|budget| budget.reserve_bytes(byte_count))).await;
         let reservation = budget.reserve_bytes(byte_count).await;
         let mut reply = pin!(submit_read());
         let prompt_result = timeout(READ_RESERVATION_TIME, &mut reply).await;
-        drop(reservation);
+        drop((reservation, client_share));
         let result = match prompt_result {
             Ok(result) => result,
             Err(_) => reply.await,
@@ -211,6 +224,6 @@ async fn load_page(
         &budgets.bulk_reads
     };
     let range = unread.start..unread.start + byte_count as u64;
-    let page = read_within_budget(budget, byte_count, || source.read_page(range.clone())).await?;
+    let page = read_within_budget(None, budget, byte_count, || source.read_page(range.clone())).await?;
     Ok((page, PageOrigin::Single(share)))
 }

@@ -90,6 +90,9 @@ impl Exchange {
         request_count: usize,
     ) -> Self {
         let dispatcher = &shared.dispatcher;
+        if request_count > 0 {
+            shared.client.record_concurrent_request();
+        }
         dispatcher.service.metrics.requests.add(1);
         let head = match head {
             Ok(head) => head,
