@@ -36,6 +36,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Tiering order](tiering-order.md) | The order of upload, commit, trim and deletion |
 | [Tiering model](tiering-model.md) | The exhaustive model of that order |
 | [Compaction policy](compaction-policy.md) | When to flush, merge and erase, and what it costs |
+| [Bucket ownership](bucket-ownership.md) | Wrong buckets, and copies of a cluster on the original's bucket |
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |
 | [Cold reads](cold-reads.md) | Caches, shared fetches and hedged GETs |
 

@@ -36,3 +36,17 @@ for everyone stops being hedged. A hedge is skipped if no request slot is free.
 Transferring leadership after failed uploads alone would rotate every group during a real outage. A node therefore asks
 two peers to write and read the catalog object, and declines leadership only after three rounds in which a peer succeeds
 and it fails. A LIST would be a cheaper probe, but passes with read-only credentials.
+
+## Reads above the budget
+
+Release 0.1 answered a page above the cold-read budget with "the object store is unreachable". Waiting inside the reader would have held
+the shard's budget for stored reads, and so blocked local reads during an outage. The read instead returns to its shard, holds no budget,
+and tries again every 40 ms. After 1.5 s the router sends it again, before its own timeout would create a duplicate.
+
+300 simultaneous reads of 1 MB, on three nodes with 2 threads and 1 GiB each, GETs of p50 30 ms and p99 200 ms, and a busy shared
+machine. The runs alternated, and the new version was a development build.
+
+| Version | Failed reads in three runs | Duration |
+|---|---|---|
+| Release 0.1 | 28, 40, 23 | 0.8-1.2 s |
+| With waiting | 0, 0, 0 | 0.9-1.2 s |

@@ -36,6 +36,21 @@ it is safe by the argument that the [tiering model](tiering-model.md) checks. Th
 The price is two PUTs, one LIST and one DELETE for each round, and one small object for each group that stays in an
 otherwise empty bucket. It holds object keys only.
 
+## Missing objects
+
+Release 0.1 took a gap above the list's end for an overtaken upload, and one below it for erasure. With one object missing from a listing,
+it restored 156 of 32,260 bytes, revived a deleted stream and exited 0. It also paged with `start-after`, which needs an ordered listing.
+
+| Option | Verdict |
+|---|---|
+| Require every referenced key | Merges replace keys after the list is written |
+| Publish a list before every deletion | Exact, but a list of up to 19,000 keys for each merge |
+| Name the gaps in the list, and publish before a deletion leaves a new one | Chosen. It replaces the list at the start of a round |
+| Check the source before creating the cluster | One node would read every footer within one request |
+
+Every other segment must now be in some object. The [heartbeat](bucket-ownership.md) holds each group's first uncommitted segment, which
+reveals missing last objects at no further request. An overtaken upload now also fails the command, because it cannot be told from a loss.
+
 ## What remains
 
 A group that `cluster recover` started empty ignores its earlier objects after its first erasure round. They are not

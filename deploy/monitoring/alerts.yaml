@@ -67,6 +67,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} received object bytes that failed verification."
+      - alert: TailwaterBucketConflict
+        expr: tailwater_bucket_conflict == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} reports that another copy of the cluster has used its bucket."
+      - alert: TailwaterBucketUnverified
+        expr: tailwater_bucket_verified == 0 or increase(tailwater_tiering_missing_objects_total[2m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} does not find the cluster's objects in its bucket."
       - alert: TailwaterErasureOverdue
         expr: increase(tailwater_tiering_overdue_erasures_total[2h]) > 0
         labels: { severity: warning }

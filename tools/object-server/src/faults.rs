@@ -1,5 +1,6 @@
 //! Injected latency, errors and corruption.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::Rng;
@@ -13,7 +14,7 @@ const NORMAL_P99: f64 = 2.326_347_874;
 const MAX_LATENCY_MS: f64 = 3_600_000.0;
 
 /// The body of `PUT /_faults`.
-#[derive(Debug, Clone, Copy, Default, Deserialize)]
+#[derive(Debug, Clone, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
     /// Latency is log-normal. With only one percentile given, see [`Self::get_percentiles_ms`].
@@ -29,6 +30,8 @@ pub struct Faults {
     stall: bool,
     /// Requests fail with 503.
     outage: bool,
+    /// For each access key ID, the size above which its PUTs fail without effect.
+    max_put_bytes: BTreeMap<String, u64>,
 }
 
 impl Faults {
@@ -84,7 +87,7 @@ impl FaultInjector {
     /// Delays `operation`, and fails before or after it, according to the active faults.
     pub async fn run_operation<T>(&self, operation: impl Future<Output = S3Result<T>>) -> S3Result<T> {
         let mut receiver = self.faults.subscribe();
-        let faults = *receiver.wait_for(|faults| !faults.stall).await.expect("self holds the sender");
+        let faults = receiver.wait_for(|faults| !faults.stall).await.expect("self holds the sender").clone();
         if faults.outage {
             return Err(s3_error!(ServiceUnavailable, "injected outage"));
         }
@@ -100,6 +103,14 @@ impl FaultInjector {
             return Err(s3_error!(InternalError, "injected error"));
         }
         Ok(output)
+    }
+
+    /// Returns whether `max_put_bytes` refuses a PUT of `byte_count` bytes with this `Authorization` header.
+    pub fn is_put_too_large(&self, authorization: &str, byte_count: u64) -> bool {
+        let key_id = authorization.split_once("Credential=").and_then(|(_, scope)| scope.split('/').next());
+        key_id.is_some_and(|key_id| {
+            self.faults.borrow().max_put_bytes.get(key_id).is_some_and(|&max_bytes| byte_count > max_bytes)
+        })
     }
 
     /// Inverts one bit of `content` with probability `corrupt_read_rate`.

@@ -88,12 +88,21 @@ impl ObjectServer {
             _ if is_chunk_encoded(&request) => {
                 build_error_response(StatusCode::NOT_IMPLEMENTED, "aws-chunked uploads are not supported")
             }
+            (&Method::PUT, _) if self.is_put_too_large(&request) => {
+                build_error_response(StatusCode::BAD_GATEWAY, "injected by max_put_bytes")
+            }
             _ => {
                 // Without a signature, `s3s` treats the request as anonymous and allows it.
                 request.headers_mut().remove(AUTHORIZATION);
                 self.s3_service.call(request.map(Body::from)).await?
             }
         })
+    }
+
+    fn is_put_too_large(&self, request: &Request<Incoming>) -> bool {
+        let authorization = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let byte_count = hyper::body::Body::size_hint(request.body()).lower();
+        self.operations.faults.is_put_too_large(authorization.unwrap_or_default(), byte_count)
     }
 
     async fn replace_faults(&self, body: Incoming) -> Response<Body> {

@@ -221,3 +221,16 @@ fn move_leaders_off_a_node_that_alone_cannot_reach_the_store() {
             && cluster.get_metric(0, "tailwater_hot_bytes") >= 1000.0 * streams.len() as f64
     });
 }
+
+#[test]
+fn move_leaders_off_a_node_whose_large_puts_fail() {
+    let mut cluster = start_cluster(build_tiering_options());
+    cluster.kill_node(0);
+    cluster.add_node_setting(0, "object_store.access_key_id", "limited");
+    cluster.restart_node(0);
+    wait_until_leaders_balanced(&cluster);
+    cluster.set_store_faults(r#"{"max_put_bytes":{"limited":2000}}"#);
+    append_to_streams(&mut create_stream_per_group(&cluster), 0, 5000);
+    wait_until_tiered(&cluster, ALL_NODES);
+    assert!(cluster.get_metric(0, "tailwater_tiering_upload_failures_total") > 0.0);
+}

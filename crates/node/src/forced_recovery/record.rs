@@ -67,7 +67,13 @@ impl Node {
     }
 
     pub(super) async fn load_recovery_record(&self) -> Result<RecoveryRecord, RecoveryError> {
-        self.load_record_of(self.get_cluster_id()?).await
+        let cluster_id = self.get_cluster_id()?;
+        match futures::join!(self.verify_catalog(REQUEST_TIMEOUT), self.load_record_of(cluster_id)) {
+            (false, Ok(_)) => {
+                Err(RecoveryError::from_store(format!("cannot read {cluster_id}/cluster.json")))
+            }
+            (_, result) => result,
+        }
     }
 
     async fn load_record_of(&self, cluster_id: ClusterId) -> Result<RecoveryRecord, RecoveryError> {

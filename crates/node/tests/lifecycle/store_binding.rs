@@ -117,6 +117,19 @@ fn write_nothing_while_all_nodes_lack_their_mount() {
 }
 
 #[test]
+fn refuse_forced_recovery_with_other_store() {
+    run_test(async |mut launcher| {
+        let (machines, _) = launcher.create_cluster().await;
+        connect_store(&mut launcher, 3, InMemory::new());
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        survivor.wait_for_router().await;
+        let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
+        let message = survivor.node.force_recovery(&plan_id, false).await.unwrap_err().to_string();
+        assert!(message.ends_with("/cluster.json"), "{message}");
+    });
+}
+
+#[test]
 fn keep_segments_that_leader_uploaded_to_copy_of_bucket() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;

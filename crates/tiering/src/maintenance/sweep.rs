@@ -49,7 +49,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let orphan_count;
         (cursor.offset, orphan_count) = self.sweep_page(epoch, cursor.offset.as_ref()).await?;
-        if cursor.offset.is_none() {
+        // Only erasure and a restore write reference lists.
+        if cursor.offset.is_none()
+            && (self.get_header().removed_bytes > 0 || self.context.config.restore_source.is_some())
+        {
             self.delete_older_lists().await?;
         }
         cursor.skipped_count = 0;

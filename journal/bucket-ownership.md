@@ -1,0 +1,61 @@
+# Which bucket, and whose
+
+## Problem
+
+Release 0.1 trusted a URL and a cluster ID. On real processes:
+
+1. A replacement with a mistyped prefix started during one 503. Its access probe created `cluster.json` there, its uploads were committed,
+   and all replicas trimmed: 21 of 60 streams were unreadable. An absent `file://` mount did the same.
+2. Snapshots of all disks, started in isolation on the same bucket, swept and merged the original's objects: all streams were unreadable.
+3. The probe was 56 bytes, so a node whose large PUTs failed kept its leaderships until every hot budget was full.
+
+The options below were reasoned about, not built.
+
+## The right bucket
+
+Only `cluster init` and `cluster restore` write the catalog, and a run changes nothing before it has read it. That is not enough: a
+copy of the bucket has the catalog too, and so has every prefix that release 0.1 wrote to by mistake.
+
+| Evidence before a follower trims | Verdict |
+|---|---|
+| The same URL as the leader's | Wrong for an absent mount |
+| The current heartbeat is in its bucket | Wrong for a replicated bucket, and for a mount that vanishes between heartbeats |
+| One LIST for each group and `hot_retention` | At S3 prices a LIST costs as much as 12 HEADs, and covers 10 objects |
+| One HEAD for each object | Chosen. Calculated: $106 a month at the peak, beside $774 |
+
+Confirmations stay in memory, because the next run may use another bucket. The price is that a node which alone cannot reach the
+store now fills its disk. A cluster test had expected such a node to trim; it now checks that the node keeps its bytes.
+
+The probe has the size of the largest PUT that has failed since one of that size succeeded. A peer with such a failure does not count as
+healthy, so large PUTs that fail everywhere do not make all nodes yield.
+
+## One owner
+
+A disk cannot show that it is a copy. What a copy lacks is the memory of running nodes, and the original's later history.
+
+| Option | Verdict |
+|---|---|
+| A chain of create-only records, where the loser of a race stops | A fresh snapshot can win, and stop production |
+| Records that each node writes by itself | A node that is cut off from its peers looks like a second cluster, and would stop the majority |
+| A delay for each group after a unanimous election | 3,072 heartbeats. A copy of cleanly stopped disks needs no such election |
+| One heartbeat, committed in the metadata group before its PUT | Chosen. A heartbeat that the log lacks is foreign, with no false alarm |
+
+- A cluster that has kept running never refuses writes. It only stops deleting.
+- A cluster that may be a copy first writes a challenge and waits 5 s for an answer. Otherwise every drill on a fresh snapshot would
+  upload objects with later terms, which a restore prefers. Heartbeats every 2 s would do the same, but an idle cluster would never rest.
+- The first design let the older cluster discard the newer one by itself. After a move to new machines, an accidental start of the old
+  ones would then have swept the live cluster's objects. Only `cluster claim-bucket` discards a copy.
+- A restart in place needs no delay, or a node that restarts daily would never erase. The place is the boot ID and the directory's inode.
+- Attempt numbers start at a random 63-bit value in each run, which separates the copies' keys without a new format.
+- A discarded copy's keys can be above any fence. The sweep deletes a listed key above its own if it still commits an entry afterwards.
+
+The coordinator lists `owners/` every 2 s, for a calculated $6.50 a month. The model in `tools/model-check/src/ownership.rs` runs the
+real decision code. It holds in 2.6 million states with 6 listings and 2 restarts, and fails when any of three rules is switched off.
+
+## What remains
+
+- A copy that is as new as the last heartbeat becomes the owner if the original is silent for `tiering.takeover_delay`.
+- A snapshot with memory continues the original's session.
+- `cluster recover` on a copy writes a record that fences the original's replicas at their next start.
+- Between a copy's uploads and the sweep after a claim, a restore may use the copy's objects.
+- Objects in a wrong bucket are not uploaded again. The followers keep the bytes until an operator copies the objects.
