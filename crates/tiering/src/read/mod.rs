@@ -101,7 +101,9 @@ impl StoredReader {
         let page_bytes = if is_cold { (read.range.end - read.range.start) as usize } else { 0 };
         let is_scan = cold_byte_count >= MIN_PACED_BYTES;
         let memory = if is_scan { &self.scan_memory } else { &self.cold_memory };
-        let _reservation = memory.try_reserve_bytes(page_bytes).ok_or(StoredReadError::Overloaded)?;
+        let _reservation = memory
+            .try_reserve_bytes(page_bytes.min(memory.get_capacity_bytes()))
+            .ok_or(StoredReadError::Overloaded)?;
         if is_scan {
             self.scan_rate.wait_for_bytes(cold_byte_count).await;
         }

@@ -170,3 +170,10 @@ async fn report_overload_after_queueing_for_a_healthy_store() {
         join_all((0..20).map(|group| node.verify_page(tailwater_types::GroupId(group), 0, 100))).await;
     assert_eq!((results[0], results[19]), (Ok(100), Err(StoredReadError::Overloaded)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn admit_one_page_above_the_whole_budget() {
+    let config = TieringConfig { cold_read_bytes: 100, ..build_config() };
+    let node = add_objects(TestNode::start(1, config), 1, 1000).await;
+    assert_eq!(node.verify_page(GROUP, 0, 1000).await, Ok(1000));
+}
