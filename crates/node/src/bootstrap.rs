@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
-use tailwater_placement::{ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
+use tailwater_placement::{BootstrapLayout, ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
 use tailwater_tiering::{
     CatalogError, accept_restore_loss, create_catalog, delete_catalog, find_catalog, find_restore_source,
 };
@@ -113,8 +113,14 @@ impl Node {
         restore_source: Option<RestoreSource>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
-        let mut descriptor =
-            ClusterDescriptor { cluster_id: ClusterId(0), group_count, replica_count, nodes, restore_source };
+        let mut descriptor = ClusterDescriptor {
+            cluster_id: ClusterId(0),
+            group_count,
+            replica_count,
+            nodes,
+            restore_source,
+            bootstrap_layout: BootstrapLayout::Cells,
+        };
         // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
         let seed = self.environment.seed ^ u64::from(codec::compute_checksum(&codec::encode(&descriptor)));
         let cluster_id = ClusterId(StdRng::seed_from_u64(seed).next_u64());

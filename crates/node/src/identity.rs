@@ -3,7 +3,7 @@
 //! A second copy replaces the file if it is corrupt or missing.
 
 use serde::{Deserialize, Serialize};
-use tailwater_placement::ClusterDescriptor;
+use tailwater_placement::{BootstrapLayout, ClusterDescriptor};
 use tailwater_storage::{Disk, FileFormat};
 use tailwater_types::NodeId;
 
@@ -13,7 +13,7 @@ const PATH: &str = "identity";
 const BACKUP_PATH: &str = "identity.backup";
 const FORMAT: FileFormat = FileFormat {
     magic: *b"TWID",
-    version: 1,
+    version: 2,
     corruption_message: "it is damaged and has no intact copy; empty the directory to restore this node from its peers",
 };
 
@@ -47,7 +47,25 @@ impl Identity {
 
     fn load_copy(disk: &dyn Disk, path: &str) -> Result<Option<Self>, NodeError> {
         let content = disk.read_file(path).map_err(NodeError::wrap_io_error("read the identity file"))?;
-        content.map(|content| FORMAT.decode(&content).map_err(NodeError::Identity)).transpose()
+        content.map(|content| Self::decode(&content).map_err(NodeError::Identity)).transpose()
+    }
+
+    fn decode(content: &[u8]) -> Result<Self, String> {
+        let Ok((node_id, fields, needs_bootstrap)) = (FileFormat { version: 1, ..FORMAT }).decode(content)
+        else {
+            return FORMAT.decode(content);
+        };
+        let (cluster_id, group_count, replica_count, nodes, restore_source) = fields;
+        let bootstrap_layout = BootstrapLayout::Ring;
+        let descriptor = ClusterDescriptor {
+            cluster_id,
+            group_count,
+            replica_count,
+            nodes,
+            restore_source,
+            bootstrap_layout,
+        };
+        Ok(Self { node_id, descriptor, needs_bootstrap })
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), NodeError> {
@@ -57,5 +75,23 @@ impl Identity {
             .iter()
             .try_for_each(|path| disk.replace_file(path, &content))
             .map_err(NodeError::wrap_io_error("save the identity file"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{ClusterId, RunId};
+
+    use super::*;
+
+    #[test]
+    fn keep_the_ring_layout_of_version_1() {
+        let descriptor =
+            (ClusterId(7), 24_u32, 1_u8, vec![(NodeId(2), RunId(3), "zone", "host:1")], None::<()>);
+        let content = FileFormat { version: 1, ..FORMAT }.encode(&(NodeId(2), descriptor, true));
+        let identity = Identity::decode(&content).unwrap();
+        assert_eq!(identity.descriptor.bootstrap_layout, BootstrapLayout::Ring);
+        assert_eq!((identity.descriptor.group_count, identity.needs_bootstrap), (24, true));
+        assert_eq!(Identity::decode(&FORMAT.encode(&identity)), Ok(identity));
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Instant;
 
-use tailwater_placement::{ClusterDescriptor, ClusterMap, NodeDescriptor, compute_goal};
+use tailwater_placement::{BootstrapLayout, ClusterDescriptor, ClusterMap, NodeDescriptor, compute_goal};
 use tailwater_types::{ClusterId, NodeId, RunId};
 
 const ZONE_COUNT: u32 = 3;
@@ -12,7 +12,7 @@ const ZONE_COUNT: u32 = 3;
 /// Returns the placement for the nodes of `next`, given the `current` one.
 type Strategy = fn(current: &ClusterMap, next: ClusterMap) -> ClusterMap;
 
-fn bootstrap_ring(node_count: u32) -> ClusterMap {
+fn create_map(node_count: u32, bootstrap_layout: BootstrapLayout) -> ClusterMap {
     let describe_node = |id| NodeDescriptor {
         id: NodeId(id),
         run_id: RunId(0),
@@ -25,6 +25,7 @@ fn bootstrap_ring(node_count: u32) -> ClusterMap {
         group_count: 3072,
         replica_count: 3,
         restore_source: None,
+        bootstrap_layout,
         nodes,
     })
 }
@@ -73,12 +74,12 @@ fn count_moves(current: &ClusterMap, next: &ClusterMap) -> (usize, f64) {
     (moved_count, next.members.keys().map(get_deficit).sum())
 }
 
-fn print_row(name: &str, strategy: Strategy, node_counts: &[u32]) {
-    let initial_map = bootstrap_ring(node_counts[0]);
+fn print_row(name: &str, layout: BootstrapLayout, strategy: Strategy, node_counts: &[u32]) {
+    let initial_map = create_map(node_counts[0], layout);
     let mut map = strategy(&initial_map, initial_map.clone());
     let (mut moved_count, mut minimum_count, start_time) = (0, 0.0, Instant::now());
     for &node_count in &node_counts[1..] {
-        let next = strategy(&map, bootstrap_ring(node_count));
+        let next = strategy(&map, create_map(node_count, layout));
         let counts = count_moves(&map, &next);
         (moved_count, minimum_count, map) = (moved_count + counts.0, minimum_count + counts.1, next);
     }
@@ -112,13 +113,15 @@ fn main() {
         "| Nodes and steps | Strategy | Moved / minimum | Peers, mean / most | Copysets | Replicas per node | Time |"
     );
     let gradual_growth: Vec<u32> = (3..=48).step_by(3).collect();
-    let strategies: [(&str, Strategy); 3] = [
-        ("Rendezvous hashing", hash_per_zone),
-        ("Ring", |_, next| next),
-        ("Incremental", move_incrementally),
+    let strategies: [(&str, BootstrapLayout, Strategy); 3] = [
+        ("Rendezvous hashing", BootstrapLayout::Ring, hash_per_zone),
+        ("Ring", BootstrapLayout::Ring, |_, next| next),
+        ("Cells", BootstrapLayout::Cells, move_incrementally),
     ];
     for node_counts in [&[3, 12][..], &[24, 25], &[24, 23], &[99, 102], &gradual_growth, &[3, 99], &[3, 999]]
     {
-        strategies.iter().for_each(|&(name, strategy)| print_row(name, strategy, node_counts));
+        strategies
+            .iter()
+            .for_each(|&(name, layout, strategy)| print_row(name, layout, strategy, node_counts));
     }
 }

@@ -1,17 +1,14 @@
 //! The bootstrap placement: a pure function of the [`ClusterDescriptor`].
 //!
-//! The nodes form a ring in which zones alternate. A group's replicas are its preferred leader and
-//! the next nodes of the ring, so the number of a node's replication peers does not grow with the
-//! cluster. Every node computes this result independently: changing it changes the disk format.
+//! Every node computes this result independently: changing it changes the disk format.
 
-use std::collections::BTreeMap;
+use tailwater_types::{GroupId, NodeId, NodeList};
 
-use tailwater_types::{GroupId, NodeList};
-
-use crate::{ClusterDescriptor, NodeDescriptor};
+use crate::zones::{ZoneRule, ZonedNode, get_cell_load, interleave_zones};
+use crate::{BootstrapLayout, ClusterDescriptor};
 
 /// 2^64 divided by the golden ratio.
-pub(crate) const GOLDEN_RATIO_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+const GOLDEN_RATIO_MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// The replicas of every group.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -23,17 +20,15 @@ impl Placement {
     /// Computes the placement of a valid `descriptor`.
     pub fn compute(descriptor: &ClusterDescriptor) -> Self {
         assert_eq!(descriptor.validate(), Ok(()), "placement requires a valid descriptor");
-        let replica_count = usize::from(descriptor.replica_count);
-        let zones = group_by_zone(&descriptor.nodes);
-        let zone_limit = get_zone_limit(&zones, replica_count);
-        let ring = interleave_zones(&zones);
-        let copysets: Vec<NodeList> =
-            (0..ring.len()).map(|start| select_copyset(&ring, start, replica_count, zone_limit)).collect();
-
-        // A range of consecutive groups covers the workers (`group % worker_count`) evenly for any count.
-        let group_count = descriptor.group_count as usize;
-        let select_replicas = |group: usize| copysets[group * ring.len() / group_count].clone();
-        Self { replicas: (0..group_count).map(select_replicas).collect() }
+        let nodes: Vec<_> =
+            descriptor.nodes.iter().map(|node| ZonedNode { id: node.id, zone: &node.zone }).collect();
+        let (rule, group_count) =
+            (ZoneRule::new(&nodes, descriptor.replica_count.into()), descriptor.group_count as usize);
+        let replicas = match descriptor.bootstrap_layout {
+            BootstrapLayout::Ring => place_on_ring(&interleave_zones(&nodes), group_count, rule),
+            BootstrapLayout::Cells => place_in_cells(&rule.divide_into_cells(&nodes), group_count, rule),
+        };
+        Self { replicas }
     }
 
     /// Iterates over all groups and their replicas. The first replica is the preferred leader.
@@ -51,61 +46,95 @@ pub(crate) fn order_groups(group_count: usize) -> Vec<usize> {
     groups
 }
 
-fn group_by_zone(nodes: &[NodeDescriptor]) -> Vec<Vec<&NodeDescriptor>> {
-    let mut zones = BTreeMap::<&str, Vec<_>>::new();
-    for node in nodes {
-        zones.entry(&node.zone).or_default().push(node);
+/// Returns a pseudo-random number for breaking ties.
+pub(crate) fn hash_replica(group: usize, node: NodeId) -> u64 {
+    let hash = ((group as u64) << 32 | u64::from(node.0)).wrapping_mul(GOLDEN_RATIO_MULTIPLIER);
+    (hash ^ hash >> 32).wrapping_mul(GOLDEN_RATIO_MULTIPLIER)
+}
+
+/// Returns the index of a group's preferred leader. A range of consecutive groups covers the workers
+/// (`group % worker_count`) evenly for any count.
+fn get_leader_index(group: usize, group_count: usize, node_count: usize) -> usize {
+    group * node_count / group_count
+}
+
+/// Returns the indexes of a leader and of the followers with the lowest rank that `rule` allows.
+fn select_copyset<Rank: Ord>(
+    nodes: &[ZonedNode],
+    leader_index: usize,
+    rule: ZoneRule,
+    get_rank: impl Fn(usize) -> Rank,
+) -> Vec<usize> {
+    let mut copyset = vec![leader_index];
+    while copyset.len() < rule.replica_count {
+        let is_allowed = |index: &usize| {
+            let zone_count = copyset.iter().filter(|&&other| nodes[other].zone == nodes[*index].zone).count();
+            zone_count < rule.zone_limit && !copyset.contains(index)
+        };
+        let follower = (0..nodes.len()).filter(is_allowed).min_by_key(|&index| get_rank(index));
+        copyset.push(follower.expect("zone_limit allows replica_count replicas"));
     }
-    zones.into_values().collect()
+    copyset.sort_by_key(|index| index.wrapping_sub(leader_index));
+    copyset
 }
 
-/// Returns the lowest limit on one group's replicas per zone that still allows `replica_count`.
-pub(crate) fn get_zone_limit<T>(zones: &[Vec<T>], replica_count: usize) -> usize {
-    (1..replica_count)
-        .find(|&limit| zones.iter().map(|zone| zone.len().min(limit)).sum::<usize>() >= replica_count)
-        .unwrap_or(replica_count)
+fn place_on_ring(ring: &[ZonedNode], group_count: usize, rule: ZoneRule) -> Vec<NodeList> {
+    let select_successors = |leader_index| -> NodeList {
+        let copyset = select_copyset(ring, leader_index, rule, |index| index.wrapping_sub(leader_index));
+        copyset.into_iter().map(|index| ring[index].id).collect()
+    };
+    let copysets: Vec<_> = (0..ring.len()).map(select_successors).collect();
+    (0..group_count).map(|group| copysets[get_leader_index(group, group_count, ring.len())].clone()).collect()
 }
 
-/// Orders the nodes so that each zone is spread evenly over the ring.
-fn interleave_zones<'a>(zones: &[Vec<&'a NodeDescriptor>]) -> Vec<&'a NodeDescriptor> {
-    let mut positions = Vec::new();
-    for zone in zones {
-        for (index, &node) in (0u64..).zip(zone) {
-            positions.push(((index << 32) / zone.len() as u64, node));
-        }
+fn place_in_cells(cells: &[Vec<ZonedNode>], group_count: usize, rule: ZoneRule) -> Vec<NodeList> {
+    let mut quotas: Vec<_> = cells.iter().map(|cell| (0, rule.get_capacity(cell))).collect();
+    for _ in 0..group_count {
+        let quota = quotas.iter_mut().min_by_key(|(count, capacity)| get_cell_load(count + 1, *capacity));
+        quota.expect("there is a cell").0 += 1;
     }
-    positions.sort_by_key(|&(position, _)| position);
-    positions.into_iter().map(|(_, node)| node).collect()
-}
-
-fn select_copyset(
-    ring: &[&NodeDescriptor],
-    start: usize,
-    replica_count: usize,
-    zone_limit: usize,
-) -> NodeList {
-    let mut zone_counts = BTreeMap::<&str, usize>::new();
-    ring[start..]
+    cells
         .iter()
-        .chain(&ring[..start])
-        .filter(|node| {
-            let zone_count = zone_counts.entry(&node.zone).or_default();
-            *zone_count += 1;
-            *zone_count <= zone_limit
-        })
-        .take(replica_count)
-        .map(|node| node.id)
+        .zip(quotas)
+        .flat_map(|(cell, (group_count, _))| place_in_cell(cell, group_count, rule))
         .collect()
+}
+
+/// Gives all nodes equally many replicas, and each leader as many different followers as possible.
+fn place_in_cell(nodes: &[ZonedNode], group_count: usize, rule: ZoneRule) -> Vec<NodeList> {
+    let get_leader = |group| get_leader_index(group, group_count, nodes.len());
+    let mut replica_counts = vec![0; nodes.len()];
+    let mut follower_counts = vec![replica_counts.clone(); nodes.len()];
+    (0..group_count).for_each(|group| replica_counts[get_leader(group)] += 1);
+    // Leaders take turns, because a node cannot follow in its own groups.
+    let mut groups: Vec<_> = (0..group_count).collect();
+    groups.sort_by_key(|&group| {
+        (group * nodes.len() % group_count / nodes.len(), hash_replica(group, nodes[0].id))
+    });
+    let mut replicas = vec![NodeList::new(); group_count];
+    for group in groups {
+        let follower_counts = &mut follower_counts[get_leader(group)];
+        let get_rank = |index: usize| {
+            (replica_counts[index], follower_counts[index], hash_replica(group, nodes[index].id))
+        };
+        let copyset = select_copyset(nodes, get_leader(group), rule, get_rank);
+        for &index in &copyset[1..] {
+            replica_counts[index] += 1;
+            follower_counts[index] += 1;
+        }
+        replicas[group] = copyset.into_iter().map(|index| nodes[index].id).collect();
+    }
+    replicas
 }
 
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
-    use tailwater_types::{ClusterId, NodeId, RunId};
+    use tailwater_types::{ClusterId, RunId};
 
     use super::*;
-    use crate::DescriptorError;
+    use crate::{DescriptorError, NodeDescriptor};
 
     /// Describes a cluster with one node for each character of `zones`.
     fn describe_cluster(zones: &str, replica_count: u8) -> ClusterDescriptor {
@@ -117,6 +146,7 @@ mod tests {
         });
         ClusterDescriptor {
             restore_source: None,
+            bootstrap_layout: BootstrapLayout::Cells,
             cluster_id: ClusterId(1),
             group_count: 3072,
             replica_count,
@@ -157,19 +187,6 @@ mod tests {
                 }
             }
         }
-    }
-
-    #[test]
-    fn bound_replication_peers_in_large_cluster() {
-        let placement = Placement::compute(&describe_cluster(&"abc".repeat(333), 3));
-        let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-        for (_, nodes) in placement.iter() {
-            for node in nodes {
-                peers.entry(*node).or_default().extend(nodes.iter().filter(|peer| *peer != node));
-            }
-        }
-        assert_eq!(peers.len(), 999);
-        assert!(peers.values().all(|node_peers| node_peers.len() == 4));
     }
 
     #[test]

@@ -32,6 +32,17 @@ pub struct ClusterDescriptor {
     pub nodes: Vec<NodeDescriptor>,
     /// The lost cluster whose objects this one starts with, if any.
     pub restore_source: Option<RestoreSource>,
+    /// How version 1 of the cluster map places the groups on `nodes`.
+    pub bootstrap_layout: BootstrapLayout,
+}
+
+/// An algorithm for the bootstrap placement.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BootstrapLayout {
+    /// Release 0.1: each group has consecutive nodes of a ring in which zones alternate.
+    Ring,
+    /// Each group is within one cell of about nine nodes.
+    Cells,
 }
 
 /// Why a [`ClusterDescriptor`] is invalid.

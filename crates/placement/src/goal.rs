@@ -1,8 +1,8 @@
 //! The balanced placement that is closest to the current one.
 //!
-//! A replica moves only if its node is not active, its zone holds too many of the group's replicas,
-//! or its node is over its share. Among the possible destinations, one that already shares groups
-//! with the remaining replicas is preferred. That keeps the number of replication peers low.
+//! A replica moves only if its node is not an active node of the group's cell, its zone holds too many of the
+//! group's replicas, or its node is over its share. Among equally loaded destinations, the one that shares the
+//! fewest groups with the remaining replicas is preferred, so that a failure's load spreads over the whole cell.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -10,215 +10,189 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use tailwater_types::{NodeId, NodeList};
 
-use crate::assignment::{GOLDEN_RATIO_MULTIPLIER, get_zone_limit, order_groups};
+use crate::assignment::hash_replica;
+use crate::cells::plan_cells;
+use crate::zones::{ZoneRule, ZonedNode};
 use crate::{ClusterMap, MemberState};
 
-/// A node takes new peers freely up to this many for each other replica of a group. More peers
-/// spread a failed node's leaderships and repairs wider; fewer give larger batches.
-const PEERS_PER_FOLLOWER: usize = 4;
-
 /// An active node.
-struct Holder {
+struct Holder<'a> {
     id: NodeId,
-    zone: usize,
+    zone: &'a str,
     is_up: bool,
     replica_count: usize,
     /// A balanced node holds this many replicas, or one fewer.
     share: usize,
-    /// The number of groups that it shares with each other node.
-    peers: FxHashMap<NodeId, u32>,
+    /// The number of groups that it shares with each holder, by index.
+    shared_counts: Vec<usize>,
 }
 
-impl Holder {
+impl Holder<'_> {
     fn get_excess(&self) -> isize {
         self.replica_count as isize - self.share as isize
     }
 }
 
-/// Limits the destinations of a move.
-#[derive(Clone, Copy)]
-struct Constraint {
-    /// The destination's excess must be below this.
-    excess_limit: isize,
-    /// Most new peer relations above the free ones.
-    max_peer_cost: usize,
-}
-
-const UNCONSTRAINED: Constraint = Constraint { excess_limit: isize::MAX, max_peer_cost: usize::MAX };
-
-struct Layout {
-    holders: Vec<Holder>,
+/// The replicas of one cell.
+struct Layout<'a> {
+    holders: Vec<Holder<'a>>,
     indexes: FxHashMap<NodeId, usize>,
-    groups: Vec<NodeList>,
-    replica_count: usize,
-    zone_limit: usize,
+    /// The voters of all the cluster's groups.
+    voters: &'a mut [NodeList],
+    groups: Vec<usize>,
+    rule: ZoneRule,
 }
 
 /// Returns the voters that each group of `map` should have. A node for which `is_up` is false
 /// receives no replica, and gives none away for the sake of balance.
 pub fn compute_goal(map: &ClusterMap, is_up: impl Fn(NodeId) -> bool) -> Vec<NodeList> {
-    let mut layout = Layout::new(map, is_up);
-    let stream_groups = order_groups(map.groups.len() - 1);
-    // Moving the metadata group interrupts the planner, so it never moves for balance.
-    for &group in stream_groups.iter().chain([&stream_groups.len()]) {
-        layout.repair_group(group);
+    let members = map.iter_members().filter(|(_, member)| member.state == MemberState::Active);
+    let nodes: Vec<_> = members.map(|(id, member)| ZonedNode { id, zone: &member.zone }).collect();
+    let rule = ZoneRule::new(&nodes, map.replica_count.into());
+    let mut voters: Vec<_> = map.groups.iter().map(|placement| placement.voters.clone()).collect();
+    for cell in plan_cells(map, &nodes, rule, &is_up) {
+        let mut layout = Layout::new(&cell.nodes, &mut voters, rule, &is_up);
+        // New nodes first take their share of the resident groups, or they would only share groups with each other.
+        layout.place_groups(&cell.resident_groups);
+        layout.place_groups(&cell.incoming_groups);
     }
-    for excess_limit in [0, -1] {
-        for max_peer_cost in 0..layout.replica_count {
-            let constraint = Constraint { excess_limit, max_peer_cost };
-            for &group in &stream_groups {
-                layout.rebalance_group(group, constraint);
-            }
-        }
-    }
-    layout.groups
+    voters
 }
 
-impl Layout {
-    fn new(map: &ClusterMap, is_up: impl Fn(NodeId) -> bool) -> Self {
-        let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
-        for (node, member) in map.iter_members().filter(|(_, member)| member.state == MemberState::Active) {
-            zones.entry(&member.zone).or_default().push(node);
-        }
-        let zones: Vec<Vec<NodeId>> = zones.into_values().collect();
-        let (group_count, replica_count) = (map.groups.len(), usize::from(map.replica_count));
-        let zone_limit = get_zone_limit(&zones, replica_count);
-        let get_share =
-            |zone: &Vec<_>, level: usize| level.min((zone_limit * group_count).div_ceil(zone.len()));
-        let get_capacity = |level: usize| -> usize {
-            zones.iter().map(|zone| (zone.len() * level).min(zone_limit * group_count)).sum()
+impl<'a> Layout<'a> {
+    fn new(
+        nodes: &[ZonedNode<'a>],
+        voters: &'a mut [NodeList],
+        rule: ZoneRule,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> Self {
+        let create_holder = |&ZonedNode { id, zone }| Holder {
+            id,
+            zone,
+            is_up: is_up(id),
+            replica_count: 0,
+            share: 0,
+            shared_counts: vec![0; nodes.len()],
         };
-        let level = (1..group_count)
-            .find(|&level| get_capacity(level) >= replica_count * group_count)
-            .unwrap_or(group_count);
-        let mut holders = Vec::new();
-        for (zone, nodes) in zones.iter().enumerate() {
-            let share = get_share(nodes, level);
-            holders.extend(nodes.iter().map(|&id| Holder {
-                id,
-                zone,
-                is_up: is_up(id),
-                replica_count: 0,
-                share,
-                peers: FxHashMap::default(),
-            }));
-        }
-        let indexes = holders.iter().enumerate().map(|(index, holder)| (holder.id, index)).collect();
-        let groups = vec![NodeList::new(); group_count];
-        let mut layout = Self { holders, indexes, groups, replica_count, zone_limit };
-        for (group, placement) in map.groups.iter().enumerate() {
-            placement.voters.iter().for_each(|&node| layout.add_replica(group, node));
-        }
-        layout
+        let indexes = nodes.iter().enumerate().map(|(index, node)| (node.id, index)).collect();
+        Self { holders: nodes.iter().map(create_holder).collect(), indexes, voters, groups: Vec::new(), rule }
     }
 
-    fn find_holder(&self, node: NodeId) -> Option<&Holder> {
+    /// Adds `groups` to the cell, and balances all of its groups.
+    fn place_groups(&mut self, groups: &[usize]) {
+        if groups.is_empty() {
+            return;
+        }
+        self.groups.extend(groups);
+        self.assign_shares();
+        for &group in groups {
+            std::mem::take(&mut self.voters[group])
+                .into_iter()
+                .for_each(|node| self.add_replica(group, node));
+        }
+        groups.iter().for_each(|&group| self.repair_group(group));
+        for excess_limit in [0, -1] {
+            self.rebalance_replicas(excess_limit);
+        }
+    }
+
+    fn assign_shares(&mut self) {
+        let mut zone_sizes = BTreeMap::<&str, usize>::new();
+        self.holders.iter().for_each(|holder| *zone_sizes.entry(holder.zone).or_default() += 1);
+        let group_count = self.groups.len();
+        let zone_capacity = self.rule.zone_limit * group_count;
+        let get_capacity =
+            |level| zone_sizes.values().map(|size| zone_capacity.min(size * level)).sum::<usize>();
+        let level = (1..group_count)
+            .find(|&level| get_capacity(level) >= self.rule.replica_count * group_count)
+            .unwrap_or(group_count);
+        for holder in &mut self.holders {
+            holder.share = level.min(zone_capacity.div_ceil(zone_sizes[holder.zone]));
+        }
+    }
+
+    fn find_holder(&self, node: NodeId) -> Option<&Holder<'a>> {
         self.indexes.get(&node).map(|&index| &self.holders[index])
     }
 
     fn add_replica(&mut self, group: usize, node: NodeId) {
         self.count_replica(group, node, 1);
-        self.groups[group].push(node);
+        self.voters[group].push(node);
     }
 
     fn remove_replica(&mut self, group: usize, node: NodeId) {
-        self.groups[group].retain(|voter| *voter != node);
+        self.voters[group].retain(|voter| *voter != node);
         self.count_replica(group, node, -1);
     }
 
     /// Updates the counters for a replica on `node`, which is not in the list of `group`.
-    fn count_replica(&mut self, group: usize, node: NodeId, difference: i32) {
+    fn count_replica(&mut self, group: usize, node: NodeId, difference: isize) {
         let Some(&index) = self.indexes.get(&node) else { return };
-        let holder = &mut self.holders[index];
-        holder.replica_count = holder.replica_count.wrapping_add_signed(difference as isize);
-        for &peer_index in self.groups[group].iter().filter_map(|peer| self.indexes.get(peer)) {
-            for (from, to) in [(index, peer_index), (peer_index, index)] {
-                let peer = self.holders[to].id;
-                let peers = &mut self.holders[from].peers;
-                let count = peers.entry(peer).or_default();
-                *count = count.wrapping_add_signed(difference);
-                if *count == 0 {
-                    peers.remove(&peer);
-                }
-            }
+        let add_difference = |count: &mut usize| *count = count.wrapping_add_signed(difference);
+        add_difference(&mut self.holders[index].replica_count);
+        for &peer_index in self.voters[group].iter().filter_map(|peer| self.indexes.get(peer)) {
+            add_difference(&mut self.holders[index].shared_counts[peer_index]);
+            add_difference(&mut self.holders[peer_index].shared_counts[index]);
         }
     }
 
-    fn count_in_zone(&self, nodes: &[NodeId], zone: usize) -> usize {
+    fn count_in_zone(&self, nodes: &[NodeId], zone: &str) -> usize {
         nodes.iter().filter_map(|&node| self.find_holder(node)).filter(|holder| holder.zone == zone).count()
-    }
-
-    /// Returns the voters of `group` in descending order of excess, inactive nodes first.
-    fn list_by_excess(&self, group: usize) -> NodeList {
-        let mut nodes = self.groups[group].clone();
-        nodes.sort_by_key(|&node| Reverse(self.find_holder(node).map_or(isize::MAX, Holder::get_excess)));
-        nodes
     }
 
     /// Replaces the replicas that must not stay, and restores the number of voters.
     fn repair_group(&mut self, group: usize) {
-        for node in self.list_by_excess(group) {
+        let mut nodes = self.voters[group].clone();
+        nodes.sort_by_key(|&node| Reverse(self.find_holder(node).map_or(isize::MAX, Holder::get_excess)));
+        for node in nodes {
             let exceeds_zone_share =
-                |holder: &Holder| self.count_in_zone(&self.groups[group], holder.zone) > self.zone_limit;
-            if self.groups[group].len() > self.replica_count {
+                |holder: &Holder| self.count_in_zone(&self.voters[group], holder.zone) > self.rule.zone_limit;
+            if self.voters[group].len() > self.rule.replica_count {
                 self.remove_replica(group, node);
             } else if self.find_holder(node).is_none_or(exceeds_zone_share) {
-                self.move_replica(group, Some(node), &[], UNCONSTRAINED);
+                self.move_replica(group, Some(node), isize::MAX);
             }
         }
-        for _ in self.groups[group].len()..self.replica_count {
-            self.move_replica(group, None, &[], UNCONSTRAINED);
+        for _ in self.voters[group].len()..self.rule.replica_count {
+            self.move_replica(group, None, isize::MAX);
         }
     }
 
-    /// Moves replicas from nodes whose excess is above the constraint's limit to nodes below it.
-    fn rebalance_group(&mut self, group: usize, constraint: Constraint) {
-        let mut sources = self.list_by_excess(group);
-        sources.retain(|node| {
-            self.find_holder(*node)
-                .is_some_and(|holder| holder.is_up && holder.get_excess() > constraint.excess_limit)
-        });
-        for (index, &source) in sources.iter().enumerate() {
-            // Only the first pass expects the other sources to leave too, so that new nodes form sets.
-            let leaving_nodes = if constraint.max_peer_cost == 0 { &sources[index + 1..] } else { &[] };
-            self.move_replica(group, Some(source), leaving_nodes, constraint);
+    /// Moves replicas from nodes whose excess is above `excess_limit` to nodes below it.
+    fn rebalance_replicas(&mut self, excess_limit: isize) {
+        // Moving the metadata group interrupts the planner, so it never moves for balance.
+        let groups = self.groups.iter().filter(|&&group| group != self.voters.len() - 1);
+        let mut replicas: Vec<_> =
+            groups.flat_map(|&group| self.voters[group].iter().map(move |&node| (group, node))).collect();
+        // Each node gives its replicas away in another order, which mixes old and new nodes in the groups.
+        replicas.sort_by_key(|&(group, node)| hash_replica(group, node));
+        for (group, node) in replicas {
+            if self.find_holder(node).is_some_and(|holder| holder.is_up && holder.get_excess() > excess_limit)
+            {
+                self.move_replica(group, Some(node), excess_limit);
+            }
         }
     }
 
-    /// Replaces `source`, or adds a replica, if there is a destination.
-    fn move_replica(
-        &mut self,
-        group: usize,
-        source: Option<NodeId>,
-        leaving_nodes: &[NodeId],
-        constraint: Constraint,
-    ) {
-        let others = self.groups[group].iter().filter(|&&node| Some(node) != source);
-        let others: Vec<&Holder> = others.filter_map(|&node| self.find_holder(node)).collect();
-        let free_peer_count = PEERS_PER_FOLLOWER * (self.replica_count - 1);
-        let get_peer_cost = |holder: &Holder| {
-            let is_costly = |other: &&&Holder| {
-                holder.peers.len().max(other.peers.len()) >= free_peer_count
-                    && !leaving_nodes.contains(&other.id)
-                    && !other.peers.contains_key(&holder.id)
-            };
-            others.iter().filter(is_costly).count()
+    /// Replaces `source`, or adds a replica, if there is a destination with an excess below `excess_limit`.
+    fn move_replica(&mut self, group: usize, source: Option<NodeId>, excess_limit: isize) {
+        let others: NodeList =
+            self.voters[group].iter().copied().filter(|&node| Some(node) != source).collect();
+        let count_shared_groups = |holder: &Holder| -> usize {
+            others
+                .iter()
+                .filter_map(|node| self.indexes.get(node))
+                .map(|&index| holder.shared_counts[index])
+                .sum()
         };
         let destination = (self.holders.iter())
-            .filter(|holder| holder.is_up && holder.get_excess() < constraint.excess_limit)
-            .filter(|holder| !self.groups[group].contains(&holder.id))
-            .filter(|holder| {
-                others.iter().filter(|other| other.zone == holder.zone).count() < self.zone_limit
+            .filter(|holder| holder.is_up && holder.get_excess() < excess_limit)
+            .filter(|holder| !self.voters[group].contains(&holder.id))
+            .filter(|holder| self.count_in_zone(&others, holder.zone) < self.rule.zone_limit)
+            .min_by_key(|holder| {
+                (holder.get_excess(), count_shared_groups(holder), hash_replica(group, holder.id))
             })
-            .map(|holder| (holder, get_peer_cost(holder)))
-            .filter(|&(_, peer_cost)| peer_cost <= constraint.max_peer_cost)
-            .min_by_key(|&(holder, peer_cost)| {
-                let hash =
-                    ((group as u64) << 32 | u64::from(holder.id.0)).wrapping_mul(GOLDEN_RATIO_MULTIPLIER);
-                let tie_breaker = (hash ^ hash >> 32).wrapping_mul(GOLDEN_RATIO_MULTIPLIER);
-                (holder.get_excess().max(-1), peer_cost, holder.get_excess(), tie_breaker)
-            })
-            .map(|(holder, _)| holder.id);
+            .map(|holder| holder.id);
         if let Some(destination) = destination {
             source.into_iter().for_each(|source| self.remove_replica(group, source));
             self.add_replica(group, destination);

@@ -6,6 +6,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod assignment;
+mod cells;
 mod descriptor;
 mod goal;
 mod leaders;
@@ -16,9 +17,10 @@ mod moves;
 mod observations;
 mod planner;
 mod report;
+mod zones;
 
 pub use assignment::Placement;
-pub use descriptor::{ClusterDescriptor, DescriptorError, NodeDescriptor};
+pub use descriptor::{BootstrapLayout, ClusterDescriptor, DescriptorError, NodeDescriptor};
 pub use goal::compute_goal;
 pub use map::{ClusterMap, GroupPlacement, MapChanges, MapVersion, Member, MemberState};
 pub use membership::{MemberChange, MemberChangeError};

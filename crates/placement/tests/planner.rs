@@ -47,6 +47,7 @@ impl Model {
             group_count,
             replica_count,
             restore_source: None,
+            bootstrap_layout: BootstrapLayout::Cells,
             nodes,
         });
         let mut model = Self {
@@ -238,7 +239,7 @@ fn rebuild_only_after_timeout_and_refill_returning_node() {
 
 #[test]
 fn delay_repair_in_mass_outage() {
-    for (zones, down_nodes) in [("aaaaaaaaaaaa", &[0, 4, 8][..]), ("abcdefabcdef", &[0, 6])] {
+    for (zones, down_nodes) in [("abcabcabcabc", &[0, 3, 6][..]), ("abcdefabcdef", &[0, 6])] {
         let mut model = Model::create_cluster(zones, 100, 3);
         model.down_nodes.extend(down_nodes);
         model.run_for(119);

@@ -8,7 +8,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
+use tailwater_placement::{BootstrapLayout, ClusterDescriptor, NodeDescriptor, Placement};
 use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
+use tailwater_types::{ClusterId, NodeId, RunId};
 
 use crate::support::{PROGRAM, start_cluster};
 
@@ -247,12 +249,33 @@ fn measure_each_step_at_full_size() {
 #[test]
 fn distinguish_unavailable_groups_from_unknown_ones() {
     let mut cluster = start_cluster(ClusterOptions { node_count: 6, ..ClusterOptions::default() });
-    // Each node is the first of three consecutive replicas for 4 of the 24 groups.
-    (3..6).for_each(|index| cluster.kill_node(index));
+    let describe_node =
+        |id| NodeDescriptor { id: NodeId(id), run_id: RunId(0), zone: String::new(), address: String::new() };
+    let placement = Placement::compute(&ClusterDescriptor {
+        cluster_id: ClusterId(0),
+        group_count: 24,
+        replica_count: 3,
+        nodes: (1..=6).map(describe_node).collect(),
+        restore_source: None,
+        bootstrap_layout: BootstrapLayout::Cells,
+    });
+    let groups: Vec<_> = placement.iter().map(|(_, voters)| voters).collect();
+    let count_common =
+        |first: &[NodeId], second: &[NodeId]| first.iter().filter(|node| second.contains(node)).count();
+    // The first node survives, and so does a quorum of the metadata group, which has the voters of group 0.
+    let killed_nodes = groups
+        .iter()
+        .find(|voters| !voters.contains(&NodeId(1)) && count_common(voters, groups[0]) <= 1)
+        .unwrap();
+    let expected_counts = [0..=1, 2..=2, 3..=3].map(|lost_counts| {
+        groups.iter().filter(|voters| lost_counts.contains(&count_common(voters, killed_nodes))).count()
+    });
+    assert!(!expected_counts.contains(&0), "{expected_counts:?}");
+    killed_nodes.iter().for_each(|node| cluster.kill_node(node.0 as usize - 1));
     wait_until("status tells the groups with one voter from those with none", || {
         let status = cluster.get_cluster_status(0);
         ["groups_available", "groups_unavailable", "groups_unknown"].map(|key| status[key].clone())
-            == [12, 8, 4]
+            == expected_counts
     });
 }
 

@@ -42,10 +42,12 @@ fn refuse_unknown_version_of_identity() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);
-        let (disk, content) = (&machines[0].disk, encode_version_2(b"TWID"));
+        let format = FileFormat { magic: *b"TWID", version: 3, corruption_message: "" };
+        let (disk, content) = (&machines[0].disk, format.encode(&"fields of version 3"));
         ["identity", "identity.backup"].iter().for_each(|path| disk.replace_file(path, &content).unwrap());
         let message = launcher.start_node(1, &machines[0]).err().unwrap().to_string();
-        assert!(message.contains("`identity`") && message.ends_with(VERSION_MESSAGE), "{message}");
+        let expected_cause = "it has format version 3; this release supports version 2";
+        assert!(message.contains("`identity`") && message.ends_with(expected_cause), "{message}");
         assert_eq!(disk.read_file("identity").unwrap(), Some(content));
     });
 }
