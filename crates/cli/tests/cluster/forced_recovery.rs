@@ -99,13 +99,16 @@ fn recover_rolled_back_single_node() {
 #[test]
 fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
     let mut cluster = start_cluster(ClusterOptions { group_count: 6, ..build_tiering_options() });
-    // Every quorum now includes node 0.
-    cluster.kill_node(1);
-    let mut stream = RecordedStream::create(&cluster, 0, "chat");
-    let appends = [vec![b'a'; 300], vec![b'b'; 300], vec![b'c'; 8 << 20]];
-    appends.iter().for_each(|data| stream.append_bytes(0, data));
+    // Every quorum now includes node 2.
     cluster.kill_node(0);
+    let mut stream = RecordedStream::create(&cluster, 2, "chat");
+    let appends = [vec![b'a'; 300], vec![b'b'; 300], vec![b'c'; 8 << 20]];
+    appends.iter().for_each(|data| stream.append_bytes(2, data));
     cluster.kill_node(2);
+    cluster.kill_node(1);
+    cluster.restart_node(2);
+    // The command runs on an empty node, so the log crosses a peer connection.
+    std::fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
     cluster.restart_node(0);
 
     recover_all_groups(&cluster, 6, &[]);
