@@ -8,6 +8,8 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | Entry | Topic |
 |---|---|
 | [Raft core](raft-core.md) | Why the Raft core is not raft-rs, and its cost for each entry |
+| [Failure cases](failure-cases.md) | How similar systems have failed, the test for each, and the fault runs of release 0.1 |
+| [Voter identity](voter-identity.md) | Generations, two processes with one ID, and the claim of a clean stop |
 | [Restart protocol](restart-protocol.md) | Voting after an old or empty disk; the model checks and the holes that were found |
 | [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
 | [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |

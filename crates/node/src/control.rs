@@ -89,6 +89,10 @@ pub(crate) enum ControlRequest {
     ProbeStore,
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
     FindCatalog(ClusterId),
+    /// Answered with an `Option<Incumbent>`.
+    GetIncumbent { cluster_id: ClusterId, node: NodeId, is_starting: bool },
+    /// Answered with the number of trusted replicas, if the receiver is serving as that node.
+    TrustDisk { cluster_id: ClusterId, node: NodeId },
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.
@@ -115,6 +119,13 @@ impl Node {
             ControlRequest::Recover(request) => codec::encode(&self.handle_recovery_request(request).await),
             ControlRequest::ReadUncommitted(request) => {
                 codec::encode(&self.handle_uncommitted_request(request).await)
+            }
+            ControlRequest::GetIncumbent { cluster_id, node, is_starting } => {
+                let shared = self.shared.get().filter(|_| self.belongs_to(cluster_id));
+                codec::encode(&shared.and_then(|shared| shared.incumbents.answer_request(node, is_starting)))
+            }
+            ControlRequest::TrustDisk { cluster_id, node } => {
+                codec::encode(&self.trust_own_disk(cluster_id, node).await)
             }
             ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
             ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),
@@ -150,7 +161,7 @@ impl Node {
         }
     }
 
-    fn belongs_to(&self, cluster_id: ClusterId) -> bool {
+    pub(crate) fn belongs_to(&self, cluster_id: ClusterId) -> bool {
         self.get_descriptor().is_some_and(|descriptor| descriptor.cluster_id == cluster_id)
     }
 

@@ -27,6 +27,9 @@ pub enum NodeError {
         /// The ID that most seeds reported.
         seed_cluster_id: ClusterId,
     },
+    /// Another process uses this node's ID.
+    #[error("the peers receive heartbeats from another process with node.id {0}; stop one of the two")]
+    DuplicateId(NodeId),
     /// The seeds' cluster does not accept this empty node.
     #[error("cannot join cluster {cluster_id}: {cause}")]
     NotAdmitted {

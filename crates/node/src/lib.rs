@@ -3,19 +3,22 @@
 //! This crate starts no thread and opens no socket, so a simulator runs it unchanged. A host:
 //!
 //! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
-//! 2. awaits [`Node::wait_for_cluster`] and [`Node::wait_for_cluster_store`], then calls [`Node::recover`];
+//! 2. awaits [`Node::wait_for_cluster`], [`Node::wait_for_exclusive_id`], [`Node::wait_for_cluster_store`]
+//!    and [`Node::claim_clean_stop`], then calls [`Node::recover`];
 //! 3. runs each [`Worker`] and [`Service`], drives the [`WalCommitter`], and passes messages from
 //!    other nodes to a [`Dispatcher`];
-//! 4. stops all of them as soon as one returns an error.
+//! 4. stops all of them as soon as one returns an error, or after [`Node::record_clean_stop`].
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod bootstrap;
 mod checkpoint;
+mod clean_stop;
 mod cluster;
 mod config;
 mod control;
 mod dispatch;
+mod duplicates;
 mod erasure;
 mod error;
 mod forced_recovery;
@@ -36,10 +39,12 @@ mod status;
 mod store_access;
 mod store_binding;
 mod tiering_host;
+mod trust_disk;
 mod wal;
 mod worker;
 
 pub use bootstrap::InitError;
+pub use clean_stop::StopClaim;
 pub use cluster::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
@@ -59,5 +64,6 @@ pub use tailwater_placement::{MemberChange, MemberChangeError, PlannerConfig};
 pub use tailwater_replica_store::StoreConfig;
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;
+pub use trust_disk::TrustDiskError;
 pub use wal::WalCommitter;
 pub use worker::{PeerSender, Worker, WorkerParts};

@@ -33,6 +33,7 @@ pub(crate) async fn run_maintenance(
         crate::erasure::erase_superseded_files(node, shared),
         crate::repair::watch_disk(node, shared),
         node.finish_earlier_recoveries().map(Ok),
+        node.watch_for_duplicate(),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

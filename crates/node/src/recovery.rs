@@ -13,11 +13,12 @@ use tailwater_replication::{
 use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
 use tailwater_types::Trust;
 
+use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
 use crate::identity::Identity;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
-use crate::{Node, NodeError, WalCommitter, WorkerParts};
+use crate::{Node, NodeError, StopClaim, WalCommitter, WorkerParts};
 
 /// Everything that a host must run.
 pub struct NodeParts {
@@ -27,13 +28,13 @@ pub struct NodeParts {
     pub services: Vec<Service>,
     /// The writer of the WAL.
     pub wal_committer: WalCommitter,
-    /// What the WAL and the freshness marker showed about the disk.
+    /// What the WAL, the freshness marker and the claim of a clean stop showed about the disk.
     pub trust: Trust,
 }
 
 impl Node {
     /// Recovers the replicas of a node that has a cluster. Call it once. Blocks on disk.
-    pub fn recover(self: &Arc<Self>) -> Result<NodeParts, NodeError> {
+    pub fn recover(self: &Arc<Self>, claim: StopClaim) -> Result<NodeParts, NodeError> {
         let identity = self.identity.get().expect("recovery requires a cluster");
         let store_config = StoreConfig {
             hot_retention: self.config.lifecycle.limit_wait(self.config.hot_retention),
@@ -52,13 +53,14 @@ impl Node {
             let initial_map = ClusterMap::create_initial(&identity.descriptor);
             checkpoint.groups = self.write_initial_voter_checkpoint(&store, &initial_map)?;
         }
-        let (groups, queue, writer, trust) = self.replay_wal(identity, checkpoint)?;
+        let (groups, queue, writer, trust) = self.replay_wal(identity, checkpoint, claim)?;
         if identity.needs_bootstrap {
             Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.environment.disk)?;
         }
 
         let wal = SharedWal::new(queue, self.config.worker_count);
-        let wal_committer = WalCommitter { writer, shared: wal.clone(), mailboxes: self.mailboxes.clone() };
+        let wal_committer =
+            WalCommitter { writer: Some(writer), shared: wal.clone(), mailboxes: self.mailboxes.clone() };
         let (shared, services) = Shared::create_with_services(self, store, wal);
         assert!(self.shared.set(shared.clone()).is_ok(), "a node recovers only once");
         let mut workers: Vec<_> = (0..self.config.worker_count)
@@ -104,6 +106,7 @@ impl Node {
         &self,
         identity: &Identity,
         checkpoint: Recovered,
+        claim: StopClaim,
     ) -> Result<(Vec<RecoveredGroup>, WalQueue, WalWriter, Trust), NodeError> {
         let mut recovery = Recovery::default();
         for SavedGroup { group, raft_state, header } in checkpoint.groups {
@@ -125,7 +128,7 @@ impl Node {
         .map_err(NodeError::wrap_io_error("open the WAL"))?;
         replay_result?;
 
-        let trust = self.decide_trust(identity, &outcome);
+        let trust = self.decide_trust(identity, &outcome, claim);
         let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
         tracing::info!(
             ?trust,
@@ -135,11 +138,14 @@ impl Node {
         );
         // Syncing this batch also updates the freshness marker, so an initial voter needs it too.
         // It also moves the end of the log out of a corrupt file, before the node counts as repaired.
-        if outcome.trust != Trust::Verified || queue.has_found_corruption() {
-            let is_verified = outcome.trust == Trust::Verified;
-            let batch = if is_verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
+        if outcome.trust != Trust::Verified || claim != StopClaim::Absent || queue.has_found_corruption() {
+            let batch =
+                if trust == Trust::Verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
             recovery.replay_batch(queue.submit(&batch), &batch)?;
             writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
+        }
+        if claim != StopClaim::Absent {
+            remove_stop_record(&*self.environment.disk)?;
         }
         if queue.has_found_corruption() {
             queue.maintain_files().map_err(NodeError::wrap_io_error("remove damaged WAL files"))?;
@@ -155,14 +161,14 @@ impl Node {
         Ok((groups, queue, writer, trust))
     }
 
-    fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery) -> Trust {
+    fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery, claim: StopClaim) -> Trust {
         if self.is_initial_voter_of(&identity.descriptor) {
             Trust::Verified
         } else if identity.needs_bootstrap && outcome.is_new {
             // Either an initial voter crashed before its first batch, or its disk was rolled back to then.
             Trust::Unverified
         } else {
-            outcome.trust
+            claim.decide_trust(outcome)
         }
     }
 }

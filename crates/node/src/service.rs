@@ -33,6 +33,7 @@ pub(crate) struct Shared {
     /// Bounded by one snapshot fetch for each group.
     pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
     pub cluster_messages: Sender<(NodeId, Bytes)>,
+    pub incumbents: crate::duplicates::Incumbents,
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
     pub is_stopping: AtomicBool,
@@ -79,6 +80,7 @@ impl Shared {
             tiering: create_tiering_context(node, store.clone()),
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
+            incumbents: Default::default(),
             disk_health: Default::default(),
             is_stopping: AtomicBool::new(false),
             is_cut_off_from_store: AtomicBool::new(false),

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use tailwater_replication::WalSink;
+use parking_lot::Mutex;
+use tailwater_replication::{WalSink, encode_empty_batch};
 use tailwater_storage::{WalQueue, WalWriter};
 use tailwater_types::LatencyHistogram;
 use tokio::time::Instant;
 
 use crate::mailbox::Event;
 use crate::{Mailboxes, NodeError};
+
+type FinalWrite = Box<dyn FnOnce(&mut WalWriter) + Send>;
 
 /// The WAL's queue and progress.
 pub(crate) struct SharedWal {
@@ -21,6 +24,7 @@ pub(crate) struct SharedWal {
     pub sync_durations: LatencyHistogram,
     /// For each worker, whether it may have an unsynced batch. A sync wakes only those workers.
     waiting_workers: Vec<AtomicBool>,
+    final_write: Mutex<Option<FinalWrite>>,
 }
 
 impl SharedWal {
@@ -33,8 +37,15 @@ impl SharedWal {
             sync_count: AtomicU64::new(0),
             sync_durations: LatencyHistogram::default(),
             waiting_workers: (0..worker_count).map(|_| AtomicBool::new(false)).collect(),
+            final_write: Mutex::new(None),
             queue,
         })
+    }
+
+    /// Makes the committer run `final_write`. No batch is written or reported as synced after that.
+    pub fn close_writer(&self, final_write: impl FnOnce(&mut WalWriter) + Send + 'static) {
+        *self.final_write.lock() = Some(Box::new(final_write));
+        self.queue.submit(&encode_empty_batch());
     }
 }
 
@@ -68,7 +79,8 @@ impl WalSink for WorkerWal {
 
 /// Makes the workers' batches durable and tells the workers.
 pub struct WalCommitter {
-    pub(crate) writer: WalWriter,
+    /// Absent once the WAL is closed.
+    pub(crate) writer: Option<WalWriter>,
     pub(crate) shared: Arc<SharedWal>,
     pub(crate) mailboxes: Mailboxes,
 }
@@ -76,7 +88,7 @@ pub struct WalCommitter {
 impl WalCommitter {
     /// Blocks the thread until a batch is pending. Returns `false` once the WAL is closed.
     pub fn wait_for_work(&self) -> bool {
-        self.writer.wait_for_work()
+        self.writer.as_ref().is_some_and(WalWriter::wait_for_work)
     }
 
     /// Returns whether [`Self::commit_pending`] has work.
@@ -86,9 +98,10 @@ impl WalCommitter {
 
     /// Writes and syncs all pending batches. Blocks on disk.
     pub fn commit_pending(&mut self) -> Result<(), NodeError> {
+        let Some(writer) = &mut self.writer else { return Ok(()) };
         let start_time = Instant::now();
         let Some(sequence) =
-            self.writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?
+            writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?
         else {
             return Ok(());
         };
@@ -99,6 +112,10 @@ impl WalCommitter {
             if is_waiting.load(Ordering::Relaxed) {
                 self.mailboxes.push_event(worker, Event::WalSynced(sequence));
             }
+        }
+        if let Some(final_write) = self.shared.final_write.lock().take() {
+            final_write(writer);
+            self.writer = None;
         }
         Ok(())
     }

@@ -282,6 +282,7 @@ impl Worker {
                 self.context.router.handle_link_reset(node, now);
                 if self.index == SERVICE_WORKER {
                     self.shared.snapshots.handle_link_reset(node);
+                    self.shared.incumbents.record_link_reset(node);
                 }
             }
             Event::WalSynced(sequence) => {
@@ -302,6 +303,10 @@ impl Worker {
     ) {
         let ShardContext { shard, router, .. } = &mut self.context;
         match message {
+            Message::Heartbeat(ref heartbeat) if self.index == SERVICE_WORKER => {
+                self.shared.incumbents.record_heartbeat(source, heartbeat.run_id);
+                shard.receive_message(source, message, now);
+            }
             Message::Raft { .. }
             | Message::Request { .. }
             | Message::Unsubscribe { .. }

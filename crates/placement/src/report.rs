@@ -45,6 +45,10 @@ pub struct NodeUsage {
     pub worker_count: usize,
     /// Replicas of groups that own streams.
     pub replica_count: usize,
+    /// Replicas whose disk may be outdated, as after a reboot.
+    pub unverified_replica_count: usize,
+    /// Replicas whose disk is known to be empty, damaged or outdated.
+    pub lost_replica_count: usize,
     /// Local bytes that are in no object yet.
     pub untiered_bytes: u64,
     /// The limit on `untiered_bytes`.

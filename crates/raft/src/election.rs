@@ -21,10 +21,6 @@ impl Election {
         self.grants.iter().find(|(voter, _)| *voter == node).map(|(_, rejoin)| *rejoin)
     }
 
-    fn has_verified_quorum(&self, membership: &Membership) -> bool {
-        has_quorum(membership, |node| self.get_grant(node) == Some(None))
-    }
-
     fn has_trusted_quorum(&self, membership: &Membership) -> bool {
         let is_counted = |rejoin: Option<Rejoin>| rejoin.is_none_or(|rejoin| rejoin.is_trusted);
         has_quorum(membership, |node| self.get_grant(node).is_some_and(is_counted))
@@ -154,8 +150,7 @@ impl Replica {
                 let grants = election.grants.iter().filter(|(node, _)| is_unanimous || *node == self.node);
                 let unverified_voters: SmallVec<[_; 5]> =
                     grants.filter_map(|&(node, rejoin)| Some((node, rejoin?))).collect();
-                let is_resumed = !election.has_verified_quorum(membership);
-                self.become_leader(&unverified_voters, is_resumed);
+                self.become_leader(&unverified_voters);
             }
         }
     }

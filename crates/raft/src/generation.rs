@@ -54,20 +54,17 @@ impl Replica {
         nodes.retain(|node| !is_member(membership, *node));
         nodes.extend(get_members(membership));
         let members = nodes.into_iter().filter_map(|node| generations.find_member(node)).collect();
-        Generations { members, resumed_term: generations.resumed_term }
+        Generations { members }
     }
 
     /// Appends the entry that starts a new generation of each of `nodes`.
-    pub(crate) fn start_generations(&mut self, nodes: &[NodeId], is_resumed: bool) {
+    pub(crate) fn start_generations(&mut self, nodes: &[NodeId]) {
         let (mut generations, current) = (self.copy_generations(), self.log.get_last().index + 1);
         for &node in nodes {
             match generations.members.iter_mut().find(|member| member.node == node) {
                 Some(member) => member.current = current,
                 None => generations.members.push(MemberGeneration { node, current, confirmed: 0 }),
             }
-        }
-        if is_resumed {
-            generations.resumed_term = self.get_term();
         }
         self.append_payload(Payload::Generations(Box::new(generations)));
     }

@@ -79,9 +79,8 @@ impl Leader {
 }
 
 impl Replica {
-    /// `unverified_voters` has other nodes only if the election was unanimous. `is_resumed` is true if the
-    /// verified voters were no quorum.
-    pub(crate) fn become_leader(&mut self, unverified_voters: &[(NodeId, Rejoin)], is_resumed: bool) {
+    /// `unverified_voters` has other nodes only if the election was unanimous.
+    pub(crate) fn become_leader(&mut self, unverified_voters: &[(NodeId, Rejoin)]) {
         let first_index = self.log.get_last().index + 1;
         self.role = Role::Leader(Leader {
             followers: SmallVec::new(),
@@ -96,9 +95,9 @@ impl Replica {
             transfer: None,
         });
         self.update_followers();
-        if is_resumed || !unverified_voters.is_empty() {
+        if !unverified_voters.is_empty() {
             let nodes: NodeList = unverified_voters.iter().map(|(node, _)| *node).collect();
-            self.start_generations(&nodes, is_resumed);
+            self.start_generations(&nodes);
         } else {
             self.append_payload(Payload::Empty);
         }

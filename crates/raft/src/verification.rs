@@ -110,7 +110,7 @@ impl Replica {
         {
             (verification.index, verification.condition) = (self.log.get_last().index + 1, Condition::Commit);
             follower.generation = None;
-            self.start_generations(&[node], false);
+            self.start_generations(&[node]);
         }
         true
     }

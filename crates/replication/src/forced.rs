@@ -182,6 +182,16 @@ impl Shard {
         group.timers = crate::leadership::Timers::new(context.now);
     }
 
+    /// Calls [`tailwater_raft::Replica::trust_disk`] on every replica, and returns how many were unverified.
+    pub fn trust_disk(&mut self) -> usize {
+        let mut replica_count = 0;
+        self.groups.visit_all(|group| {
+            replica_count += usize::from(group.replica.trust_disk());
+            false
+        });
+        replica_count
+    }
+
     /// Fences the replica of `group` unless it has reached `epoch`.
     pub fn fence_replica(&mut self, group: GroupId, epoch: u32) {
         if let Some(group) = self.groups.mark_ready(group)

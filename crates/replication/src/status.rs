@@ -82,8 +82,6 @@ pub struct LedGroup {
     pub group: GroupId,
     /// The term of the leadership.
     pub term: Term,
-    /// See [`tailwater_types::Generations::resumed_term`].
-    pub resumed_term: Term,
     /// The group's segments.
     pub status: TieringStatus,
 }
@@ -135,7 +133,6 @@ impl Shard {
             Some(LedGroup {
                 group: group.id,
                 term,
-                resumed_term: group.replica.get_log().get_generations().resumed_term,
                 status: self.context.machines.get_tiering_status(group.id),
             })
         })

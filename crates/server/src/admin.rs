@@ -70,6 +70,9 @@ pub(crate) async fn handle_admin_request(
             crate::recover::export_unconfirmed(&server.node, suffix).await?
         }
         "/v1/cluster/claim-bucket" if request.method == Method::POST => claim_bucket(&server),
+        "/v1/cluster/trust-disk" if request.method == Method::POST => {
+            crate::trust_disk::trust_disk(&server.node, &request.body).await
+        }
         "/v1/cluster/drain" => change_members(&server, &request, MemberChange::Drain).await,
         "/v1/cluster/undrain" => change_members(&server, &request, MemberChange::Undrain).await,
         "/v1/cluster/remove" => change_members(&server, &request, MemberChange::Remove).await,
@@ -79,6 +82,7 @@ pub(crate) async fn handle_admin_request(
         | "/v1/cluster/status"
         | "/v1/cluster/init"
         | "/v1/cluster/claim-bucket"
+        | "/v1/cluster/trust-disk"
         | "/v1/cluster/restore") => {
             build_problem(405, "method_not_allowed", format!("{path} does not support {}", request.method))
         }
@@ -89,7 +93,7 @@ pub(crate) async fn handle_admin_request(
 /// Explains why a starting node does not serve streams.
 pub(crate) fn describe_startup(server: &Server) -> &'static str {
     match server.node.get_descriptor() {
-        Some(_) => "the node is checking its object store, or recovering its data directory",
+        Some(_) => "the node is checking its node.id and its object store, or recovering its data directory",
         None => "the node has no cluster; run `tailwater cluster init` or start its seeds",
     }
 }

@@ -29,6 +29,7 @@ mod scheduling;
 mod settings;
 mod startup_http;
 mod transport;
+mod trust_disk;
 mod wiring;
 mod worker_thread;
 

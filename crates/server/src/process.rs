@@ -196,7 +196,7 @@ async fn serve_until_stopped(
     }
 }
 
-/// Joins the cluster, recovers and starts all threads. Returns only on a fatal error.
+/// Joins the cluster, recovers and starts all threads. Returns on a fatal error, or once the WAL is closed.
 async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let node = server.node.clone();
     if node.get_descriptor().is_none() {
@@ -206,8 +206,11 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     }
     let cluster_id = node.wait_for_cluster().await?.cluster_id;
     let store_settings = &server.settings.object_store;
-    node.wait_for_cluster_store(&store_settings.url, store_settings.endpoint.as_deref()).await?;
-    let parts = tokio::task::spawn_blocking(move || node.recover()).await??;
+    let (store_url, store_endpoint) = (&store_settings.url, store_settings.endpoint.as_deref());
+    node.wait_for_exclusive_id().await;
+    node.wait_for_cluster_store(store_url, store_endpoint).await?;
+    let claim = node.claim_clean_stop(store_url, store_endpoint).await?;
+    let parts = tokio::task::spawn_blocking(move || node.recover(claim)).await??;
     server.node.fence_outdated_replicas().await;
 
     let mut threads = vec![start_thread("wal", move || run_wal_committer(parts.wal_committer))?];
@@ -244,8 +247,7 @@ fn run_wal_committer(mut committer: WalCommitter) -> Result<(), NodeError> {
     Ok(())
 }
 
-/// Hands over leadership and finishes open requests. Nothing needs saving: everything that was
-/// acknowledged is in the WAL.
+/// Hands over leadership, finishes open requests and records a clean stop.
 async fn drain_node(server: &Server, client_acceptor: tokio::task::AbortHandle) {
     tracing::info!("shutting down");
     client_acceptor.abort();
@@ -264,4 +266,6 @@ async fn drain_node(server: &Server, client_acceptor: tokio::task::AbortHandle) 
     if timeout(DRAIN_TIMEOUT, wait_for_clients).await.is_err() {
         tracing::warn!("stopping with open client connections");
     }
+    let store_settings = &server.settings.object_store;
+    server.node.record_clean_stop(&store_settings.url, store_settings.endpoint.as_deref()).await;
 }

@@ -12,11 +12,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use memmap2::MmapRaw;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tailwater_types::RunId;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// The last batch of a group commit. Run IDs are random, so it also identifies the WAL.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct WalPosition {
     /// The batch's sequence number. Zero precedes all batches.
     pub sequence: u64,

@@ -51,9 +51,6 @@ pub struct MemberGeneration {
 pub struct Generations {
     /// Empty until the first rejoin, while every member has generation zero.
     pub members: Vec<MemberGeneration>,
-    /// The last term that was won without a quorum of verified voters, or zero. Copies of the voters'
-    /// disks could have won it too.
-    pub resumed_term: Term,
 }
 
 impl Generations {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, WalCommitter, Worker};
+use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, StopClaim, WalCommitter, Worker};
 use tailwater_types::{Trust, UnixMillis};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
@@ -20,6 +20,7 @@ use crate::run_state::{add_path_count, count_path, get_elapsed_time, verify};
 
 /// The true time at the start of every run.
 const START_TIME: UnixMillis = 1_800_000_000_000;
+pub(crate) const STORE_URL: &str = "s3://simulated";
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 pub(crate) fn get_true_time() -> UnixMillis {
@@ -34,7 +35,11 @@ pub(crate) async fn supervise_machine(cluster: Rc<Cluster>, machine: Rc<Machine>
             continue;
         }
         let process = start_process(&cluster, &machine);
-        process.exited.wait_until_raised().await;
+        tokio::select! {
+            biased;
+            () = process.replaced.wait_until_raised() => continue,
+            () = process.exited.wait_until_raised() => {}
+        }
         if !process.is_paused()
             && process.routers.get().is_none()
             && cluster.are_faults_active()
@@ -59,6 +64,7 @@ fn start_process(cluster: &Rc<Cluster>, machine: &Rc<Machine>) -> Rc<Process> {
         machine.id,
         drive,
         machine.distrust_count.get(),
+        machine.server_number.get(),
         cluster.settings.preemption_probability,
     );
     machine.process.replace(Some(process.clone()));
@@ -93,11 +99,15 @@ impl Host {
         }
         tracing::info!(%error, "node stopped");
         count_path("node stopped by an error");
+        if matches!(error, NodeError::DuplicateId(_)) && machine.move_count.get() > 0 {
+            count_path("duplicate process exits");
+            return process.kill();
+        }
         let is_corrupt = matches!(error, NodeError::Corrupt { .. } | NodeError::Identity(_));
         let is_expected = if is_corrupt { machine.is_corrupt.get() } else { machine.may_fail.get() };
         verify!("unexpected stop", is_expected, "node {} stopped: {error}", machine.id);
         process.kill();
-        if is_corrupt {
+        if is_corrupt && !process.replaced.is_raised() {
             count_path("operator empties a damaged data directory");
             machine.replace_drive(Default::default());
             machine.require_distrust();
@@ -113,8 +123,11 @@ impl Host {
         let node = Node::open(self.build_config(), self.build_environment())?;
         process.node.get_or_init(|| node.clone());
         node.wait_for_cluster().await?;
+        node.wait_for_exclusive_id().await;
+        let claim = node.claim_clean_stop(STORE_URL, None).await?;
+        self.inherit_trust(claim);
         machine.wait_for_disk().await;
-        let parts = node.recover()?;
+        let parts = node.recover(claim)?;
         self.check_trust(parts.trust);
         machine.last_sync_time.set(Instant::now());
         node.fence_outdated_replicas().await;
@@ -138,6 +151,16 @@ impl Host {
             self.sample_node(&node, &wal).await;
             sleep(cluster.settings.sample_interval).await;
         }
+    }
+
+    /// The only successor of a clean stop need not rejoin, whatever has happened to the machine since.
+    fn inherit_trust(&self, claim: StopClaim) {
+        let StopClaim::Won(position) = claim else { return };
+        count_path("clean stop claimed");
+        let distrust_count = self.machine.unclaimed_stops.borrow_mut().remove(&position.run_id);
+        verify!("one successor", distrust_count.is_some(), "two processes claimed the stop at {position:?}");
+        self.process.distrust_count.set(distrust_count.unwrap_or_default());
+        self.machine.distrust_count.set(self.process.distrust_count.get());
     }
 
     /// Peers repair a node that has lost its data, so clients would notice only if it happened to a majority.
@@ -177,8 +200,8 @@ impl Host {
         Environment {
             disk: process.drive.files.clone(),
             rows: process.drive.clone(),
-            marker: process.drive.wrap_marker(machine.marker.clone()),
-            location: format!("{} {}", machine.id, machine.distrust_count.get()),
+            location: format!("{} {} {}", machine.id, process.server_number, machine.distrust_count.get()),
+            marker: process.drive.wrap_marker(machine.get_marker()),
             object_store: cluster.bucket.connect(machine.id),
             executor: start_executor(machine, process),
             control_transport: start_control_transport(cluster, process),
@@ -201,6 +224,7 @@ impl Host {
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
         // A replica that was verified only in memory would be lost again after a crash.
         if self.machine.is_corrupt.get()
+            && self.machine.move_count.get() == 0
             && is_verified(&sample.stats)
             && !self.process.drive.has_corrupt_hot_file()
         {

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tailwater_storage::MemoryMarker;
-use tailwater_types::{NodeId, Priority};
+use tailwater_types::{NodeId, Priority, RunId};
 use tokio::time::{Instant, sleep_until};
 
 use crate::environment::Drive;
@@ -18,10 +19,24 @@ use crate::signal::FaultGuard;
 /// How long a crash waits for the disk operation that it should interrupt.
 const CRASH_POINT_TIMEOUT: Duration = Duration::from_millis(1500);
 
+/// What a node has left behind on its previous server.
+pub(crate) struct OldServer {
+    number: u32,
+    drive: Arc<Drive>,
+    marker: Arc<MemoryMarker>,
+    distrust_count: u32,
+}
+
 pub(crate) struct Machine {
     pub id: NodeId,
     pub drive: RefCell<Arc<Drive>>,
-    pub marker: Arc<MemoryMarker>,
+    marker: RefCell<Arc<MemoryMarker>>,
+    /// Identifies the server of `drive` and `marker`.
+    pub server_number: Cell<u32>,
+    /// How often the node has moved to a new server.
+    pub move_count: Cell<u32>,
+    /// The `distrust_count` of each run whose clean stop no process has claimed.
+    pub unclaimed_stops: RefCell<FxHashMap<RunId, u32>>,
     /// The error of the wall clock.
     pub clock_offset_ms: Arc<AtomicI64>,
     /// The latest process, which may have exited.
@@ -52,7 +67,10 @@ impl Machine {
         Rc::new(Self {
             id,
             drive: RefCell::default(),
-            marker: Arc::default(),
+            marker: RefCell::default(),
+            server_number: Cell::new(0),
+            move_count: Cell::new(0),
+            unclaimed_stops: RefCell::default(),
             clock_offset_ms: Arc::default(),
             process: RefCell::default(),
             hold_count: Cell::new(0),
@@ -74,6 +92,34 @@ impl Machine {
 
     pub fn get_drive(&self) -> Arc<Drive> {
         self.drive.borrow().clone()
+    }
+
+    pub fn get_marker(&self) -> Arc<MemoryMarker> {
+        self.marker.borrow().clone()
+    }
+
+    /// Gives the node's address to a new server with `drive`. A live process keeps running on the old one.
+    pub fn move_to_new_server(&self, drive: Drive) -> OldServer {
+        tracing::info!(node = %self.id, "moving to a new server");
+        self.process.take().inspect(|process| process.replaced.raise());
+        self.move_count.set(self.move_count.get() + 1);
+        self.is_corrupt.set(true);
+        OldServer {
+            number: self.server_number.replace(self.move_count.get()),
+            drive: self.drive.replace(Arc::new(drive)),
+            marker: self.marker.take(),
+            distrust_count: self.distrust_count.replace(self.distrust_count.get() + 1),
+        }
+    }
+
+    /// Kills the process, and starts the next one on `server`, whose own process must have exited.
+    pub fn return_to_server(&self, server: OldServer) {
+        tracing::info!(node = %self.id, "returning to an old server");
+        self.kill_process();
+        self.server_number.set(server.number);
+        self.drive.replace(server.drive);
+        self.marker.replace(server.marker);
+        self.distrust_count.set(server.distrust_count);
     }
 
     pub fn get_live_process(&self) -> Option<Rc<Process>> {
@@ -120,7 +166,7 @@ impl Machine {
         self.kill_process();
         self.process.borrow().as_ref().inspect(|process| process.has_lost_power.set(true));
         self.get_drive().lose_unsynced_writes(draw_seed());
-        self.marker.clear_position();
+        self.get_marker().clear_position();
         self.is_powered.set(false);
         self.require_distrust();
     }

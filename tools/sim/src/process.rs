@@ -37,8 +37,12 @@ pub(crate) struct Process {
     pub node_id: NodeId,
     pub run_id: RunId,
     pub drive: Arc<Drive>,
-    /// The machine's [`crate::machine::Machine::distrust_count`] when the process started.
-    pub distrust_count: u32,
+    /// The machine's [`crate::machine::Machine::distrust_count`] when the process, or the one whose clean
+    /// stop it has claimed, started.
+    pub distrust_count: Cell<u32>,
+    pub server_number: u32,
+    /// Raised when another server takes the node's address.
+    pub replaced: Flag,
     /// Set once the data directory is open.
     pub node: OnceCell<Arc<Node>>,
     /// One for each worker. Set after recovery.
@@ -65,13 +69,16 @@ impl Process {
         node_id: NodeId,
         drive: Arc<Drive>,
         distrust_count: u32,
+        server_number: u32,
         preemption_probability: f64,
     ) -> Rc<Self> {
         Rc::new(Self {
             node_id,
             run_id: RunId(draw_seed()),
             drive,
-            distrust_count,
+            distrust_count: Cell::new(distrust_count),
+            server_number,
+            replaced: Flag::default(),
             node: OnceCell::new(),
             routers: OnceCell::new(),
             sample: RefCell::default(),

@@ -8,6 +8,7 @@ use tailwater_sim::{Summary, find_scenario, run_seed, run_seeds};
 const REQUIRED_PATHS: &[&str] = &[
     "append overtook its predecessor",
     "available during a lasting outage",
+    "clean stop claimed",
     "cold_reads",
     "commit_failures",
     "corrupt_responses",
@@ -18,6 +19,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "disk wiped",
     "deleted_objects",
     "deleted_orphans",
+    "duplicate process exits",
     "erased_objects",
     "erasure_rounds",
     "expired_streams",
@@ -29,6 +31,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "merges",
     "messages lost",
     "node stopped by an error",
+    "old data directory started",
     "old sequence number retried",
     "power loss during recovery",
     "producer fenced",
@@ -48,6 +51,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "stream expired",
     "tail caught up",
     "tail ended by a removal",
+    "two processes serve one node ID",
     "unacknowledged record is stored",
 ];
 

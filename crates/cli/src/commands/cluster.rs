@@ -79,6 +79,12 @@ enum Operation {
     Undrain(MemberArgs),
     /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
     Remove(MemberArgs),
+    /// Let a rebooted node vote although another voter is unreachable. Loses data if the node runs on an
+    /// earlier copy of its data directory, or if another copy is started later
+    TrustDisk {
+        /// Node ID
+        node: u32,
+    },
     /// Force a new quorum on groups that have permanently lost theirs. May lose acknowledged data
     Recover(recover::RecoverArgs),
 }
@@ -116,6 +122,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Undrain(args) => format_status(&client.change_members("undrain", &args, |state| {
             !matches!(state, NodeState::Draining | NodeState::Drained)
         })?),
+        Operation::TrustDisk { node } => client.trust_disk(node)?,
         Operation::Recover(args) if args.export => return client.export_unconfirmed(),
         Operation::Recover(args) => client.recover_groups(args)?,
         Operation::Remove(args) => format_status(&client.change_members("remove", &args, |_| false)?),
@@ -173,6 +180,15 @@ impl ClusterClient {
             ));
             std::thread::sleep(POLL_INTERVAL);
         }
+    }
+
+    fn trust_disk(&self, node: u32) -> anyhow::Result<String> {
+        let url = format!("{}/trust-disk", self.base_url);
+        let result =
+            self.agent.post(&url).content_type("application/json").send(json!({ "node": node }).to_string());
+        let response: Value =
+            serde_json::from_str(&read_body(result).with_context(|| format!("POST {url} failed"))?)?;
+        Ok(format!("Node {node} now votes with {} unverified replicas.", response["replica_count"]))
     }
 
     fn get_status(&self) -> anyhow::Result<ClusterStatus> {

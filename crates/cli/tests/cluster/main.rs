@@ -13,6 +13,7 @@ mod elasticity;
 mod forced_recovery;
 mod forks;
 mod http2;
+mod identity;
 mod lifecycle;
 mod main_job;
 mod monitoring;

@@ -60,6 +60,8 @@ struct ShardSummary {
     groups_with_leader: Vec<GroupId>,
     verified_groups: Vec<GroupId>,
     replica_count: usize,
+    unverified_replica_count: usize,
+    lost_replica_count: usize,
     upload_backlog_segments: u64,
 }
 
@@ -68,6 +70,8 @@ fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
     for status in context.shard.iter_group_statuses() {
         summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
+        summary.unverified_replica_count += usize::from(status.trust == Trust::Unverified);
+        summary.lost_replica_count += usize::from(status.trust == Trust::Lost);
         summary
             .groups_with_leader
             .extend((status.is_available || status.has_live_leader).then_some(status.group));
@@ -180,6 +184,8 @@ impl Node {
             is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
             worker_count: summaries.len(),
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
+            unverified_replica_count: summaries.iter().map(|summary| summary.unverified_replica_count).sum(),
+            lost_replica_count: summaries.iter().map(|summary| summary.lost_replica_count).sum(),
             untiered_bytes: shared.store.get_stats().untiered_bytes,
             hot_budget_bytes: self.config.hot_budget_bytes,
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),

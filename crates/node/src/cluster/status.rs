@@ -9,6 +9,7 @@ use tailwater_types::{ClusterId, GroupId, NodeId};
 
 use crate::Node;
 use crate::control::ControlRequest;
+use crate::trust_disk::list_remedies;
 
 /// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
 /// last reports, if there is a coordinator.
@@ -63,6 +64,9 @@ pub struct ClusterStatus {
     /// The groups whose restore needs an operator, and why.
     #[serde(default)]
     pub restore_errors: BTreeMap<u32, String>,
+    /// Why groups wait for an unreachable node, and what an operator can do.
+    #[serde(default)]
+    pub remedies: Vec<String>,
     /// Voters in each group.
     pub replicas: u8,
     /// All nodes that are not removed, in ascending order of ID.
@@ -106,6 +110,12 @@ pub struct NodeStatus {
     pub leader_load: u64,
     /// Replicas that it holds.
     pub replica_count: usize,
+    /// Replicas whose disk may be outdated, as after a reboot.
+    #[serde(default)]
+    pub unverified_replica_count: usize,
+    /// Replicas whose disk is known to be empty, damaged or outdated.
+    #[serde(default)]
+    pub lost_replica_count: usize,
     /// Bytes that count against its hot budget.
     pub untiered_bytes: u64,
     /// Its hot budget.
@@ -201,6 +211,8 @@ impl Node {
             .filter(|&id| !leaders.contains_key(&GroupId(id)))
             .partition(|&id| is_known_leaderless(GroupId(id), map, reports));
         let stream_groups = &map.groups[..metadata_group.0 as usize];
+        let nodes = self.describe_nodes(map, reports);
+        let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
         ClusterStatus {
             initialized: true,
             node_id: self.config.node_id.0,
@@ -227,7 +239,8 @@ impl Node {
                 .map(|(group, cause)| (group.0, cause.clone()))
                 .collect(),
             replicas: map.replica_count,
-            nodes: self.describe_nodes(map, reports),
+            remedies: if is_available { Vec::new() } else { list_remedies(&nodes) },
+            nodes,
         }
     }
 
@@ -248,6 +261,8 @@ impl Node {
                 leader_count: led_groups.clone().count(),
                 leader_load: led_groups.map(|report| u64::from(report.load)).sum(),
                 replica_count: usage.replica_count,
+                unverified_replica_count: usage.unverified_replica_count,
+                lost_replica_count: usage.lost_replica_count,
                 untiered_bytes: usage.untiered_bytes,
                 hot_budget_bytes: usage.hot_budget_bytes,
                 upload_backlog_segments: usage.upload_backlog_segments,

@@ -246,8 +246,10 @@ async fn run_node(
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     node.wait_for_cluster().await?;
+    node.wait_for_exclusive_id().await;
     node.wait_for_cluster_store(store_url, None).await?;
-    let NodeParts { workers, services, mut wal_committer, .. } = node.recover()?;
+    let claim = node.claim_clean_stop(store_url, None).await?;
+    let NodeParts { workers, services, mut wal_committer, .. } = node.recover(claim)?;
     node.fence_outdated_replicas().await;
     let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
     router_sender.send(workers[0].get_router()).ok();

@@ -223,8 +223,15 @@ fn keep_log_after_power_loss_if_marker_has_shown_corruption_to_be_harmless() {
         let (machines, processes) = launcher.create_cluster().await;
         drop(processes);
         let position = machines[0].marker.load_position().unwrap();
-        let mut recover_node =
-            |machine: &Machine| launcher.start_node(1, machine).unwrap().node.recover().unwrap().trust;
+        let mut recover_node = |machine: &Machine| {
+            launcher
+                .start_node(1, machine)
+                .unwrap()
+                .node
+                .recover(tailwater_node::StopClaim::Absent)
+                .unwrap()
+                .trust
+        };
         let mut harmless_count = 0;
         for path in list_paths(&machines[0], "wal") {
             let bit_count = 8 * machines[0].disk.open_file(&path).unwrap().get_length().unwrap();

@@ -1,10 +1,12 @@
-//! Old data directories, and two processes with one node ID.
+//! Old data directories, clean stops, and two processes with one node ID.
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tailwater_node::NodeError;
+use tailwater_types::Trust;
+use tokio::time::{sleep, timeout};
 
-use crate::cluster::{Machine, Process, run_test, wait_until};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::{check_streams, create_streams};
 
 /// Returns another machine with a copy of the disk of `machine`.
@@ -65,4 +67,95 @@ fn keep_replaced_process_out_of_quorum() {
             check_streams(&processes[2], 20).await;
         });
     }
+}
+
+#[test]
+fn start_second_process_only_after_first_has_stopped() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..20).await;
+        let second_process = launcher.start_node_at(2, "copy", &copy_to_new_machine(&machines[1])).unwrap();
+        assert!(timeout(Duration::from_secs(20), second_process.wait_for_router()).await.is_err());
+        assert!(processes[1].is_ready().await);
+
+        drop(processes.remove(1));
+        wait_until(async || second_process.is_ready().await).await;
+        check_streams(&second_process, 20).await;
+    });
+}
+
+#[test]
+fn stop_replaced_process_when_it_reconnects() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        launcher.add_faults(|faults| faults.cut_off_process = Some(processes[1].node.clone()));
+        let replacement = launcher.start_node(2, &Machine::default()).unwrap();
+        wait_until(async || replacement.is_ready().await).await;
+        launcher.clear_faults();
+        assert!(matches!((&mut processes[1].task).await.unwrap(), Err(NodeError::DuplicateId(_))));
+        sleep(Duration::from_secs(20)).await;
+        assert!(!replacement.task.is_finished() && replacement.is_ready().await);
+    });
+}
+
+/// Starts node 2 without its peers, and returns the trust of its first replica.
+async fn get_startup_trust(launcher: &mut Launcher, machine: &Machine) -> Trust {
+    let process = launcher.start_node(2, machine).unwrap();
+    process.wait_for_router().await;
+    process.node.list_group_statuses().await[0].trust
+}
+
+#[test]
+fn verify_only_first_successor_of_clean_stop() {
+    for is_copy_first in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, processes) = launcher.create_cluster().await;
+            processes[1].node.record_clean_stop(launcher.store_url, None).await;
+            drop(processes);
+            let mut successors = [machines[1].clone(), copy_to_new_machine(&machines[1])];
+            successors.rotate_left(is_copy_first.into());
+            // The second round restarts each after a crash.
+            for _ in 0..2 {
+                assert_eq!(get_startup_trust(&mut launcher, &successors[0]).await, Trust::Verified);
+                assert_eq!(get_startup_trust(&mut launcher, &successors[1]).await, Trust::Unverified);
+            }
+        });
+    }
+}
+
+#[test]
+fn detect_rollback_after_clean_stop() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(20)).await;
+        let backup = machines[1].copy_disk();
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
+    });
+}
+
+#[test]
+fn refuse_claim_in_another_object_store() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        launcher.store_url = "s3://copy";
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Unverified);
+    });
+}
+
+#[test]
+fn keep_replicas_unverified_through_clean_stop() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        drop(processes);
+        machines[1].marker.clear_position();
+        let process = launcher.start_node(2, &machines[1]).unwrap();
+        process.wait_for_router().await;
+        process.node.record_clean_stop(launcher.store_url, None).await;
+        drop(process);
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Unverified);
+    });
 }

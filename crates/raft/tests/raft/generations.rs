@@ -48,8 +48,6 @@ fn supersede_disk_in_unanimous_election() {
     cluster.restart_node(A, Fault::Reboot);
     assert!(run_election(&mut cluster, A, &[A, B, C]));
     assert!(commit_command(&mut cluster, A, "x", &[A, B]));
-    let replica = cluster.get_replica(C);
-    assert_eq!(replica.get_log().get_generations().resumed_term, replica.get_term());
     cluster.switch_process(B);
     assert!(!run_election(&mut cluster, C, &[B, C]));
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use tailwater_types::{RunId, Trust};
 
-use crate::{Disk, FreshnessMarker};
+use crate::{Disk, FreshnessMarker, WalPosition};
 use files::FilePool;
 pub use queue::WalQueue;
 use recovery::RecoveredLog;
@@ -56,6 +56,8 @@ pub struct WalRecovery {
     pub loss_reason: Option<&'static str>,
     /// Whether neither the WAL, the marker nor the options show any earlier batch.
     pub is_new: bool,
+    /// The last batch of the log.
+    pub tip: WalPosition,
     /// How many batches were passed to the visitor.
     pub replayed_batch_count: u64,
 }
@@ -81,6 +83,7 @@ impl Wal {
         let recovery = WalRecovery {
             trust: log.trust,
             loss_reason: log.loss_reason,
+            tip: log.tip,
             is_new: log.next_sequence == 1,
             replayed_batch_count,
         };

@@ -56,6 +56,11 @@ impl WalWriter {
         self.queue.wait_for_work()
     }
 
+    /// Returns the last durable batch.
+    pub fn get_synced_position(&self) -> WalPosition {
+        self.synced_position
+    }
+
     /// Makes all pending batches durable and then updates the freshness marker.
     ///
     /// Returns the last synced sequence number, or `None` if nothing was pending. After an error

@@ -137,7 +137,7 @@ impl Cluster {
         wait_result.with_context(|| format!("the last result is {result:?}"))
     }
 
-    pub fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
+    pub fn build_node_command(&self, node: usize) -> Command {
         let seeds: Vec<_> =
             (0..self.nodes.len()).map(|seed| self.get_address(seed, NodePort::PeerProxy)).collect();
         let data_directory = self.get_data_directory(node);
@@ -159,7 +159,12 @@ impl Cluster {
             .args(node_settings.iter().chain(&self.config.settings).flat_map(|setting| ["--set", setting]));
         let own_settings = self.config.node_settings.iter().filter(|(index, _)| *index == node);
         command.args(own_settings.flat_map(|(_, setting)| ["--set", setting]));
-        let process = Process::start(&mut command, &data_directory.with_extension("log"))?;
+        command
+    }
+
+    pub fn start_node(&mut self, node: usize) -> anyhow::Result<()> {
+        let log_path = self.get_data_directory(node).with_extension("log");
+        let process = Process::start(&mut self.build_node_command(node), &log_path)?;
         self.network.register_node(node, process.get_pid());
         self.nodes[node] = Some(process);
         Ok(())
@@ -215,11 +220,11 @@ impl Cluster {
     /// Removes a node's freshness marker, as a reboot does.
     pub fn remove_marker(&self, node: usize) {
         // A node that was killed while it started may have none.
-        let path = MappedMarker::get_path(
-            Path::new(MappedMarker::DEFAULT_DIRECTORY),
-            &self.get_data_directory(node),
-        );
-        path.and_then(fs::remove_file).ok();
+        Self::get_marker_path(&self.get_data_directory(node)).and_then(fs::remove_file).ok();
+    }
+
+    pub fn get_marker_path(data_directory: &Path) -> std::io::Result<PathBuf> {
+        MappedMarker::get_path(Path::new(MappedMarker::DEFAULT_DIRECTORY), data_directory)
     }
 
     pub fn wipe_node(&mut self, node: usize) -> anyhow::Result<()> {

@@ -25,6 +25,8 @@ pub enum Fault {
     KillAll,
     /// SIGTERM to one node
     Terminate,
+    /// SIGTERM to one node, which also loses its freshness marker
+    RestartContainer,
     /// SIGSTOP to one node
     Pause,
     /// One node's WAL and checkpoint threads stop
@@ -49,6 +51,10 @@ pub enum Fault {
     Rollback,
     /// A rolled-back node and a lagging node can reach only each other
     StaleQuorum,
+    /// A node moves to another machine. Then its old directory and a lagging node can reach only each other
+    OldDirectory,
+    /// A copy of a running node starts with the same ID
+    Duplicate,
     /// A file of one node is corrupt, and then another node is killed
     #[value(alias = "damage")]
     Corruption,
@@ -70,7 +76,16 @@ impl Fault {
     }
 
     fn is_data_loss(self) -> bool {
-        matches!(self, Self::Wipe | Self::Rollback | Self::StaleQuorum | Self::Corruption | Self::Replace)
+        matches!(
+            self,
+            Self::Wipe
+                | Self::Rollback
+                | Self::StaleQuorum
+                | Self::OldDirectory
+                | Self::Duplicate
+                | Self::Corruption
+                | Self::Replace
+        )
     }
 }
 
@@ -180,6 +195,10 @@ impl<'a> FaultInjector<'a> {
                 self.kill_nodes(&self.list_nodes(None), fault == Fault::RebootAll)
             }
             Fault::Terminate => self.cluster.terminate_node(node)?,
+            Fault::RestartContainer => {
+                self.cluster.terminate_node(node)?;
+                self.cluster.remove_marker(node);
+            }
             Fault::Pause => self.cluster.send_signal(node, Signal::STOP),
             Fault::HungDisk => self.stop_disk_threads(node)?,
             Fault::Isolate => self.set_node_links(node, LinkFault::Hold),
@@ -194,7 +213,12 @@ impl<'a> FaultInjector<'a> {
             }
             Fault::Wipe => self.cluster.wipe_node(node).and_then(|()| self.restart_node(node))?,
             Fault::Rollback => self.copy_disk(node).and_then(|copy| self.roll_back_disk(node, copy))?,
-            Fault::StaleQuorum => self.offer_stale_quorum(node)?,
+            Fault::StaleQuorum => {
+                let copy = self.copy_disk(node)?;
+                self.offer_stale_quorum(node, |injector| injector.roll_back_disk(node, copy))?;
+            }
+            Fault::OldDirectory => self.start_old_directory(node)?,
+            Fault::Duplicate => self.run_duplicate(node)?,
             Fault::Corruption => self.corrupt_disk(node)?,
             Fault::StoreErrors => self.inject_store_errors()?,
             Fault::StoreCut => network.set_two_way_fault(host, Host::ObjectStore, LinkFault::Hold),
@@ -272,14 +296,40 @@ impl<'a> FaultInjector<'a> {
         self.restart_node(node)
     }
 
-    fn offer_stale_quorum(&mut self, node: usize) -> anyhow::Result<()> {
+    fn start_old_directory(&mut self, node: usize) -> anyhow::Result<()> {
+        if self.rng.random_bool(0.5) {
+            self.cluster.terminate_node(node)?;
+        }
+        self.cluster.kill_node(node);
+        let old_machine = self.cluster.move_to_new_machine(node)?;
+        self.cluster.wait_until_replicated()?;
+        self.offer_stale_quorum(node, |injector| injector.cluster.return_to_old_machine(node, old_machine))
+    }
+
+    fn run_duplicate(&mut self, node: usize) -> anyhow::Result<()> {
         let copy = self.copy_disk(node)?;
+        // Otherwise the peers make the duplicate wait.
+        if self.rng.random_bool(0.7) {
+            self.set_node_links(node, LinkFault::Reset);
+        }
+        let duplicate = self.cluster.start_duplicate(node, copy)?;
+        self.sleep_milliseconds(2_000..4_000);
+        self.cluster.network.heal_links(|_, _| true);
+        self.sleep_milliseconds(1_000..9_000);
+        self.cluster.stop_duplicate(node, duplicate)
+    }
+
+    fn offer_stale_quorum(
+        &mut self,
+        node: usize,
+        outdate_disk: impl FnOnce(&mut Self) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let lagging_node = self.draw_node(Some(node));
         self.history.write_note(format!("node {lagging_node} lags"));
         self.set_node_links(lagging_node, LinkFault::Reset);
         self.sleep_milliseconds(1_500..3_000);
         self.set_node_links(node, LinkFault::Reset);
-        self.roll_back_disk(node, copy)?;
+        outdate_disk(self)?;
         let pair = [Host::Node(node), Host::Node(lagging_node)];
         self.cluster
             .network

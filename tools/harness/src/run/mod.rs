@@ -4,6 +4,7 @@ mod bench;
 mod cluster;
 mod delay_line;
 mod disk;
+mod duplicate;
 mod faults;
 pub mod latency;
 mod network;

@@ -166,8 +166,12 @@ impl ObjectStore for BucketClient {
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
         let is_probe = path.filename().is_some_and(|name| name == "probe" || name.starts_with("challenge-"));
         // Concurrent recoveries compete for the next version of their record, and save the same entries.
+        // Successors compete for the claim of a clean stop.
         let is_conditional_record = options.mode == object_store::PutMode::Create
-            && path.parts().nth(1).is_some_and(|part| ["recoveries", "unconfirmed"].contains(&part.as_ref()));
+            && path
+                .parts()
+                .nth(1)
+                .is_some_and(|part| ["claims", "recoveries", "unconfirmed"].contains(&part.as_ref()));
         verify!(
             "object key reuse",
             is_new || is_probe || is_conditional_record,

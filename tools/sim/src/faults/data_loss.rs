@@ -12,7 +12,7 @@ use crate::random::{draw_chance, draw_duration, draw_element, draw_magnitude, dr
 use crate::run_state::count_path;
 
 /// Returns whether the fault model allows `machine` to lose synced data now.
-fn can_corrupt(cluster: &Cluster, machine: &Machine) -> bool {
+pub(super) fn can_corrupt(cluster: &Cluster, machine: &Machine) -> bool {
     let machines = cluster.list_machines();
     let other_count =
         machines.iter().filter(|other| other.is_corrupt.get() && other.id != machine.id).count();
@@ -41,7 +41,7 @@ pub(super) async fn wipe_disk(cluster: Rc<Cluster>) {
 /// Copies the disk of `machine`, awaits `delay`, and restores the copy. Returns whether it did.
 async fn restore_copy_after(cluster: &Cluster, machine: &Machine, delay: impl Future<Output = ()>) -> bool {
     let Some(process) = machine.get_serving_process() else { return false };
-    let (copy, copied_position) = (process.drive.copy_contents(), machine.marker.load_position());
+    let (copy, copied_position) = (process.drive.copy_contents(), machine.get_marker().load_position());
     delay.await;
     if !can_corrupt(cluster, machine) {
         return false;
@@ -51,11 +51,11 @@ async fn restore_copy_after(cluster: &Cluster, machine: &Machine, delay: impl Fu
     machine.replace_drive(copy);
     if draw_chance(0.5) {
         machine.cut_power();
-    } else if machine.marker.load_position() != copied_position {
+    } else if machine.get_marker().load_position() != copied_position {
         machine.require_distrust();
     } else {
         // The copy is current, so it also undoes an overlapping rollback to an older one.
-        machine.distrust_count.set(process.distrust_count);
+        machine.distrust_count.set(process.distrust_count.get());
     }
     true
 }
@@ -68,16 +68,29 @@ pub(super) async fn roll_back_disk(cluster: Rc<Cluster>) {
     }
 }
 
-/// A minority lags while the others take writes. Then one of the others is rolled back, and the rest
-/// are cut off: it and the lagging nodes are a majority that lacks acknowledged writes.
 pub(super) async fn roll_back_during_partition(cluster: Rc<Cluster>) {
+    let machine = cluster.draw_machine();
+    offer_stale_quorum(&cluster, &machine, restore_copy_after(&cluster, &machine, wait_for_writes(&cluster)))
+        .await;
+}
+
+pub(super) async fn wait_for_writes(cluster: &Cluster) {
+    cluster.faults_ended.sleep_unless_raised(draw_duration(500, 3000)).await;
+}
+
+/// A minority lags until `outdate_disk` has given `machine` an earlier disk. Then the other nodes are cut
+/// off: `machine` and the lagging nodes are a majority that lacks acknowledged writes.
+pub(super) async fn offer_stale_quorum(
+    cluster: &Rc<Cluster>,
+    machine: &Machine,
+    outdate_disk: impl Future<Output = bool>,
+) {
     let mut machines = cluster.list_machines();
+    machines.retain(|other| other.id != machine.id);
     let mut draw_next = || machines.swap_remove(draw_range(0..machines.len()));
-    let machine = draw_next();
     let lagging_nodes: Vec<_> = (0..cluster.settings.get_minority_size()).map(|_| draw_next().id).collect();
     let isolations: Vec<_> = lagging_nodes.iter().map(|&node| cluster.isolate_node(node)).collect();
-    let delay = async { _ = cluster.faults_ended.sleep_unless_raised(draw_duration(500, 3000)).await };
-    if restore_copy_after(&cluster, &machine, delay).await {
+    if outdate_disk.await {
         let _other_isolations: Vec<_> = machines.iter().map(|other| cluster.isolate_node(other.id)).collect();
         drop(isolations);
         cluster.faults_ended.sleep_unless_raised(draw_duration(2000, 6000)).await;

@@ -6,6 +6,7 @@
 mod clock;
 mod data_loss;
 mod disk;
+mod duplicate;
 mod membership;
 mod network;
 mod object_store;
@@ -52,6 +53,8 @@ const FAULTS: &[Fault] = list_faults![
     disk::fill_disk,
     disk::slow_down_disk,
     disk::stall_disk,
+    duplicate::duplicate_disk,
+    duplicate::duplicate_process,
     network::block_random_paths,
     network::delay_random_paths,
     network::isolate_one_node,

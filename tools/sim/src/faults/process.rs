@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use super::{draw_victim, hold_fault};
 use crate::cluster::Cluster;
+use crate::host::STORE_URL;
 use crate::machine::Machine;
 use crate::process::Process;
 use crate::random::draw_chance;
@@ -61,10 +62,25 @@ pub(super) async fn pause_node(cluster: Rc<Cluster>) {
     hold_fault(&cluster).await;
 }
 
-/// Hands over leadership before the exit, as on SIGTERM.
-pub(super) async fn restart_gracefully(cluster: Rc<Cluster>) {
-    let Some(process) = draw_victim(&cluster).get_serving_process() else { return };
+/// Hands over leadership and records a clean stop before the exit, as on SIGTERM.
+pub(super) async fn stop_cleanly(machine: &Machine) {
+    let Some(process) = machine.get_serving_process() else { return };
+    machine.unclaimed_stops.borrow_mut().insert(process.run_id, process.distrust_count.get());
     let node = process.get_node().clone();
-    process.run(async move { node.hand_over_leadership().await }).await;
+    let stop = async move {
+        node.hand_over_leadership().await;
+        node.record_clean_stop(STORE_URL, None).await;
+    };
+    process.run(stop).await;
     process.kill();
+}
+
+/// Restarts a process, or a container, which loses the freshness marker.
+pub(super) async fn restart_gracefully(cluster: Rc<Cluster>) {
+    let machine = draw_victim(&cluster);
+    let _hold = machine.hold_down();
+    stop_cleanly(&machine).await;
+    if draw_chance(0.5) {
+        machine.cut_power();
+    }
 }

@@ -18,8 +18,8 @@ pub(super) struct Consensus {
     leaders: FxHashMap<(GroupId, Term), RunId>,
     /// The indexes of the earlier terms' entries that each leader did not know to be committed.
     inherited_indexes: FxHashMap<(GroupId, Term), RangeInclusive<LogIndex>>,
-    /// The candidate that each verified voter voted for.
-    votes: FxHashMap<(GroupId, Term, NodeId), NodeId>,
+    /// The candidate that each verified voter voted for, on each of its servers.
+    votes: FxHashMap<(GroupId, Term, NodeId, u32), NodeId>,
     /// When the first vote of each term was requested.
     election_times: FxHashMap<(GroupId, Term), Instant>,
     /// By epoch, because a forced recovery may discard committed entries.
@@ -60,7 +60,7 @@ impl Consensus {
         let verified_count = self.verifications.get(&(group, node)).copied().unwrap_or(0);
         verify!(
             REJOIN,
-            verified_count >= sender.distrust_count,
+            verified_count >= sender.distrust_count.get(),
             "node {node} counts in group {group} without having rejoined"
         );
     }
@@ -88,14 +88,14 @@ impl Invariant for Consensus {
                 (previous.index..=*commit_index).zip(terms).for_each(|(index, term)| {
                     self.check_committed(group, get_epoch(message.term), index, term)
                 });
-                if sender.distrust_count > 0 {
+                if sender.distrust_count.get() > 0 {
                     // Winning a unanimous election verifies the winner.
-                    self.record_verification(group, node, sender.distrust_count);
+                    self.record_verification(group, node, sender.distrust_count.get());
                 }
             }
             RaftBody::AppendResponse { rejoin: Some(_), .. }
             | RaftBody::VoteResponse { rejoin: Some(_), .. } => {
-                self.rejoining_runs.insert(sender.run_id, sender.distrust_count);
+                self.rejoining_runs.insert(sender.run_id, sender.distrust_count.get());
             }
             RaftBody::VoteResponse { phase: VotePhase::Vote, is_granted: true, .. } => {
                 self.check_verified(sender, group);
@@ -106,7 +106,8 @@ impl Invariant for Consensus {
                     is_durable,
                     "node {node} voted in term {term} of group {group} without a sync"
                 );
-                let candidate = *self.votes.entry((group, term, node)).or_insert(destination);
+                let candidate =
+                    *self.votes.entry((group, term, node, sender.server_number)).or_insert(destination);
                 verify!(
                     "one vote per term",
                     candidate == destination,

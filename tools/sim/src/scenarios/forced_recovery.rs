@@ -243,7 +243,9 @@ pub(super) async fn run_forced_recovery() {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
     let keeps_disks = |name: &str| {
-        !["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"].iter().any(|word| name.contains(word))
+        !["corrupt_file", "corrupt_hot_files", "duplicate", "roll_back", "wipe"]
+            .iter()
+            .any(|word| name.contains(word))
     };
     cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
     sleep(draw_duration(500, 5000)).await;

@@ -49,6 +49,7 @@ pub(super) fn format_status(status: &ClusterStatus) -> String {
         lines.push(format!("Warning: {restriction}"));
     }
     lines.extend(format_restore_errors(status));
+    lines.extend(status.remedies.iter().cloned());
     lines.push(String::new());
     let rows: Vec<_> =
         [HEADINGS.map(String::from)].into_iter().chain(status.nodes.iter().map(build_row)).collect();

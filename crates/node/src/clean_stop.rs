@@ -1,0 +1,176 @@
+//! Hands the trust of a cleanly stopped data directory to exactly one later process, on any machine.
+//!
+//! The stopping node saves its last WAL position in the file `clean-stop`. While that file exists, the
+//! freshness marker can reveal a rollback but verifies nothing. Instead, the one process that creates the
+//! position's object under `<cluster ID>/claims/` is verified. Any other rejoins as after a reboot.
+
+use std::io;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode};
+use serde::{Deserialize, Serialize};
+use tailwater_replication::encode_empty_batch;
+use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalRecovery, WalWriter};
+use tailwater_types::{Priority, Trust};
+use tokio::time::{sleep, timeout};
+
+use crate::{Node, NodeError};
+
+const PATH: &str = "clean-stop";
+const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 1, corruption_message: "it is damaged" };
+/// Limit on the check of the object store, and again on the disk writes, of a stopping node.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+/// Startup waits this long for the object store, and then continues unverified.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The file holds `None` until the last WAL frame is durable.
+#[derive(Debug, Serialize, Deserialize)]
+struct StopRecord {
+    position: WalPosition,
+    /// A claim in any other store, such as a copy of the bucket, would not be exclusive.
+    store_address: (String, Option<String>),
+}
+
+/// The result of [`Node::claim_clean_stop`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum StopClaim {
+    /// The data directory records no clean stop.
+    Absent,
+    /// This process is the only successor of the process that stopped at this position.
+    Won(WalPosition),
+    /// Another process has claimed the stop, or may still claim it.
+    Failed,
+}
+
+impl StopClaim {
+    /// Returns the trust of a data directory whose WAL recovery had `outcome`.
+    pub(crate) fn decide_trust(self, outcome: &WalRecovery) -> Trust {
+        match self {
+            Self::Absent => outcome.trust,
+            Self::Won(position) if position == outcome.tip && outcome.trust != Trust::Lost => Trust::Verified,
+            Self::Won(_) | Self::Failed => outcome.trust.max(Trust::Unverified),
+        }
+    }
+}
+
+/// Call it once a WAL frame of this run has recorded the trust.
+pub(crate) fn remove_stop_record(disk: &dyn Disk) -> Result<(), NodeError> {
+    let result = disk.remove_file(PATH).and_then(|()| disk.sync_directory(""));
+    result.map_err(NodeError::wrap_io_error("remove the file `clean-stop`"))
+}
+
+/// The frame between the two writes moves the marker past every state of the directory that lacks the file.
+fn save_stop_record(
+    disk: &dyn Disk,
+    queue: &WalQueue,
+    writer: &mut WalWriter,
+    store_address: (String, Option<String>),
+) -> io::Result<()> {
+    disk.replace_file(PATH, &FORMAT.encode(&None::<StopRecord>))?;
+    let sequence = queue.submit(&encode_empty_batch());
+    while writer.get_synced_position().sequence < sequence {
+        writer.write_pending()?;
+    }
+    let record = StopRecord { position: writer.get_synced_position(), store_address };
+    disk.replace_file(PATH, &FORMAT.encode(&Some(record)))
+}
+
+impl Node {
+    /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
+    /// accept a claim now. The process must then exit.
+    pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
+        // A sole voter verifies itself.
+        let has_peers = self.get_descriptor().is_some_and(|descriptor| descriptor.replica_count > 1);
+        let Some(shared) = self.shared.get().filter(|_| has_peers) else { return };
+        if let Err(cause) = self.create_claim("probe", "", STOP_TIMEOUT).await {
+            return tracing::warn!(
+                cause,
+                "recording no clean stop; only the freshness marker can verify this disk"
+            );
+        }
+        let (disk, queue) = (self.environment.disk.clone(), shared.wal.queue.clone());
+        let store_address = (url.to_owned(), endpoint.map(str::to_owned));
+        let (sender, receiver) = oneshot::channel();
+        shared.wal.close_writer(move |writer| {
+            match save_stop_record(&*disk, &queue, writer, store_address) {
+                Ok(()) => tracing::info!("recorded a clean stop"),
+                Err(error) => tracing::warn!(%error, "cannot record a clean stop"),
+            }
+            sender.send(()).ok();
+        });
+        if timeout(STOP_TIMEOUT, receiver).await.is_err() {
+            tracing::warn!("cannot record a clean stop: the WAL writer did not finish in {STOP_TIMEOUT:?}");
+        }
+    }
+
+    /// Claims the clean stop that the data directory records, if any. Pass the result to [`Node::recover`].
+    pub async fn claim_clean_stop(&self, url: &str, endpoint: Option<&str>) -> Result<StopClaim, NodeError> {
+        let disk = self.environment.disk.clone();
+        let content = self.environment.executor.run(Priority::Checkpoint, move || disk.read_file(PATH)).await;
+        let Some(content) = content.map_err(NodeError::wrap_io_error("read the file `clean-stop`"))? else {
+            return Ok(StopClaim::Absent);
+        };
+        let result = self.claim_stop_record(&content, url, endpoint).await;
+        Ok(result
+            .inspect_err(|cause| tracing::warn!(cause, "cannot claim the clean stop; replicas must rejoin"))
+            .map_or(StopClaim::Failed, StopClaim::Won))
+    }
+
+    async fn claim_stop_record(
+        &self,
+        content: &[u8],
+        url: &str,
+        endpoint: Option<&str>,
+    ) -> Result<WalPosition, String> {
+        let record: Option<StopRecord> =
+            FORMAT.decode(content).map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?;
+        let StopRecord { position, store_address } = record.ok_or("the stop was interrupted")?;
+        if (store_address.0.as_str(), store_address.1.as_deref()) != (url, endpoint) {
+            return Err(format!(
+                "object_store.url and object_store.endpoint were {store_address:?} at the stop"
+            ));
+        }
+        let name = format!("{}-{}", self.config.node_id, position.run_id);
+        self.create_claim(&name, &self.environment.run_id.to_string(), CLAIM_TIMEOUT).await?;
+        Ok(position)
+    }
+
+    /// Succeeds once the store has refused to replace the claim `name`, and the claim holds `token`.
+    ///
+    /// That resolves an ambiguous PUT, and proves that the store enforces create-only PUTs.
+    async fn create_claim(&self, name: &str, token: &str, max_duration: Duration) -> Result<(), String> {
+        let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
+        let (store, path) =
+            (&self.environment.object_store, Path::from(format!("{cluster_id}/claims/{name}")));
+        let mut cause = format!("the object store did not answer in {max_duration:?}");
+        let create_and_read = async {
+            let mut is_created = false;
+            while !self.verify_catalog(max_duration).await {
+                sleep(RETRY_INTERVAL).await;
+            }
+            loop {
+                let result =
+                    match store.put_opts(&path, token.to_owned().into(), PutMode::Create.into()).await {
+                        Ok(_) if std::mem::replace(&mut is_created, true) => {
+                            return Err("the object store does not enforce create-only PUTs".to_owned());
+                        }
+                        Ok(_) => continue,
+                        Err(object_store::Error::AlreadyExists { .. }) => {
+                            async { store.get(&path).await?.bytes().await }.await
+                        }
+                        Err(error) => Err(error),
+                    };
+                match result {
+                    Ok(content) if content == token => return Ok(()),
+                    Ok(_) => return Err(format!("another process has created {path}")),
+                    Err(error) => cause = error.to_string(),
+                }
+                sleep(RETRY_INTERVAL).await;
+            }
+        };
+        timeout(max_duration, create_and_read).await.unwrap_or(Err(cause))
+    }
+}

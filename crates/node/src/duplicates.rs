@@ -1,0 +1,140 @@
+//! Keeps a second process with a node's ID from serving beside the first.
+//!
+//! Generations already keep such processes from losing data, but they would supersede each other endlessly.
+//! So each node tracks the *incumbent* run of each peer: the one whose heartbeats it has received without a
+//! gap. A starting process waits while a peer hears another incumbent. If a partition has hidden the two
+//! processes from each other, both later ask the same peer, and the one that is not its incumbent exits.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tailwater_types::{NodeId, RunId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::control::ControlRequest;
+use crate::{Node, NodeError};
+
+/// A run stops being the incumbent after this long without a heartbeat.
+const INCUMBENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A starting process replaces an incumbent that has been silent for this long, as after a power loss.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_millis(300);
+const ASKED_PEER_COUNT: usize = 3;
+/// The longest delay that an unreachable peer adds to a start.
+const STARTUP_CALL_TIMEOUT: Duration = Duration::from_millis(300);
+const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// A waiting process logs an error once in this many polls.
+const POLLS_PER_ERROR: u64 = 25;
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+/// A serving process exits after this many consecutive checks have found the same other incumbent.
+const MAX_CONFLICT_COUNT: u32 = 3;
+
+// The run before a restart is never found in two checks.
+const _: () = assert!(INCUMBENT_TIMEOUT.as_millis() < CHECK_INTERVAL.as_millis());
+
+/// A node's answer to [`ControlRequest::GetIncumbent`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Incumbent {
+    run_id: RunId,
+    /// False from a link reset until the next heartbeat, so that a
+    /// restart does not wait for its dead predecessor.
+    is_connected: bool,
+}
+
+/// The incumbent of each peer, and when its last heartbeat arrived.
+#[derive(Default)]
+pub(crate) struct Incumbents(Mutex<BTreeMap<NodeId, (Incumbent, Instant)>>);
+
+impl Incumbents {
+    pub fn record_heartbeat(&self, node: NodeId, run_id: RunId) {
+        if self.find_incumbent(node).is_none_or(|incumbent| incumbent.run_id == run_id) {
+            self.0.lock().insert(node, (Incumbent { run_id, is_connected: true }, Instant::now()));
+        }
+    }
+
+    pub fn record_link_reset(&self, node: NodeId) {
+        self.0.lock().entry(node).and_modify(|(incumbent, _)| incumbent.is_connected = false);
+    }
+
+    /// Answers a process of `node`. One that `is_starting` does not wait for a silent incumbent, so that ends here.
+    pub fn answer_request(&self, node: NodeId, is_starting: bool) -> Option<Incumbent> {
+        if is_starting {
+            self.0
+                .lock()
+                .retain(|id, (_, received_at)| *id != node || received_at.elapsed() < TAKEOVER_TIMEOUT);
+        }
+        self.find_incumbent(node)
+    }
+
+    fn find_incumbent(&self, node: NodeId) -> Option<Incumbent> {
+        let (incumbent, received_at) = *self.0.lock().get(&node)?;
+        (received_at.elapsed() < INCUMBENT_TIMEOUT).then_some(incumbent)
+    }
+}
+
+impl Node {
+    /// Waits while a peer receives heartbeats from another process with this node's ID.
+    pub async fn wait_for_exclusive_id(&self) {
+        let start_time = Instant::now();
+        for poll_count in 1u64.. {
+            let addresses = self.list_asked_peers();
+            let calls = addresses
+                .iter()
+                .map(|address| timeout(STARTUP_CALL_TIMEOUT, self.request_incumbent(address, true)));
+            let mut incumbents = join_all(calls).await.into_iter().flatten().flatten();
+            // An incumbent that has outlasted the timeout is running, so its link reset does not end the wait.
+            if !incumbents.any(|incumbent| incumbent.is_connected || start_time.elapsed() > INCUMBENT_TIMEOUT)
+            {
+                return;
+            }
+            if poll_count.is_multiple_of(POLLS_PER_ERROR) {
+                tracing::error!("not starting: {}", NodeError::DuplicateId(self.config.node_id));
+            }
+            sleep(STARTUP_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Fails once the first peer that knows an incumbent keeps naming another process.
+    pub(crate) async fn watch_for_duplicate(&self) -> Result<(), NodeError> {
+        let (mut other_run_id, mut conflict_count) = (None, 0);
+        while conflict_count < MAX_CONFLICT_COUNT {
+            sleep(CHECK_INTERVAL).await;
+            let run_id = self.find_incumbent_run().await.filter(|run_id| *run_id != self.environment.run_id);
+            if std::mem::replace(&mut other_run_id, run_id) != run_id {
+                conflict_count = 0;
+            }
+            conflict_count += u32::from(run_id.is_some());
+        }
+        Err(NodeError::DuplicateId(self.config.node_id))
+    }
+
+    async fn find_incumbent_run(&self) -> Option<RunId> {
+        for address in self.list_asked_peers() {
+            if let Some(incumbent) = self.request_incumbent(&address, false).await {
+                return Some(incumbent.run_id);
+            }
+        }
+        None
+    }
+
+    async fn request_incumbent(&self, address: &str, is_starting: bool) -> Option<Incumbent> {
+        let (cluster_id, node) = (self.get_descriptor()?.cluster_id, self.config.node_id);
+        self.call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, is_starting }).await.ok()?
+    }
+
+    /// Returns the addresses of the replication peers with the lowest IDs.
+    fn list_asked_peers(&self) -> Vec<String> {
+        let (map, own_id) = (self.get_map(), self.config.node_id);
+        let voter_sets = map.groups.iter().map(|placement| &placement.voters);
+        let mut peers = BTreeSet::new();
+        peers.extend(voter_sets.filter(|voters| voters.contains(&own_id)).flatten().copied());
+        peers.remove(&own_id);
+        peers
+            .into_iter()
+            .filter_map(|node| self.addresses.find_address(node))
+            .take(ASKED_PEER_COUNT)
+            .collect()
+    }
+}
