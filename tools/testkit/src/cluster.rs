@@ -322,9 +322,7 @@ impl Drop for TestCluster {
         // Markers are outside the temporary directory. A node that has not restarted may have none.
         self.nodes.iter().for_each(|node| drop(remove_marker(node)));
         for process in self.nodes.iter().chain([&self.object_store]).filter(|_| std::thread::panicking()) {
-            let log = process.read_log();
-            let lines: Vec<_> = log.lines().collect();
-            let tail = lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n");
+            let tail = tailwater_process::read_log_tail(&process.log, LOG_TAIL_LINE_COUNT);
             eprintln!("--- log of {} ---\n{tail}", process.url);
         }
     }

@@ -17,6 +17,7 @@ mod cluster;
 mod http;
 mod ports;
 mod process;
+mod sse;
 
 use std::time::{Duration, Instant};
 
@@ -24,6 +25,7 @@ pub use census::BucketCensus;
 pub use cluster::{ClusterOptions, StoreStats, TestCluster};
 pub use http::{HttpResponse, send_request};
 pub use ports::PortRange;
+pub use sse::{SseEvent, SseParser};
 
 /// Only detects a hang; it is not a statement about speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

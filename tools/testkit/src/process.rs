@@ -3,10 +3,11 @@
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde::Deserialize;
+use tailwater_process::ChildProcess;
 
 use crate::wait_until;
 
@@ -18,10 +19,10 @@ pub(crate) struct Process {
     pub pid: Option<i32>,
     pub data_dir: PathBuf,
     pub command: Vec<String>,
-    log: PathBuf,
+    pub log: PathBuf,
     /// Present if the test restarted the process. Otherwise `tailwater dev` is its parent.
     #[serde(skip)]
-    child: Option<Child>,
+    child: Option<ChildProcess>,
 }
 
 impl Process {
@@ -42,7 +43,7 @@ impl Process {
         self.send_signal(signal);
         let pid = self.get_pid();
         wait_until("the process has ended", || match &mut self.child {
-            Some(child) => child.try_wait().expect("cannot wait for a child process").is_some(),
+            Some(child) => child.get_exit_status().is_some(),
             None => test_kill_process(pid).is_err(),
         });
         (self.pid, self.child) = (None, None);
@@ -51,25 +52,21 @@ impl Process {
     /// Runs the process's command again, in `process_group`.
     pub fn restart(&mut self, process_group: Pid) {
         assert!(self.pid.is_none(), "{} is still running", self.url);
-        let log = File::options().append(true).open(&self.log).expect("cannot open the log");
         let mut command = Command::new(&self.command[0]);
-        command.args(&self.command[1..]).stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
-        let child = command.process_group(process_group.as_raw_nonzero().get()).spawn();
-        let child = self.child.insert(child.expect("cannot restart the process"));
-        self.pid = Some(child.id() as i32);
+        command.args(&self.command[1..]).process_group(process_group.as_raw_nonzero().get());
+        let child = ChildProcess::start(&mut command, &self.log).expect("cannot restart the process");
+        (self.pid, self.child) = (Some(child.get_pid() as i32), Some(child));
     }
 
     /// Panics if a process that the test restarted has ended.
     pub fn assert_running(&mut self) {
-        let status = self.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        let status = self.child.as_mut().and_then(ChildProcess::get_exit_status);
         assert!(status.is_none(), "{} exited with {status:?}", self.url);
     }
 
     /// Kills the process if the test restarted it.
     pub fn kill_child(&mut self) {
-        if let Some(mut child) = self.child.take() {
-            let _ = child.kill().and_then(|()| child.wait());
-        }
+        self.child = None;
     }
 
     pub fn read_log(&self) -> String {
@@ -78,11 +75,5 @@ impl Process {
 
     fn get_pid(&self) -> Pid {
         self.pid.and_then(Pid::from_raw).unwrap_or_else(|| panic!("{} is not running", self.url))
-    }
-}
-
-impl Drop for Process {
-    fn drop(&mut self) {
-        self.kill_child();
     }
 }

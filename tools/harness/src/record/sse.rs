@@ -2,12 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use serde_json::Value;
+use tailwater_testkit::{SseEvent, SseParser};
 use tokio::time::timeout;
 
 use super::http::{get_header, parse_offset};
@@ -19,9 +16,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 struct EventReader {
-    is_base64: bool,
+    parser: SseParser,
     is_json: bool,
-    unparsed_bytes: Vec<u8>,
     stream_bytes: Vec<u8>,
     /// The prefix of `stream_bytes` that a control event has followed. A client discards the rest.
     confirmed_length: usize,
@@ -30,43 +26,19 @@ struct EventReader {
 
 impl EventReader {
     fn add_input(&mut self, input: &[u8], time_us: u64) -> anyhow::Result<()> {
-        self.unparsed_bytes.extend_from_slice(input);
-        let Some(end) = memchr::memmem::rfind(&self.unparsed_bytes, b"\n\n") else { return Ok(()) };
-        let text = String::from_utf8(self.unparsed_bytes.drain(..end + 2).collect())?;
-        text.split("\n\n").try_for_each(|event| self.add_event(event, time_us))
-    }
-
-    fn add_event(&mut self, text: &str, time_us: u64) -> anyhow::Result<()> {
-        let list_values = |field: &str| -> Vec<&str> {
-            let values = text.split('\n').filter_map(|line| line.strip_prefix(field));
-            values.map(|value| value.strip_prefix(' ').unwrap_or(value)).collect()
-        };
-        let lines = list_values("data:");
-        match list_values("event:")[..] {
-            [] if lines.is_empty() => {}
-            ["data"] => {
-                let data = if self.is_base64 {
-                    BASE64_STANDARD.decode(lines.concat())?
-                } else {
-                    lines.join("\n").into()
-                };
-                self.stream_bytes.extend(if self.is_json { decode_messages(&data)? } else { data });
+        self.parser.parse_events(input, |event| {
+            match event {
+                SseEvent::Data(data) if self.is_json => self.stream_bytes.extend(decode_messages(&data)?),
+                SseEvent::Data(data) => self.stream_bytes.extend(data),
+                SseEvent::Control { next_offset, is_up_to_date, is_closed } => {
+                    let length = (self.stream_bytes.len() - self.confirmed_length) as u64;
+                    let next_offset = parse_offset(&next_offset)?;
+                    self.events.push(TailEvent { time_us, length, next_offset, is_up_to_date, is_closed });
+                    self.confirmed_length = self.stream_bytes.len();
+                }
             }
-            ["control"] => {
-                let control: Value = serde_json::from_str(&lines.join("\n"))?;
-                let token = control["streamNextOffset"].as_str().context("no streamNextOffset")?;
-                self.events.push(TailEvent {
-                    time_us,
-                    length: (self.stream_bytes.len() - self.confirmed_length) as u64,
-                    next_offset: parse_offset(token)?,
-                    is_up_to_date: control["upToDate"] == true,
-                    is_closed: control["streamClosed"] == true,
-                });
-                self.confirmed_length = self.stream_bytes.len();
-            }
-            _ => bail!("unexpected event {text:?}"),
-        }
-        Ok(())
+            Ok(())
+        })
     }
 }
 
@@ -79,8 +51,10 @@ pub async fn read_events(
     history: &HistoryWriter,
 ) -> Response {
     let is_base64 = get_header(response.headers(), "stream-sse-data-encoding") == Some("base64");
-    let (mut reader, mut body) =
-        (EventReader { is_base64, is_json, ..EventReader::default() }, response.into_body());
+    let (mut reader, mut body) = (
+        EventReader { parser: SseParser::new(is_base64), is_json, ..EventReader::default() },
+        response.into_body(),
+    );
     let mut response = Response { status: 200, ..Response::default() };
     while reader.events.len() < max_event_count as usize && response.syntax_error.is_none() {
         response.code = match timeout(IDLE_TIMEOUT, body.frame()).await {

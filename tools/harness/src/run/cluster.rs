@@ -259,7 +259,7 @@ impl Cluster {
             eprintln!("{description}");
             self.nodes[node] = None;
         }
-        let status = self.object_store.as_mut().and_then(Process::get_exit_status);
+        let status = self.object_store.as_mut().and_then(|process| process.get_exit_status());
         ensure!(status.is_none(), "the object store ended with {status:?}");
         Ok(())
     }

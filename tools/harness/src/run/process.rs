@@ -1,52 +1,31 @@
-//! A child process that can be signalled, or have one thread stopped.
+//! A child process whose resource use can be read, and whose threads can be stopped.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io;
+use std::ops::{Deref, DerefMut};
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::path::Path;
+use std::process::Command;
 use std::ptr::null_mut;
 use std::time::Duration;
 
-use anyhow::Context;
-use rustix::process::{Pid, Signal, kill_process, set_parent_process_death_signal};
+use rustix::process::{Signal, set_parent_process_death_signal};
+use tailwater_process::{ChildProcess, read_log_tail};
 
 const LOG_TAIL_LINE_COUNT: usize = 8;
 
 /// Killed when it is dropped, and when the thread that started it ends.
 pub struct Process {
-    child: Child,
-    log_path: PathBuf,
+    child: ChildProcess,
     stopped_threads: Vec<libc::pid_t>,
 }
 
 impl Process {
     /// Appends the process's output to `log_path`.
     pub fn start(command: &mut Command, log_path: &Path) -> anyhow::Result<Self> {
-        let log = File::options().create(true).append(true).open(log_path)?;
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // SAFETY: the closure makes one system call, and neither allocates nor locks.
         unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) };
-        let child = command.spawn().with_context(|| format!("cannot run {:?}", command.get_program()))?;
-        Ok(Self { child, log_path: log_path.into(), stopped_threads: Vec::new() })
-    }
-
-    pub fn get_pid(&self) -> u32 {
-        self.child.id()
-    }
-
-    pub fn get_exit_status(&mut self) -> Option<ExitStatus> {
-        self.child.try_wait().expect("the process is a child")
-    }
-
-    pub fn wait_for_exit(&mut self) -> ExitStatus {
-        self.child.wait().expect("the process is a child")
-    }
-
-    pub fn send_signal(&mut self, signal: Signal) {
-        if self.get_exit_status().is_none() {
-            kill_process(Pid::from_child(&self.child), signal).expect("an unreaped child accepts a signal");
-        }
+        Ok(Self { child: ChildProcess::start(command, log_path)?, stopped_threads: Vec::new() })
     }
 
     /// Returns a field of `/proc/PID/status` in bytes, such as `VmRSS`, or zero if the process has ended.
@@ -65,9 +44,7 @@ impl Process {
     }
 
     pub fn read_log_tail(&self) -> String {
-        let log = fs::read_to_string(&self.log_path).unwrap_or_default();
-        let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+        read_log_tail(self.get_log_path(), LOG_TAIL_LINE_COUNT)
     }
 
     /// Returns how long each worker thread has been runnable without a CPU, as the kernel reports it.
@@ -114,11 +91,24 @@ impl Process {
     }
 }
 
+impl Deref for Process {
+    type Target = ChildProcess;
+
+    fn deref(&self) -> &ChildProcess {
+        &self.child
+    }
+}
+
+impl DerefMut for Process {
+    fn deref_mut(&mut self) -> &mut ChildProcess {
+        &mut self.child
+    }
+}
+
 impl Drop for Process {
     fn drop(&mut self) {
         self.send_signal(Signal::KILL);
         self.release_threads();
-        self.wait_for_exit();
     }
 }
 

@@ -16,7 +16,7 @@ use serde_json::json;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use self::layout::Layout;
-use self::process::{ChildProcess, stop_processes};
+use self::process::{MemberProcess, stop_processes};
 use self::startup::Startup;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -61,12 +61,12 @@ pub struct Args {
 /// The running processes.
 #[derive(Default)]
 struct Processes {
-    object_store: Option<ChildProcess>,
-    nodes: Vec<ChildProcess>,
+    object_store: Option<MemberProcess>,
+    nodes: Vec<MemberProcess>,
 }
 
 impl Processes {
-    fn iter_mut(&mut self) -> impl Iterator<Item = &mut ChildProcess> {
+    fn iter_mut(&mut self) -> impl Iterator<Item = &mut MemberProcess> {
         self.nodes.iter_mut().chain(&mut self.object_store)
     }
 }
@@ -115,7 +115,8 @@ pub fn run_local_cluster(args: Args) -> anyhow::Result<()> {
             if let Some(status) = process.take_exit_status() {
                 eprintln!(
                     "{} exited ({status}) and stays down; its log is {:?}",
-                    process.name, process.log_path
+                    process.name,
+                    process.child.get_log_path()
                 );
             }
         }
@@ -137,20 +138,20 @@ fn write_cluster_file(path: &Path, layout: &Layout, processes: &Processes) -> an
         json!({
             "id": node.id,
             "url": node.get_url(),
-            "pid": process.get_pid(),
+            "pid": process.child.get_pid(),
             "data_dir": node.data_directory,
             "command": node.command,
-            "log": process.log_path,
+            "log": process.child.get_log_path(),
         })
     });
     let store = &layout.object_store;
     let object_store = processes.object_store.as_ref().map(|process| {
         json!({
             "url": store.get_url(),
-            "pid": process.get_pid(),
+            "pid": process.child.get_pid(),
             "data_dir": store.data_directory,
             "command": store.command,
-            "log": process.log_path,
+            "log": process.child.get_log_path(),
         })
     });
     let content = json!({ "nodes": nodes.collect::<Vec<_>>(), "object_store": object_store });
@@ -163,7 +164,7 @@ fn write_cluster_file(path: &Path, layout: &Layout, processes: &Processes) -> an
 fn print_summary(layout: &Layout, processes: &Processes) {
     let members = layout.nodes.iter().chain([&layout.object_store]);
     for (member, process) in members.zip(processes.nodes.iter().chain(&processes.object_store)) {
-        eprintln!("{:<14}{}  pid {}", process.name, member.get_url(), process.get_pid());
+        eprintln!("{:<14}{}  pid {}", process.name, member.get_url(), process.child.get_pid());
     }
     eprintln!("The cluster is ready. Data and logs are in {}. Ctrl-C stops it.", layout.directory.display());
 }

@@ -10,7 +10,7 @@ use ureq::Agent;
 use ureq::http::StatusCode;
 
 use super::layout::{Layout, Member};
-use super::process::ChildProcess;
+use super::process::MemberProcess;
 use super::{POLL_INTERVAL, Processes};
 use crate::credentials::build_agent;
 use crate::progress::Progress;
@@ -35,9 +35,9 @@ impl<'a> Startup<'a> {
     pub fn start_cluster(mut self, credentials: &Credentials) -> anyhow::Result<()> {
         let layout = self.layout;
         let agent = build_agent(credentials, REQUEST_TIMEOUT)?;
-        self.processes.object_store = Some(ChildProcess::spawn(&layout.object_store)?);
+        self.processes.object_store = Some(MemberProcess::spawn(&layout.object_store)?);
         for node in &layout.nodes {
-            self.processes.nodes.push(ChildProcess::spawn(node)?);
+            self.processes.nodes.push(MemberProcess::spawn(node)?);
         }
         self.retry_until_ok(|| fetch_text(&agent, &layout.object_store, "/_stats"))?;
         let mut is_initialized = false;

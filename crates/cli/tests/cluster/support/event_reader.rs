@@ -1,10 +1,10 @@
 //! An SSE client for binary streams.
 
-use std::io::{BufRead, BufReader};
+use std::collections::VecDeque;
+use std::io::Read;
 use std::time::Duration;
 
-use base64::prelude::{BASE64_STANDARD, Engine};
-use serde_json::Value;
+use tailwater_testkit::{SseEvent, SseParser};
 use tailwater_types::OffsetToken;
 use ureq::{Agent, BodyReader};
 
@@ -13,7 +13,9 @@ use super::assert_bytes_equal;
 /// One SSE response. It never reconnects, and dropping it closes the connection.
 pub struct EventReader {
     url: String,
-    body: BufReader<BodyReader<'static>>,
+    body: BodyReader<'static>,
+    parser: SseParser,
+    events: VecDeque<SseEvent>,
     start_offset: usize,
     received: Vec<u8>,
     is_closed: bool,
@@ -26,8 +28,9 @@ impl EventReader {
         let url = format!("{stream_url}?offset={start_offset}&live=sse");
         let response = Agent::from(config.build()).get(&url).call().expect(&url);
         assert_eq!(response.headers()["stream-sse-data-encoding"], "base64");
-        let body = BufReader::new(response.into_body().into_reader());
-        Self { url, body, start_offset, received: Vec::new(), is_closed: false }
+        let (body, parser, events) =
+            (response.into_body().into_reader(), SseParser::new(true), VecDeque::new());
+        Self { url, body, parser, events, start_offset, received: Vec::new(), is_closed: false }
     }
 
     /// Reads up to the end of `stream_content`, and checks every byte since the start offset.
@@ -51,40 +54,28 @@ impl EventReader {
     #[track_caller]
     fn read_through_control_event(&mut self) {
         loop {
-            match self.read_event() {
-                (event_type, data) if event_type == "data" => {
-                    self.received.extend(BASE64_STANDARD.decode(data).unwrap());
-                }
-                (event_type, data) if event_type == "control" => {
-                    let control: Value = serde_json::from_str(&data).unwrap();
-                    let token = OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap();
-                    assert_eq!(
-                        token.offset as usize,
-                        self.start_offset + self.received.len(),
-                        "{}",
-                        self.url
-                    );
-                    self.is_closed = control["streamClosed"] == true;
+            match self.events.pop_front() {
+                None => self.receive_events(),
+                Some(SseEvent::Data(data)) => self.received.extend(data),
+                Some(SseEvent::Control { next_offset, is_closed, .. }) => {
+                    let offset = OffsetToken::parse(&next_offset).unwrap().offset as usize;
+                    assert_eq!(offset, self.start_offset + self.received.len(), "{}", self.url);
+                    self.is_closed = is_closed;
                     return;
                 }
-                _ => {}
             }
         }
     }
 
-    /// Returns the type and the data of the next event. Both are empty for a comment.
     #[track_caller]
-    fn read_event(&mut self) -> (String, String) {
-        let (mut event_type, mut data) = (String::new(), String::new());
-        loop {
-            let mut line = String::new();
-            assert!(self.body.read_line(&mut line).expect(&self.url) > 0, "{} ended early", self.url);
-            match line.trim_end().split_once(':') {
-                Some(("event", value)) => event_type = value.trim_start().into(),
-                Some(("data", value)) => data += value.trim_start(),
-                Some(_) => {}
-                None => return (event_type, data),
-            }
-        }
+    fn receive_events(&mut self) {
+        let mut buffer = [0; 64 << 10];
+        let length = self.body.read(&mut buffer).expect(&self.url);
+        assert!(length > 0, "{} ended early", self.url);
+        let add_event = |event| {
+            self.events.push_back(event);
+            Ok(())
+        };
+        self.parser.parse_events(&buffer[..length], add_event).expect(&self.url);
     }
 }
