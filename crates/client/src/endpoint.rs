@@ -56,6 +56,10 @@ impl Endpoint {
         !health.is_suspended && !health.is_listed_as_unready
     }
 
+    pub fn is_suspended(&self) -> bool {
+        self.health.lock().is_suspended
+    }
+
     /// Avoids the endpoint until it passes a probe.
     pub fn suspend(&self) {
         self.health.lock().is_suspended = true;
@@ -105,6 +109,7 @@ impl Endpoint {
             };
             if is_due && !self.send_probe(&state).await {
                 state.routes.mark_stale();
+                state.refresh_routes();
                 self.fail_over(&state);
             }
         }

@@ -103,8 +103,13 @@ impl Routes {
     pub fn choose_default_endpoint(&self) -> Arc<Endpoint> {
         let (earlier, later) = self.configured_endpoints.split_at(self.default_index.load(Ordering::Relaxed));
         let map = self.map.read();
-        let mut endpoints = later.iter().chain(earlier).chain(map.endpoints.values());
-        endpoints.find(|endpoint| endpoint.is_available()).unwrap_or(&later[0]).clone()
+        let list_endpoints = || later.iter().chain(earlier).chain(map.endpoints.values());
+        // Once all ready nodes have failed, only an unready one can provide a newer map.
+        let endpoint = list_endpoints().find(|endpoint| endpoint.is_available());
+        endpoint
+            .or_else(|| list_endpoints().find(|endpoint| !endpoint.is_suspended()))
+            .unwrap_or(&later[0])
+            .clone()
     }
 
     /// Makes the configured endpoint after `endpoint` the default.

@@ -1,10 +1,11 @@
-//! The batch endpoint, through the Rust client and the load generator.
+//! Batches and routing, through the Rust client and the load generator.
 
 use std::process::Command;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_client::{Client, ClientConfig, CloseReason, CreateOptions, ReadStart, StreamName};
-use tailwater_testkit::{ClusterOptions, TestCluster};
+use tailwater_testkit::{ClusterOptions, TestCluster, send_request, wait_until};
 
 use crate::support::PROGRAM;
 
@@ -57,4 +58,34 @@ fn verify_batched_json_chat_traffic_with_bench() {
     command.args(["bench", "--endpoint", &list_urls(&cluster).join(",")]).args(arguments.split(' '));
     let output = command.output().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+}
+
+#[test]
+fn append_and_tail_while_the_routed_leader_is_paused() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let config = ClientConfig { attempt_timeout: Duration::from_secs(3600), ..ClientConfig::default() };
+    let client = Client::new([cluster.get_node_url(0)], config).unwrap();
+    client.allow_host("127.0.0.1").unwrap();
+    let run_conversation = async {
+        let stream =
+            client.get_stream(&client.choose_stream_name("chat/", |node| node.id == 1).await.unwrap());
+        stream.create(&CreateOptions::default()).await.unwrap();
+        let (mut producer, mut reader) =
+            (stream.open_producer().await.unwrap(), stream.open_tail(ReadStart::Beginning));
+        // Only the route map knows the other nodes.
+        cluster.pause_node(0);
+        let (offset, page) = tokio::join!(producer.append_bytes("text"), reader.read_page());
+        let page = page.unwrap().unwrap();
+        assert_eq!((page.end, &page.data[..]), (offset.unwrap(), &b"text"[..]));
+    };
+    wait_until("the route map lists three ready nodes", || {
+        let response =
+            send_request("GET", &format!("{}/v1/routes", cluster.get_node_url(0)), &[], &[]).unwrap();
+        let map = response.get_text();
+        map.matches("http://").count() == 3 && map.matches("\"ready\":true").count() == 3
+    });
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime
+        .block_on(async { tokio::time::timeout(Duration::from_secs(120), run_conversation).await })
+        .unwrap();
 }
