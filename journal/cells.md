@@ -1,0 +1,50 @@
+# Cells
+
+## Problem
+
+On the [ring](placement.md), all groups of a leader had the same two followers, so its failure gave each of them 50% more
+leaderships. The planner preferred existing peers: growth by one node in each zone formed disjoint triples, and a single new
+node got peers from its whole zone.
+
+## Design
+
+A group's replicas are within one cell of 9 to 17 nodes (15 to 29 with five replicas), and mixed evenly there. Cells are the
+connected components of the map, so the map's format is unchanged. Groups move between cells in proportion to capacity. A cell
+splits at 18 nodes, and is dissolved below 7.
+
+Version 1 of the map is computed from the descriptor, which therefore names the layout (identity format 2). Letting the planner
+reshape a ring instead would copy most replicas of each new cluster, and of each upgraded one. So a ring of release 0.1 stays
+as it is, apart from being cut into cells at 18 nodes or more, and mixes only as nodes join or leave.
+
+## Results
+
+`cargo run -p tailwater-placement --example compare_placements`: 3,072 groups, three zones. "Moved" is the copied replicas
+over the fewest that balance each zone. The earlier planner is in `f4a54b4`.
+
+| Nodes | Moved, before | Moved | Peers (mean / most), before | Peers | Copysets, before | Copysets |
+|---|---|---|---|---|---|---|
+| 3 to 12 | 1.00 | 1.00 | 5.0 / 6 | 8.0 / 8 | 28 | 64 |
+| 24 to 25 | 1.00 | 0.90 | 5.0 / 14 | 8.3 / 9 | 31 | 144 |
+| 24 to 23 | 1.00 | 2.14 | 5.7 / 9 | 7.7 / 8 | 37 | 112 |
+| 99 to 102 | 1.00 | 1.69 | 4.3 / 8 | 6.2 / 8 | 109 | 334 |
+| 3 to 48, three at a time | 1.00 | 1.30 | 2.0 / 2 | 8.5 / 10 | 16 | 304 |
+| 3 to 999 | 1.03 | 1.03 | 7.6 / 14 | 6.0 / 6 | 1,461 | 2,247 |
+
+The costs: a group that changes cells moves all its replicas. Replication batches go to more peers, and are smaller. And any
+two failures in different zones of one cell stop some groups (a ninth of the cell's), where on the ring only neighbours did.
+
+## Details that matter
+
+- Nodes that give replicas away in the same order of groups move whole groups, and the old nodes stay a closed set. Each node
+  uses its own pseudo-random order.
+- New nodes take their share of the cell's groups before other cells' groups arrive, for the same reason.
+- The bootstrap placement was expected to be exactly balanced. It is greedy, and the planner then moves a few replicas
+  at some sizes: up to 9 below 41 nodes, and 94 with 1,000 nodes in four zones.
+
+## Changed tests
+
+| Test | Change |
+|---|---|
+| `delay_repair_in_mass_outage` | Its three of twelve failed nodes shared no group only on the ring. They are now three of one zone's four |
+| `distinguish_unavailable_groups_from_unknown_ones` | It computes the killed nodes and the exact counts from the placement |
+| `bound_replication_peers_in_large_cluster` | Replaced by `crates/placement/tests/cells.rs` |
