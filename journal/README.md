@@ -12,6 +12,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Voter identity](voter-identity.md) | Generations, two processes with one ID, and the claim of a clean stop |
 | [Restart protocol](restart-protocol.md) | Voting after an old or empty disk; the model checks and the holes that were found |
 | [Cluster founding](cluster-founding.md) | Telling a new cluster from a replaced disk |
+| [Cells](cells.md) | Spreading a failed node's leaders, with few peers for each node |
 | [Placement](placement.md) | The metadata group, and how replicas and leaders are assigned |
 | [Membership runs](membership-runs.md) | Growth, shrinking and repair under load, and clusters of up to 984 machines |
 | [Partial partitions](partial-partitions.md) | Relaying through a third node |
@@ -65,6 +66,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | Entry | Topic |
 |---|---|
 | [Baseline](baseline.md) | The figures of the first complete version |
+| [Latency benchmark](latency-benchmark.md) | A slow node on one machine, and how clients leave a silent one |
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |
 | [Object-store server](object-server.md) | The S3 server for development and fault tests |
 | [Simulator](simulator.md) | Its design, and which check catches which planted bug |
