@@ -15,7 +15,7 @@ set -euo pipefail
 
 readonly default_scenarios=(
   idle chat-2000 chat-30000 chat-60000 chat-80000 chat-100000 http1-30000 appends-110000
-  batches-150000 batches-250000 resume-60000 viral-20000 kill-30000
+  batches-150000 batches-250000 resume-60000 viral-20000 kill-30000 routed-100000 routed-batches-250000
 )
 readonly feature_scenarios=(
   long-poll-30000 json-60000 tls-60000 viral-one-node-20000 viral-long-poll-20000 viral-long-poll-one-node-20000
@@ -172,6 +172,8 @@ run_scenario() {
   case $kind in
     idle) measure_idle ;;
     chat) measure_load "$number" ;;
+    routed) measure_load "$number" --routing leader ;;
+    routed-batches) measure_load "$number" --routing leader --readers none --batch-interval 2ms ;;
     http1) measure_load "$number" --http 1.1 ;;
     appends) measure_load "$number" --readers none ;;
     batches) measure_load "$number" --readers none --batch-interval 2ms ;;
