@@ -9,6 +9,8 @@ use crate::GatewayConfig;
 pub(crate) const TAIL_BYTES: usize = 4 << 10;
 /// Reserved for the head and the state of a request that waits in the gateway.
 pub(crate) const REQUEST_BYTES: usize = 3 << 10;
+/// Reserved for a refusal that is delayed.
+pub(crate) const REFUSAL_BYTES: usize = 1 << 10;
 /// The smallest size to which the router reduces a first page. Any more comes from its spare budget.
 pub(crate) const FIRST_READ_BYTES: usize = 8 << 10;
 
@@ -29,6 +31,8 @@ pub struct ClientBudgets {
     pub(crate) queued_uploads: Budget,
     /// In `requests`: catch-up reads without a response.
     pub(crate) queued_reads: Budget,
+    /// In `requests`: refusals that are delayed, to slow down clients that retry at once.
+    pub(crate) refusals: Budget,
     /// Stream bytes on their way to readers.
     responses: Budget,
     /// In `responses`: the first and the small pages in flight.
@@ -57,6 +61,7 @@ impl ClientBudgets {
             upload_credit: create_child(&bulk_uploads, 40),
             queued_uploads: create_child(&requests, 50),
             queued_reads: create_child(&requests, 25),
+            refusals: create_child(&requests, 50),
             small_reads: create_child(&responses, 25),
             bulk_reads: create_child(&responses, 10),
             read_ahead: create_child(&responses, 30),

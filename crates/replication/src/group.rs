@@ -45,6 +45,8 @@ pub(crate) struct Context {
     pub(crate) commit_durations: LatencyHistogram,
     /// Whether a memory budget is exhausted, so that writes are refused.
     pub(crate) is_overloaded: bool,
+    /// Whether the rest of the budget for unsaved changes is kept for small writes.
+    pub(crate) defers_bulk_writes: bool,
     /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
     /// further commits, so dropping entries cannot deadlock the group.
     pub(crate) is_backlogged: bool,

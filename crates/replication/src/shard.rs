@@ -76,6 +76,7 @@ impl Shard {
                 admission: Default::default(),
                 commit_durations: Default::default(),
                 is_overloaded: false,
+                defers_bulk_writes: false,
                 is_backlogged: false,
                 received_entry_bytes: 0,
                 is_apply_paused: false,
@@ -348,6 +349,7 @@ impl Shard {
             || self.log_bytes > log_budget_bytes
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES
             || self.liveness.row_loads.pending_count > MAX_PENDING_ROW_LOAD_COUNT;
+        context.defers_bulk_writes = unsaved_bytes > unsaved_budget_bytes / 2;
         context.is_backlogged = unsaved_bytes > unsaved_budget_bytes / 4 * 5
             || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 4 * 5;
         let is_apply_paused = unsaved_bytes > unsaved_budget_bytes / 2 * 3;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_raft::has_quorum;
 use tailwater_streams::{ApplyResult, Command, LogRecord};
-use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{
     Bytes, LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Unavailability, codec,
 };
@@ -88,6 +88,7 @@ impl Group {
         } else if context.is_overloaded {
             Some(Unavailability::Overloaded)
         } else if self.pending_bytes > MAX_PENDING_BYTES
+            || (context.defers_bulk_writes && operation.get_byte_count() > SMALL_BODY_BYTES)
             || self.exceeds_reservation(operation.get_byte_count(), context)
         {
             Some(Unavailability::GroupOverloaded)

@@ -116,6 +116,8 @@ pub struct ResponseHead {
     pub server_timing: Option<Box<str>>,
     pub next_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
+    /// Marks a refusal that must be paced.
+    pub is_overload: bool,
     pub is_up_to_date: bool,
     pub close_reason: Option<CloseReason>,
     pub expiry: Expiry,

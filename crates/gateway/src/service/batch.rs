@@ -16,6 +16,7 @@ use tokio::task::spawn_local;
 
 use super::bulk_write::convert_append;
 use super::dispatch::Dispatcher;
+use super::write::CompleteAppend;
 use super::{MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
 use crate::protocol::batch::{BatchItem, write_result};
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -106,8 +107,8 @@ impl Dispatcher {
         let mut appends = Vec::with_capacity(items.len());
         let (mut lines, mut refusals) = (Vec::new(), Vec::new());
         for (index, item) in (first_index..).zip(items) {
-            match item.and_then(|(head, body)| self.service.submit_append(head, body, ClientClass::Busy)) {
-                Ok(append) => appends.push((index, append)),
+            match item.and_then(|(head, body)| CompleteAppend::new(head, body)) {
+                Ok(append) => appends.push((index, self.service.submit_append(append, ClientClass::Busy))),
                 Err(problem) if problem.is_overload() => refusals.push((index, problem)),
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }

@@ -1,9 +1,13 @@
 //! Writes with large bodies. They are validated off the worker thread, and wait for the scheduler.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use tailwater_router::ClientClass;
 use tailwater_types::MediaType;
 
+use super::retry::wait_out_overload;
+use super::write::CompleteAppend;
 use super::{Response, SMALL_BODY_BYTES, StreamService};
 use crate::protocol::json;
 use crate::protocol::problem::Problem;
@@ -47,8 +51,16 @@ impl StreamService {
         head: AppendHead,
         body: Bytes,
     ) -> Result<Response, Problem> {
-        let _admission = self.admit_bytes(body.len()).await;
-        let (head, body) = convert_append(head, body).await?;
-        self.submit_append(head, body, ClientClass::Busy)?.await.map(Response::from)
+        let first_admission = Cell::new(self.admit_bytes(body.len()).await);
+        let (byte_count, (head, body)) = (body.len(), convert_append(head, body).await?);
+        let append = CompleteAppend::new(head, body)?;
+        wait_out_overload(async || {
+            let _admission = match first_admission.take() {
+                None => self.admit_bytes(byte_count).await,
+                admission => admission,
+            };
+            self.submit_append(append.clone(), ClientClass::Busy).await.map(Response::from)
+        })
+        .await
     }
 }

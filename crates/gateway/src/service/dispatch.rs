@@ -3,16 +3,19 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::future::LocalBoxFuture;
 use tailwater_access::Grant;
 use tailwater_router::ClientClass;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tailwater_types::{ByteString, ClusterId};
+use tailwater_types::{ByteString, ClusterId, GroupId};
 
 use super::authorization::{authorize_batch, authorize_route};
 use super::routes::ROUTES_PATH;
 use super::shedding::classify_client;
 use super::timing::TraceOptions;
-use super::{Response, ResponseBody, StreamService};
+use super::write::CompleteAppend;
+use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
+use crate::budgets::REFUSAL_BYTES;
 use crate::client::Client;
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
@@ -41,13 +44,19 @@ pub struct RawHead<'a> {
 /// What remains of a request's head while its body arrives.
 pub struct ParsedRequest {
     route: Result<Route, Problem>,
+    client_class: ClientClass,
+    trace: Option<Rc<TraceOptions>>,
+    options: ResponseOptions,
+}
+
+/// What a request's head determines about any response to it.
+#[derive(Default, Clone, Copy)]
+struct ResponseOptions {
     /// The index of the request's origin, if it is allowed.
     origin_index: Option<usize>,
-    client_class: ClientClass,
     is_event_source: bool,
     /// Whether the response may name a node's URL.
     allows_routes: bool,
-    trace: Option<Rc<TraceOptions>>,
 }
 
 pub(super) enum Route {
@@ -75,10 +84,8 @@ impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
         Self {
             route: Err(problem),
-            origin_index: None,
             client_class: ClientClass::Busy,
-            is_event_source: false,
-            allows_routes: false,
+            options: ResponseOptions::default(),
             trace: None,
         }
     }
@@ -111,10 +118,12 @@ impl Dispatcher {
             matches!(&route, Ok(Route::Stream(StreamRequest::Read(query))) if query.mode == ReadMode::Sse);
         ParsedRequest {
             trace: TraceOptions::parse(headers.clone()),
-            is_event_source: is_sse && is_event_source(headers),
             route,
-            allows_routes,
-            origin_index: guard.find_origin(&credentials),
+            options: ResponseOptions {
+                origin_index: guard.find_origin(&credentials),
+                is_event_source: is_sse && is_event_source(headers),
+                allows_routes,
+            },
             client_class: ClientClass::Busy,
         }
     }
@@ -129,41 +138,80 @@ impl Dispatcher {
         }
     }
 
-    /// Answers `request`. `body` is the complete body, or why it was not received.
-    pub async fn execute_request(
+    /// Answers `request`. `body` is the complete body with the guard of its memory, or why it was not received.
+    pub fn start_response<Guard: 'static>(
         self: &Rc<Self>,
-        request: ParsedRequest,
-        body: Result<Bytes, Problem>,
+        mut request: ParsedRequest,
+        body: Result<(Bytes, Guard), Problem>,
         client: &Rc<Client>,
-    ) -> Response {
-        let mut group = None;
-        let result = match (request.route, body) {
-            (Err(problem), _) | (_, Err(problem)) => Err(problem),
-            (Ok(Route::Stream(mut stream_request)), Ok(body)) => {
-                if let StreamRequest::Append(head) = &mut stream_request {
-                    head.trace = request.trace;
+    ) -> LocalBoxFuture<'static, Response> {
+        let (dispatcher, options, class) = (self.clone(), request.options, request.client_class);
+        if let Ok(Route::Stream(StreamRequest::Append(head))) = &mut request.route {
+            head.trace = request.trace.take();
+        }
+        // Appends and refusals are the most numerous, so they get futures of their own, which are much smaller.
+        let problem = match (request.route, body) {
+            (Err(problem), _) | (_, Err(problem)) => problem,
+            (Ok(Route::Stream(StreamRequest::Append(head))), Ok((body, guard)))
+                if body.len() <= SMALL_BODY_BYTES =>
+            {
+                let group = self.service.router.find_group(&head.name);
+                match CompleteAppend::new(head, body) {
+                    Ok(append) => {
+                        return Box::pin(async move {
+                            let _guard = guard;
+                            let result = dispatcher.service.submit_append(append, class).await;
+                            dispatcher.finish_response(result.map(Response::from), group, options)
+                        });
+                    }
+                    Err(problem) => problem,
                 }
-                group = stream_request.get_name().and_then(|name| self.service.router.find_group(name));
-                self.service.execute_request(stream_request, body, request.client_class, client).await
             }
-            (Ok(Route::Batch(grant)), Ok(body)) => {
+            (Ok(route), Ok((body, guard))) => {
+                let (client, trace) = (client.clone(), request.trace);
+                let name = if let Route::Stream(request) = &route { request.get_name() } else { None };
+                let group = name.and_then(|name| self.service.router.find_group(name));
+                return Box::pin(async move {
+                    let _guard = guard;
+                    let result = dispatcher.execute_route(route, body, trace, class, &client).await;
+                    dispatcher.finish_response(result, group, options)
+                });
+            }
+        };
+        Box::pin(async move { dispatcher.finish_response(Err(problem), None, options) })
+    }
+
+    async fn execute_route(
+        self: &Rc<Self>,
+        route: Route,
+        body: Bytes,
+        trace: Option<Rc<TraceOptions>>,
+        class: ClientClass,
+        client: &Rc<Client>,
+    ) -> Result<Response, Problem> {
+        match route {
+            Route::Stream(request) => self.service.execute_request(request, body, class, client).await,
+            Route::Batch(grant) => {
                 Box::pin(async {
                     let mut items = authorize_batch(grant, parse_batch(&body)?)?;
-                    items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&request.trace));
+                    items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
                     self.execute_batch(items).await
                 })
                 .await
             }
-            (Ok(Route::Routes(conditions)), Ok(_)) => {
+            Route::Routes(conditions) => {
                 self.service.route_map_cache.build_response(self.service.router.get_route_map(), &conditions)
             }
-            (Ok(Route::Admin(request)), Ok(body)) => {
-                Box::pin(self.execute_admin_request(request, body)).await
-            }
-        };
-        if result.as_ref().is_err_and(Problem::is_overload) {
-            self.service.refusal_pacer.pace_refusals(1).await;
+            Route::Admin(request) => Box::pin(self.execute_admin_request(request, body)).await,
         }
+    }
+
+    fn finish_response(
+        &self,
+        result: Result<Response, Problem>,
+        group: Option<GroupId>,
+        options: ResponseOptions,
+    ) -> Response {
         match &result {
             Ok(response) => self.count_errors(response.head.status),
             Err(problem) => self.count_problem(problem),
@@ -171,13 +219,26 @@ impl Dispatcher {
         let mut response = result.unwrap_or_else(Response::from);
         if let Some(group) = group.filter(|_| response.head.status < 400) {
             response.head.route_hint = self.service.router.find_hint(group);
-            response.head.reveals_endpoint = request.allows_routes;
+            response.head.reveals_endpoint = options.allows_routes;
         }
-        if let (true, ResponseBody::Complete(body)) = (request.is_event_source, &mut response.body) {
+        if let (true, ResponseBody::Complete(body)) = (options.is_event_source, &mut response.body) {
             convert_retryable_error(&mut response.head, body);
         }
-        response.head.allowed_origin = request.origin_index.map(|index| self.service.guard.get_origin(index));
+        response.head.allowed_origin = options.origin_index.map(|index| self.service.guard.get_origin(index));
         response
+    }
+
+    /// Yields the refusal `response` when its pacing allows, or at once if too many wait.
+    pub fn delay_refusal(self: &Rc<Self>, response: Response) -> LocalBoxFuture<'static, Response> {
+        let dispatcher = self.clone();
+        Box::pin(async move {
+            if let Some(_reservation) =
+                dispatcher.service.metrics.budgets.refusals.try_reserve_bytes(REFUSAL_BYTES)
+            {
+                dispatcher.service.refusal_pacer.pace_refusals(1).await;
+            }
+            response
+        })
     }
 
     pub(super) fn count_problem(&self, problem: &Problem) {

@@ -12,6 +12,7 @@ mod live;
 mod page_reader;
 mod page_stream;
 mod read_ahead;
+mod retry;
 mod routes;
 pub mod shedding;
 mod tail_reader;
@@ -24,6 +25,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use tailwater_router::{ClientClass, RouterHandle};
+pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
 use self::batch::BatchResults;
 use self::event_stream::EventStream;
@@ -36,8 +38,6 @@ use crate::protocol::response::ResponseHead;
 use crate::scheduler::Scheduler;
 use crate::{AccessGuard, ClientBudgets, GatewayConfig, GatewayMetrics};
 
-/// A larger request or response is bulk work.
-pub const SMALL_BODY_BYTES: usize = 64 << 10;
 /// A batch with more bytes is bulk work, in parts of about this size. A full batch of chat appends has fewer.
 pub const MAX_LIVE_BATCH_BYTES: usize = 512 << 10;
 
@@ -83,12 +83,9 @@ impl StreamService {
         class: ClientClass,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        // Reads are boxed: every append, and every HTTP/1.1 connection, holds a future of this size.
+        // Reads are boxed: every waiting long-poll holds a future of this size.
         match request {
-            StreamRequest::Append(head) if body.len() > SMALL_BODY_BYTES => {
-                Box::pin(self.execute_bulk_append(head, body)).await
-            }
-            StreamRequest::Append(head) => self.submit_append(head, body, class)?.await.map(Response::from),
+            StreamRequest::Append(head) => Box::pin(self.execute_bulk_append(head, body)).await,
             StreamRequest::Create { name, create, location, precondition } => {
                 Box::pin(self.create_stream(name, create, location, precondition, body, class)).await
             }

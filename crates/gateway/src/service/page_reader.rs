@@ -15,9 +15,10 @@ use futures::future::{LocalBoxFuture, OptionFuture};
 use tailwater_budget::{Budget, Reservation};
 use tailwater_types::StreamOffset;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::read_ahead::{PageSource, ReadAhead};
+use super::retry::wait_out_overload;
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
 use crate::budgets::FIRST_READ_BYTES;
@@ -31,8 +32,6 @@ const SLOW_PAGE_TIME: Duration = Duration::from_secs(1);
 /// A read that takes longer waits for the object store or an election. It stops delaying other reads, and only
 /// the router's budget bounds it.
 const READ_RESERVATION_TIME: Duration = Duration::from_millis(100);
-const OVERLOAD_RETRY_DELAY: Duration = Duration::from_millis(50);
-const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs the first read of a response, whose size is unknown.
 pub async fn start_read<T, Reply: Future<Output = Result<T, Problem>>>(
@@ -50,23 +49,19 @@ async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
     byte_count: usize,
     submit_read: impl Fn() -> Reply,
 ) -> Result<T, Problem> {
-    let deadline = Instant::now() + OVERLOAD_TIMEOUT;
-    loop {
+    wait_out_overload(async || {
         let client_share =
             OptionFuture::from(client_budget.map(|budget| budget.reserve_bytes(byte_count))).await;
         let reservation = budget.reserve_bytes(byte_count).await;
         let mut reply = pin!(submit_read());
         let prompt_result = timeout(READ_RESERVATION_TIME, &mut reply).await;
         drop((reservation, client_share));
-        let result = match prompt_result {
+        match prompt_result {
             Ok(result) => result,
             Err(_) => reply.await,
-        };
-        if !result.as_ref().is_err_and(Problem::is_overload) || Instant::now() >= deadline {
-            return result;
         }
-        sleep(OVERLOAD_RETRY_DELAY).await;
-    }
+    })
+    .await
 }
 
 /// What a page holds besides its entry in the cache.

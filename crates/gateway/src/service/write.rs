@@ -1,11 +1,16 @@
 //! Create, append, close and delete.
 
+use std::rc::Rc;
+
 use bytes::Bytes;
 use futures::FutureExt;
 use tailwater_router::ClientClass;
-use tailwater_types::{Create, ForkOutcome, MediaType, Mutation, Outcome, Precondition, StreamName};
+use tailwater_types::{
+    Create, ForkOutcome, MediaType, Mutation, Operation, Outcome, Precondition, StreamName,
+};
 
 use super::bulk_write::convert_body;
+use super::timing::TraceOptions;
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::AppendHead;
@@ -14,28 +19,36 @@ use crate::protocol::response::ResponseHead;
 /// How long the deletion of a fork waits for the release of its source.
 const RELEASE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 
+/// A valid append with its body.
+#[derive(Clone)]
+pub(super) struct CompleteAppend {
+    name: StreamName,
+    operation: Operation,
+    trace: Option<Rc<TraceOptions>>,
+}
+
+impl CompleteAppend {
+    pub fn new(mut head: AppendHead, body: Bytes) -> Result<Self, Problem> {
+        let (precondition, trace) = (head.precondition.take(), head.trace.take());
+        let (name, append) = head.attach_body(body)?;
+        Ok(Self { name, operation: Mutation::Append(append).into_operation(precondition), trace })
+    }
+}
+
 impl StreamService {
     /// Submits an append at once, so that a caller's appends keep their order.
     pub(super) fn submit_append(
         &self,
-        mut head: AppendHead,
-        body: Bytes,
+        CompleteAppend { name, operation, trace }: CompleteAppend,
         class: ClientClass,
-    ) -> Result<impl Future<Output = Result<ResponseHead, Problem>> + Unpin, Problem> {
-        let (precondition, trace) = (head.precondition.take(), head.trace.take());
-        let (name, append) = head.attach_body(body)?;
-        let byte_count = append.data.len();
-        let sequence = append.producer.as_ref().map(|producer| producer.sequence);
+    ) -> impl Future<Output = Result<ResponseHead, Problem>> + Unpin {
+        let byte_count = operation.get_byte_count();
+        let sequence = operation.get_producer().map(|producer| producer.sequence);
         let start_time = std::time::Instant::now();
-        let outcome = self.router.submit_client_write(
-            name,
-            Mutation::Append(append).into_operation(precondition),
-            class,
-        );
-        Ok(outcome.map(move |(outcome, timing)| {
+        self.router.submit_client_write(name, operation, class).map(move |(outcome, timing)| {
             let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
             self.describe_append(outcome?, byte_count, sequence, server_timing)
-        }))
+        })
     }
 
     fn describe_append(

@@ -23,7 +23,7 @@ use crate::service::dispatch::Dispatcher;
 
 /// Most bytes that one turn reads: about 150 chat appends.
 const TURN_INPUT_BYTES: usize = 64 << 10;
-/// The same for a connection that carries only reads: about 170 long-polls.
+/// The same for a connection that is quiet, or carries only reads: about 170 long-polls.
 const READ_TURN_INPUT_BYTES: usize = 16 << 10;
 /// A connection is busy after a turn that has read this much: about 20 chat appends.
 const BUSY_READ_BYTES: usize = 8 << 10;
@@ -211,6 +211,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
 
     fn is_input_paused(&self) -> bool {
         self.unsent_bytes >= INPUT_PAUSE_BYTES
+            || self.exchanges.has_unpolled_requests()
             || (!self.session.is_multiplexed() && self.exchanges.has_paused_upload())
     }
 
@@ -234,8 +235,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         context: &mut Context<'_>,
         buffers: &mut SharedBuffers,
     ) -> Result<bool, Disconnect> {
-        let max_input_bytes =
-            if self.exchanges.carries_only_reads() { READ_TURN_INPUT_BYTES } else { TURN_INPUT_BYTES };
+        let max_input_bytes = if self.input_class.is_none_or(|class| class == WorkClass::Read) {
+            READ_TURN_INPUT_BYTES
+        } else {
+            TURN_INPUT_BYTES
+        };
         let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
         // Reading continues during a response, in order to notice a client that has gone.
         let is_full = self.is_input_deferred && prefix.len() >= MAX_HEAD_BYTES;

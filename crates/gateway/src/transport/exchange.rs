@@ -123,11 +123,11 @@ impl Exchange {
         body: Result<Bytes, Problem>,
         memory: Option<UploadMemory>,
     ) -> Self {
-        let RequestContext { dispatcher, client } = shared.clone();
-        Self::Executing(Box::pin(async move {
-            let _memory = memory;
-            dispatcher.execute_request(request, body, &client).await
-        }))
+        Self::Executing(shared.dispatcher.start_response(
+            request,
+            body.map(|body| (body, memory)),
+            &shared.client,
+        ))
     }
 
     /// Returns whether [`Self::advance_response`] has work after a change that came from the session.
@@ -201,6 +201,7 @@ impl Exchange {
     pub fn advance_response(
         &mut self,
         key: RequestKey,
+        shared: &RequestContext,
         context: &mut Context<'_>,
         responder: &mut Responder<'_>,
     ) -> Progress {
@@ -216,9 +217,13 @@ impl Exchange {
                 Progress::Pending
             }
             Self::Executing(future) => {
-                let Poll::Ready(Response { head, body }) = future.as_mut().poll(context) else {
+                let Poll::Ready(Response { mut head, body }) = future.as_mut().poll(context) else {
                     return Progress::Pending;
                 };
+                if std::mem::take(&mut head.is_overload) {
+                    *future = shared.dispatcher.delay_refusal(Response { head, body });
+                    return self.advance_response(key, shared, context, responder);
+                }
                 let Responder { session, output, date, .. } = responder;
                 let length = body.get_remaining_length();
                 if !session.send_head(key, head.status, length, output, |writer| {
@@ -232,7 +237,7 @@ impl Exchange {
                     is_blocked: false,
                     stall: StallCounter::default(),
                 });
-                self.advance_response(key, context, responder)
+                self.advance_response(key, shared, context, responder)
             }
             Self::Sending(outgoing) => {
                 outgoing.send_parts(key, context, responder).unwrap_or_else(|Aborted| {

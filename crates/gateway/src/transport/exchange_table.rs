@@ -37,6 +37,8 @@ pub struct ExchangeTable {
     /// Responses that wait for a bulk turn, in round-robin order.
     bulk_keys: VecDeque<u32>,
     active_count: u32,
+    /// By how much new requests have outnumbered the polls.
+    unpolled_count: u16,
     /// Whether a request has begun since the last periodic check.
     has_new_request: bool,
     /// `GET` requests since the last request with another method. Saturates.
@@ -55,6 +57,7 @@ impl ExchangeTable {
             room_keys,
             bulk_keys,
             active_count: 0,
+            unpolled_count: 0,
             has_new_request: false,
             read_run_length: 0,
             is_tls,
@@ -69,6 +72,11 @@ impl ExchangeTable {
         self.active_count as usize
     }
 
+    /// Returns whether more requests have arrived than the turns have polled. They hold no reservation yet.
+    pub fn has_unpolled_requests(&self) -> bool {
+        self.unpolled_count > 0
+    }
+
     pub fn has_bulk_work(&self) -> bool {
         !self.bulk_keys.is_empty()
     }
@@ -79,11 +87,14 @@ impl ExchangeTable {
 
     /// Returns whether another turn has work without a further wake-up.
     pub fn has_work(&self, has_capacity: bool) -> bool {
-        !self.ready_keys.is_empty() || (has_capacity && !self.room_keys.is_empty())
+        self.has_unpolled_requests()
+            || !self.ready_keys.is_empty()
+            || (has_capacity && !self.room_keys.is_empty())
     }
 
     /// Polls one time slice of the requests that can advance.
     pub fn advance_exchanges(&mut self, task: &Waker, responder: &mut Responder<'_>) {
+        self.unpolled_count = self.unpolled_count.saturating_sub(MAX_TURN_POLL_COUNT as u16);
         self.wake_queue.take_keys(&mut self.ready_keys, task);
         for _ in 0..MAX_TURN_POLL_COUNT {
             if responder.has_capacity()
@@ -111,7 +122,12 @@ impl ExchangeTable {
 
     fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
         let Slot { exchange, waker, needs_room, needs_bulk_turn } = &mut self.slots[key];
-        match exchange.advance_response(key, &mut Context::from_waker(&waker_ref(waker)), responder) {
+        match exchange.advance_response(
+            key,
+            &self.shared,
+            &mut Context::from_waker(&waker_ref(waker)),
+            responder,
+        ) {
             Progress::NeedsRoom if !std::mem::replace(needs_room, true) => {
                 self.room_keys.push_back(key as u32)
             }
@@ -174,6 +190,7 @@ impl RequestSink for ExchangeTable {
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
         *exchange = Exchange::begin(&self.shared, head, self.is_tls, self.active_count as usize);
         self.active_count += 1;
+        self.unpolled_count = self.unpolled_count.saturating_add(1);
         self.has_new_request = true;
         self.queue_if_runnable(key);
     }

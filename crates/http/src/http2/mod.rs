@@ -25,6 +25,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
 const MAX_CREDIT: usize = 3 * MAX_STREAM_COUNT;
 /// Frames that were in flight are ignored for this many of the streams that the server has reset.
 const MAX_RESET_ID_COUNT: usize = 1024;
+/// Above this many streams, an answered one whose body has not begun is reset at once.
+const MAX_LINGERING_STREAM_COUNT: usize = 256;
 const SHUTDOWN_PING: &[u8; 8] = b"shutdown";
 
 /// An error that ends the connection with GOAWAY.
@@ -245,11 +247,12 @@ impl Http2Session {
     }
 
     fn end_response(&mut self, key: RequestKey, output: &mut Vec<u8>) {
+        let has_many_streams = self.streams.len() > MAX_LINGERING_STREAM_COUNT;
         let stream = &mut self.streams[key];
         stream.response = ResponseState::Ended;
         if !stream.is_request_open {
             self.remove_stream(key);
-        } else if stream.is_body_abandoned {
+        } else if stream.is_body_abandoned || (has_many_streams && stream.received_bytes == 0) {
             self.reset_stream(key, frame::NO_ERROR, output);
         } else {
             self.allow_body_bytes(key, MAX_DISCARDED_BYTES as u32 + 1, output);
