@@ -69,9 +69,8 @@ async function measureScenario(scenario, { nodes, runGenerator, authority }) {
   if (report.violation_count > 0) process.exitCode = 1;
   await sleep(SETTLE_SECONDS * 1000);
   const { p50_ms, p99_ms } = report.main.delivery;
-  const errorCount = Object.values(report.errors).reduce((sum, count) => sum + count, 0);
   return (
-    `chat p50 ${p50_ms.toFixed(1)} p99 ${p99_ms.toFixed(1)} ms, ${errorCount} errors, ${report.violation_count} violations; ` +
+    `chat p50 ${p50_ms.toFixed(1)} p99 ${p99_ms.toFixed(1)} ms, errors ${JSON.stringify(report.errors)}, ${report.violation_count} violations; ` +
     `memory peak ${readMemoryPercent(nodes, "VmHWM")}% end ${readMemoryPercent(nodes, "VmRSS")}%; ${JSON.stringify(outcomes)}`
   );
 }

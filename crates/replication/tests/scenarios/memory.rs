@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::cluster::{NODES, TestCluster};
+use tailwater_types::{Reply, Unavailability};
+
+use crate::cluster::{NODES, TestCluster, build_append};
 
 /// Bug 4.
 #[test]
@@ -29,4 +31,18 @@ fn bound_follower_memory_when_delayed_appends_arrive_in_one_turn() {
     let stats = cluster[3].shard.get_stats();
     let byte_count = stats.log_bytes + stats.unsaved_bytes;
     assert!((BUDGET_BYTES..5 * BUDGET_BYTES).contains(&byte_count), "the follower holds {byte_count} bytes");
+}
+
+#[test]
+fn keep_half_of_unsaved_budget_for_small_writes() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| config.unsaved_budget_bytes = 4 << 20);
+    cluster.append_bytes(1, 0, 2100 << 10);
+    assert_eq!(
+        cluster.call_node(1, build_append(1, 1 << 20)),
+        Reply::Refused(Unavailability::GroupOverloaded)
+    );
+    cluster.append_bytes(1, 1, 300);
+    cluster[1].run_checkpoint();
+    cluster.advance_time(Duration::from_secs(1));
+    cluster.append_bytes(1, 2, 1 << 20);
 }

@@ -118,6 +118,8 @@ pub(crate) struct Requests {
     routes: Vec<Route>,
     searches: BTreeMap<GroupId, Search>,
     reserved_bytes: usize,
+    /// The part of `reserved_bytes` that reads hold.
+    read_bytes: usize,
     /// Unfinished writes.
     write_count: usize,
     credits: Credits,
@@ -158,6 +160,7 @@ impl Requests {
             routes: Vec::new(),
             searches: BTreeMap::new(),
             reserved_bytes: 0,
+            read_bytes: 0,
             write_count: 0,
             credits: Credits::default(),
             session_id: random.random(),
@@ -257,6 +260,10 @@ impl Requests {
         let free_bytes = (self.config.get_request_budget_bytes() / 2).saturating_sub(self.reserved_bytes);
         read.max_bytes = read.max_bytes.min(free_bytes.clamp(REDUCED_PAGE_BYTES, MAX_READ_PAGE_BYTES) as u32);
         let byte_count = REQUEST_OVERHEAD_BYTES + read.max_bytes as usize;
+        // The last eighth is kept for writes, so that a mass resume cannot get them refused.
+        if self.read_bytes > self.config.get_request_budget_bytes() / 8 * 7 {
+            return Err(RouteError::Unavailable(UnavailableCause::Overloaded));
+        }
         self.check_admission(byte_count)?;
         let slot = self.insert_entry(group, Request::Read(read), owner, byte_count);
         self.dispatch_request(slot);
@@ -296,6 +303,9 @@ impl Requests {
     fn insert_entry(&mut self, group: GroupId, request: Request, owner: Owner, byte_count: usize) -> usize {
         self.last_sequence += 1;
         self.reserved_bytes += byte_count;
+        if matches!(request, Request::Read(_)) {
+            self.read_bytes += byte_count;
+        }
         if matches!(request, Request::Write(_)) {
             self.write_count += 1;
             self.routes[group.0 as usize].write_count += 1;
@@ -375,6 +385,9 @@ impl Requests {
         self.end_attempt(slot);
         let entry = self.entries.remove(slot);
         self.reserved_bytes -= entry.reserved_bytes;
+        if matches!(entry.request, Request::Read(_)) {
+            self.read_bytes -= entry.reserved_bytes;
+        }
         let route = &mut self.routes[entry.group.0 as usize];
         if let Request::Write(command) = &entry.request {
             self.write_count -= 1;

@@ -204,6 +204,21 @@ fn refuse_over_budget_and_release_on_drop() {
 }
 
 #[test]
+fn admit_write_while_reads_are_refused() {
+    let harness = Harness::with_config(1, 1 << 20, 1);
+    let open_tail =
+        |index| Task::new(harness.router.open_tail(build_name(&format!("s{index}")), ReadStart::Beginning));
+    let mut joins: Vec<_> = (0..100).map(open_tail).collect();
+    assert_eq!(
+        joins[99].poll_output().unwrap().unwrap_err(),
+        RouteError::Unavailable(UnavailableCause::Overloaded)
+    );
+    let mut write =
+        Task::new(harness.router.submit_write(build_name("s"), build_append(vec![0; 50_000], None)));
+    assert_eq!(write.poll_output(), None);
+}
+
+#[test]
 fn refuse_before_initialization() {
     let harness = Harness::with_config(0, 1 << 20, 1);
     let error = RouteError::Unavailable(UnavailableCause::NotInitialized);
