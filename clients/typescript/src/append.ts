@@ -8,6 +8,21 @@ import type { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
 import type { HttpRequest } from "./transport.js";
 
+/** A node holds an append with this sequence number for 1 s, and then refuses it. */
+export const UNREACHABLE_SEQUENCE = Number.MAX_SAFE_INTEGER;
+
+/** A larger append is a request of its own. */
+export const MAX_ITEM_BYTES = 64 * 1024;
+/** An upper bound of an item's line without its `linePrefix`. */
+const MAX_LINE_SUFFIX_BYTES = 128;
+
+const textEncoder = new TextEncoder();
+/** The length is known only after the content is encoded, so spaces reserve its digits. */
+const LENGTH_FIELD = textEncoder.encode(`,"length":${" ".repeat(`${MAX_ITEM_BYTES}`.length)}}\n`);
+const SUCCESS_PATTERN = /^\{"index":(\d+),"status":20[04],"stream-next-offset":"(\w+)"/;
+/** Reused for every batch, which is encoded without interruption. */
+let batchBuffer = new Uint8Array();
+
 export interface ProducerIdentity {
   id: string;
   epoch: number;
@@ -21,7 +36,8 @@ export class AppendSource implements RoutedStream {
   pendingCount = 0;
   readonly headers: Record<string, string>;
   /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
-  readonly linePrefix: string | undefined;
+  readonly linePrefix: Uint8Array | undefined;
+  readonly maxLineBytes: number;
 
   constructor(
     readonly connection: Connection,
@@ -30,29 +46,48 @@ export class AppendSource implements RoutedStream {
     { id, epoch }: ProducerIdentity,
   ) {
     this.name = connection.name;
+    this.groupIndex = connection.groupIndex;
     this.headers = { "Content-Type": contentType, "Producer-Id": `${id}`, "Producer-Epoch": `${epoch}` };
     const entries = Object.entries(this.headers);
     if (entries.every(([, value]) => /^[!-~]([ -~]*[!-~])?$/.test(value))) {
       const fields = Object.fromEntries(entries.map(([name, value]) => [name.toLowerCase(), value]));
-      this.linePrefix = JSON.stringify({ stream: this.name, ...fields }).slice(0, -1);
+      this.linePrefix = textEncoder.encode(
+        `${JSON.stringify({ stream: this.name, ...fields }).slice(0, -1)},"producer-seq":`,
+      );
     }
+    this.maxLineBytes = (this.linePrefix?.length ?? 0) + MAX_LINE_SUFFIX_BYTES;
   }
 }
 
 /** Every attempt repeats `sequence` and `content` unchanged. */
-export interface Append {
-  readonly source: AppendSource;
-  readonly sequence: number;
-  readonly content: Content;
-  readonly byteCount: number;
-  readonly closeReason: CloseReason | undefined;
-  readonly startTime: number;
-  /** Whether the node is likely to delay its result, which keeps the connection of its batch occupied. */
-  mayBeDelayed: boolean;
+export class Append {
+  readonly startTime = performance.now();
   retryState: RetryState | undefined;
-  /** Called with the headers of a success, which include `stream-next-offset`. */
-  onSuccess(headers: ResultHeaders): void;
-  onFailure(error: unknown): void;
+  /** The headers of a success, which include `stream-next-offset`. */
+  headers: ResultHeaders | undefined;
+  failure: { error: unknown } | undefined;
+  /** Whether a predecessor was unacknowledged when it was submitted. */
+  mayOvertake = false;
+
+  constructor(
+    readonly source: AppendSource,
+    readonly sequence: number,
+    readonly content: Content,
+    /** An upper bound of the size of `content`. */
+    readonly maxByteCount: number,
+    readonly closeReason: CloseReason | undefined,
+    /** Called after `headers` or `failure` is set. */
+    readonly onResult: (append: Append) => void,
+  ) {}
+
+  isBatchable(): boolean {
+    const hasValidReason = this.closeReason === undefined || /^[a-z]{1,16}$/.test(this.closeReason);
+    return this.source.linePrefix !== undefined && this.maxByteCount <= MAX_ITEM_BYTES && hasValidReason;
+  }
+
+  getMaxItemBytes(): number {
+    return this.source.maxLineBytes + this.maxByteCount;
+  }
 }
 
 export function buildSingleRequest({ source, sequence, content, closeReason }: Append): HttpRequest {
@@ -61,18 +96,36 @@ export function buildSingleRequest({ source, sequence, content, closeReason }: A
   return { method: "POST", path: buildStreamPath(source.name), headers, body: encodeContents([content]) };
 }
 
+/** Returns the position after `content` in `batchBuffer`. */
+function writeContent(position: number, content: Content): number {
+  if (typeof content === "string")
+    return position + textEncoder.encodeInto(content, batchBuffer.subarray(position)).written;
+  batchBuffer.set(content, position);
+  return position + content.length;
+}
+
+/** Like `writeContent`, without the cost of a call to the encoder. */
+function writeInteger(position: number, value: number): number {
+  const digits = `${value}`;
+  for (let index = 0; index < digits.length; index++)
+    batchBuffer[position + index] = digits.charCodeAt(index);
+  return position + digits.length;
+}
+
 export function buildBatchRequest(appends: Append[]): HttpRequest {
-  const parts: Content[] = [];
-  for (const { source, sequence, content, byteCount, closeReason } of appends) {
-    const closeFields = closeReason
-      ? `,"stream-closed":true,"stream-close-reason":${JSON.stringify(closeReason)}`
-      : "";
-    parts.push(
-      `${source.linePrefix},"producer-seq":${sequence},"length":${byteCount}${closeFields}}\n`,
-      content,
-    );
+  const maxByteCount = appends.reduce((byteCount, append) => byteCount + append.getMaxItemBytes(), 0);
+  if (batchBuffer.length < maxByteCount) batchBuffer = new Uint8Array(2 * maxByteCount);
+  let position = 0;
+  for (const { source, sequence, content, closeReason } of appends) {
+    position = writeInteger(writeContent(position, source.linePrefix ?? ""), sequence);
+    if (closeReason)
+      position = writeContent(position, `,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
+    const contentStart = writeContent(position, LENGTH_FIELD);
+    const contentEnd = writeContent(contentStart, content);
+    writeInteger(position + ',"length":'.length, contentEnd - contentStart);
+    position = contentEnd;
   }
-  return { method: "POST", path: "/v1/batch", body: encodeContents(parts) };
+  return { method: "POST", path: "/v1/batch", body: batchBuffer.slice(0, position) };
 }
 
 interface ResultLine {
@@ -82,21 +135,33 @@ interface ResultLine {
   [headerName: string]: unknown;
 }
 
-/** The result of one item of a batch. */
+/** The result of one item of a batch. Most need only their offset, so the line is parsed on demand. */
 export class BatchResult implements ResultHeaders {
-  readonly line: ResultLine;
+  readonly index: number;
+  readonly isSuccess: boolean;
+  readonly #offset: string | undefined;
+  #line: ResultLine | undefined;
 
-  constructor(text: string) {
-    this.line = JSON.parse(text);
+  constructor(private readonly text: string) {
+    const match = SUCCESS_PATTERN.exec(text);
+    this.index = match ? Number(match[1]) : this.#parseLine().index;
+    this.isSuccess = match !== null || this.#parseLine().status < 300;
+    this.#offset = match?.[2];
   }
 
   get(headerName: string): string | null {
-    const value = this.line[headerName];
+    if (headerName === "stream-next-offset" && this.#offset) return this.#offset;
+    const value = this.#parseLine()[headerName];
     return value === undefined ? null : `${value}`;
   }
 
   buildError(): ResponseError {
-    const { index: _, status, problem, ...fields } = this.line;
+    const { index: _, status, problem, ...fields } = this.#parseLine();
     return buildResponseError(status, new Headers(fields as Record<string, string>), problem ?? {});
+  }
+
+  #parseLine(): ResultLine {
+    this.#line ??= JSON.parse(this.text) as ResultLine;
+    return this.#line;
   }
 }

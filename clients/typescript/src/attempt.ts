@@ -1,3 +1,5 @@
+import type { HttpResponse } from "./http.js";
+
 export class IdleTimeoutError extends Error {
   override name = "IdleTimeoutError";
 }
@@ -34,7 +36,7 @@ export class Attempt {
     }
   }
 
-  async readText(response: Response): Promise<string> {
+  async readText(response: HttpResponse): Promise<string> {
     const parts: string[] = [];
     const readPart = this.#createTextReader(response);
     for (let part = await readPart(); part !== undefined; part = await readPart()) parts.push(part);
@@ -42,7 +44,7 @@ export class Attempt {
   }
 
   /** Returns a function that reads the next complete lines, or `undefined` at the end of the body. */
-  createLineReader(response: Response): () => Promise<string[] | undefined> {
+  createLineReader(response: HttpResponse): () => Promise<string[] | undefined> {
     const readPart = this.#createTextReader(response);
     let partialLine = "";
     return async () => {
@@ -64,11 +66,10 @@ export class Attempt {
     if (!this.#isComplete) this.#controller.abort();
   }
 
-  #createTextReader(response: Response): () => Promise<string | undefined> {
-    const body = response.body?.getReader();
+  #createTextReader(response: HttpResponse): () => Promise<string | undefined> {
     const decoder = new TextDecoder();
     return async () => {
-      const bytes = body && (await this.waitFor(body.read())).value;
+      const bytes = await this.waitFor(response.readBytes());
       this.#isComplete = bytes === undefined;
       return bytes && decoder.decode(bytes, { stream: true });
     };

@@ -4,26 +4,25 @@
  */
 
 import {
-  type Append,
+  Append,
   type AppendSource,
   BatchResult,
   buildBatchRequest,
   buildSingleRequest,
+  UNREACHABLE_SEQUENCE,
 } from "./append.js";
+import { type Content, countBytes } from "./encoding.js";
 import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
 import { parseOffset, type ResultHeaders } from "./protocol.js";
 import { isRetryable, RetryState } from "./retry.js";
-import { RouteTable } from "./routes.js";
 import { sleep } from "./signals.js";
 import type { Transport } from "./transport.js";
 
-/** A larger append is a request of its own. */
-export const MAX_ITEM_BYTES = 64 * 1024;
 /** The server's limit. */
 const MAX_ITEM_COUNT = 1000;
 /** With one more item, a batch stays below the 1 MiB that proxies commonly accept by default. */
-const MAX_BATCH_BYTES = 512 * 1024;
+const MAX_BATCH_BYTES = 900 * 1024;
 /** The interval between a queue's batches, for each of its unfinished batches. */
 const BATCH_INTERVAL_MS = 3;
 const DELAYED_BATCH_INTERVAL_MS = 20;
@@ -47,8 +46,8 @@ type QueuesByToken = Map<string | undefined, Queue>;
 function takeBatch({ appends }: Queue): Append[] {
   let itemCount = 0;
   let batchByteCount = 0;
-  for (const { byteCount, source } of appends) {
-    batchByteCount += byteCount + (source.linePrefix?.length ?? 0);
+  for (const append of appends) {
+    batchByteCount += append.getMaxItemBytes();
     if (++itemCount === MAX_ITEM_COUNT || batchByteCount >= MAX_BATCH_BYTES) break;
   }
   return appends.splice(0, itemCount);
@@ -59,26 +58,35 @@ function removeIdleQueue(queue: Queue): void {
 }
 
 export class Batcher {
-  readonly #routes: RouteTable;
   readonly #queues = new WeakMap<Endpoint, QueuesByToken>();
-  /** A batch occupies its connection until its last result, so these appends share fewer requests. */
+  /** A batch occupies its connection until its last result, so appends that may be slow share fewer. */
   readonly #delayedQueues = new WeakMap<Endpoint, QueuesByToken>();
   #pendingCount = 0;
   #suspensionEndTime = 0;
 
-  constructor(private readonly transport: Transport) {
-    this.#routes = new RouteTable(transport);
-  }
+  constructor(private readonly transport: Transport) {}
 
   hasOtherProducers(source: AppendSource): boolean {
     return this.#pendingCount > source.pendingCount;
   }
 
-  /** Later calls either `append.onSuccess` or `append.onFailure`, once. */
   submitAppend(append: Append): void {
     this.#pendingCount++;
     append.source.pendingCount++;
     this.#dispatchAppend(append);
+  }
+
+  sendAppend(
+    source: AppendSource,
+    sequence: Append["sequence"],
+    content: Content,
+    closeReason: Append["closeReason"],
+  ): Promise<ResultHeaders> {
+    return new Promise((resolve, reject) => {
+      const onResult = ({ headers, failure }: Append) =>
+        headers ? resolve(headers) : reject(failure?.error);
+      this.submitAppend(new Append(source, sequence, content, countBytes(content), closeReason, onResult));
+    });
   }
 
   #dispatchAppend(append: Append): void {
@@ -91,10 +99,9 @@ export class Batcher {
       );
       return;
     }
-    const endpoint = append.retryState ? endpoints.current : this.#routes.selectEndpoint(source);
+    const endpoint = append.retryState?.selectEndpoint() ?? this.transport.routes.selectEndpoint(source);
     const { token } = source.connection;
-    const isBatchable = source.linePrefix !== undefined && append.byteCount <= MAX_ITEM_BYTES;
-    if (isBatchable && this.hasOtherProducers(source) && append.startTime >= this.#suspensionEndTime) {
+    if (append.isBatchable() && this.hasOtherProducers(source) && !this.#isBatchingSuspended()) {
       this.#enqueueAppend(append, endpoint, token);
     } else {
       this.transport
@@ -105,8 +112,13 @@ export class Batcher {
     }
   }
 
+  #isBatchingSuspended(): boolean {
+    return this.#suspensionEndTime > 0 && performance.now() < this.#suspensionEndTime;
+  }
+
   #enqueueAppend(append: Append, endpoint: Endpoint, token: string | undefined): void {
-    const queues = append.mayBeDelayed ? this.#delayedQueues : this.#queues;
+    let queues = this.#queues;
+    if (append.retryState || append.sequence === UNREACHABLE_SEQUENCE) queues = this.#delayedQueues;
     let owner = queues.get(endpoint);
     if (!owner) {
       owner = new Map();
@@ -114,7 +126,7 @@ export class Batcher {
     }
     let queue = owner.get(token);
     if (!queue) {
-      const intervalMs = append.mayBeDelayed ? DELAYED_BATCH_INTERVAL_MS : BATCH_INTERVAL_MS;
+      const intervalMs = queues === this.#queues ? BATCH_INTERVAL_MS : DELAYED_BATCH_INTERVAL_MS;
       queue = { endpoint, token, intervalMs, appends: [], owner, requestCount: 0, isDraining: false };
       owner.set(token, queue);
     }
@@ -159,8 +171,8 @@ export class Batcher {
   }
 
   async #sendSingle(append: Append, endpoint: Endpoint, token: string | undefined): Promise<void> {
-    const { retryState, byteCount, source } = append;
-    const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, byteCount, source.signal);
+    const { retryState, maxByteCount, source } = append;
+    const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, maxByteCount, source.signal);
     try {
       const response = await this.transport.fetchResponse(
         endpoint,
@@ -178,7 +190,8 @@ export class Batcher {
 
   /** Clears each element of `appends` whose result it has handled. If it throws, the others need a retry. */
   async #sendBatch(appends: Append[], endpoint: Endpoint, token: string | undefined): Promise<void> {
-    this.#routes.refreshRoutes(token);
+    this.transport.hasConcurrentProducers = true;
+    this.transport.routes.refreshRoutes(token);
     const request = buildBatchRequest(appends);
     const timeoutCount = appends.reduce(
       (count, { retryState }) => Math.max(count, retryState?.timeoutCount ?? 0),
@@ -204,10 +217,10 @@ export class Batcher {
   }
 
   #handleResult(result: BatchResult, unanswered: (Append | undefined)[], endpoint: Endpoint): void {
-    const { index, status } = result.line;
+    const { index, isSuccess } = result;
     const append = unanswered[index];
     if (!append) throw new Error(`the response to a batch has the unexpected index ${index}`);
-    if (status < 300) this.#acknowledgeAppend(append, result);
+    if (isSuccess) this.#acknowledgeAppend(append, result);
     else this.#retryAppend(append, result.buildError(), endpoint);
     unanswered[index] = undefined;
   }
@@ -216,25 +229,25 @@ export class Batcher {
   #acknowledgeAppend(append: Append, headers: ResultHeaders): void {
     parseOffset(headers);
     this.transport.reportState(append.retryState ?? append, "connected");
+    append.headers = headers;
     this.#finishAppend(append);
-    append.onSuccess(headers);
   }
 
   #retryAppend(append: Append, error: unknown, endpoint: Endpoint): void {
     const { connection, signal } = append.source;
-    append.mayBeDelayed = true;
     append.retryState ??= new RetryState(connection, signal, append.startTime);
     append.retryState.prepareRetry(error, endpoint).then(
       () => this.#dispatchAppend(append),
       (finalError) => {
+        append.failure = { error: finalError };
         this.#finishAppend(append);
-        append.onFailure(finalError);
       },
     );
   }
 
-  #finishAppend({ source }: Append): void {
+  #finishAppend(append: Append): void {
     this.#pendingCount--;
-    source.pendingCount--;
+    append.source.pendingCount--;
+    append.onResult(append);
   }
 }

@@ -1,5 +1,6 @@
 import { Attempt } from "./attempt.js";
 import { RetryState } from "./retry.js";
+import type { RoutedStream } from "./routes.js";
 import { raceWithSignal } from "./signals.js";
 import type { HttpRequest, Transport } from "./transport.js";
 
@@ -10,7 +11,8 @@ export interface RetriedRequest extends HttpRequest {
 }
 
 /** Sends the requests for one stream name or prefix, and caches its token. */
-export class Connection {
+export class Connection implements RoutedStream {
+  groupIndex: number | undefined;
   token: string | undefined;
   /** Whether `loadToken` must complete before the next request. */
   needsToken: boolean;
@@ -48,7 +50,7 @@ export class Connection {
     const { signal } = request;
     const retryState = new RetryState(this, signal);
     for (;;) {
-      const endpoint = transport.endpoints.current;
+      const endpoint = retryState.selectEndpoint();
       try {
         await this.loadToken(signal);
         const result = await transport.runWithPermit(endpoint, endpoint.requestPermits, signal, async () => {

@@ -1,6 +1,6 @@
 /** How the values of a producer become request bodies. */
 
-/** Text stays a string until its request is sent, so that a whole batch is encoded in one call. */
+/** Text stays a string until its request is sent, so that it is encoded directly into the body. */
 export type Content = string | Uint8Array;
 
 export interface Encoding<T> {
@@ -73,7 +73,9 @@ export class ByteEncoding implements Encoding<string | Uint8Array> {
     return remainder;
   }
 
-  joinValues = joinContents;
+  joinValues(values: Content[]): Content {
+    return (values.length === 1 && values[0]) || joinContents(values);
+  }
 }
 
 export const JSON_ENCODING: Encoding<unknown> = {

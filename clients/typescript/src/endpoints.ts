@@ -1,20 +1,22 @@
 /** The destinations of requests, with their health and their limits of concurrent requests. */
 
-/** Limit for appends, and separately for other requests, so that a burst of one does not delay the other. */
-const MAX_REQUEST_COUNT = 32;
+/** The limits are separate, so that a burst of creations does not delay appends. */
+const MAX_APPEND_REQUEST_COUNT = 32;
+const MAX_OTHER_REQUEST_COUNT = 64;
 /** Time for which failover prefers other endpoints to one that has failed. */
 const FAILURE_PENALTY_MS = 10_000;
 
 /** Grants permits in the order of the requests. */
 export class Semaphore {
-  #availableCount = MAX_REQUEST_COUNT;
   readonly #waiters = new Set<() => void>();
+
+  constructor(private availableCount: number) {}
 
   acquirePermit(signal?: AbortSignal): Promise<void> {
     return new Promise((resolve, reject) => {
       signal?.throwIfAborted();
-      if (this.#availableCount > 0) {
-        this.#availableCount--;
+      if (this.availableCount > 0) {
+        this.availableCount--;
         return resolve();
       }
       const cancelWait = () => {
@@ -36,15 +38,15 @@ export class Semaphore {
       this.#waiters.delete(grantPermit);
       grantPermit();
     } else {
-      this.#availableCount++;
+      this.availableCount++;
     }
   }
 }
 
 /** A node, a load balancer, or the node that a load balancer selects for `routeKey`. */
 export class Endpoint {
-  readonly appendPermits = new Semaphore();
-  readonly requestPermits = new Semaphore();
+  readonly appendPermits = new Semaphore(MAX_APPEND_REQUEST_COUNT);
+  readonly requestPermits = new Semaphore(MAX_OTHER_REQUEST_COUNT);
   /** The last failure of the endpoint as a whole. A successful response clears it. */
   failure: { time: number; error: unknown } | undefined;
 

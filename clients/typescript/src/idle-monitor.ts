@@ -5,16 +5,19 @@ import { ResponseError, StreamClosedError } from "./errors.js";
 import { buildStreamPath } from "./protocol.js";
 
 const PROBE_INTERVAL_MS = 1000;
-/** Probes end after this many idle intervals, so that an abandoned producer is freed. */
-const MAX_IDLE_INTERVAL_COUNT = 600;
+/** Probes end after this many in a row, so that an abandoned producer is freed. */
+const MAX_PROBE_COUNT = 600;
 
 function rejectClosure(headers: Headers): void {
-  if (headers.has("Stream-Closed"))
+  if (headers.has("Stream-Closed")) {
     throw new StreamClosedError("stream_closed", "the stream is closed", 409, headers);
+  }
 }
 
+/** A probe is a `HEAD` request. It reveals the stream's closure, which goes to `onFailure`. */
 export class IdleMonitor {
-  #idleIntervalCount = 0;
+  #activityTime = performance.now();
+  #probeCount = 0;
   #isClosureWatched = false;
   #isScheduled = false;
   readonly #stop = new AbortController();
@@ -24,48 +27,55 @@ export class IdleMonitor {
     private readonly onFailure: (error: unknown) => void,
   ) {}
 
-  recordActivity(): void {
-    this.#idleIntervalCount = 0;
+  recordActivity(time: number): void {
+    this.#activityTime = time;
+    this.#probeCount = 0;
     this.#scheduleProbe();
   }
 
-  /** Reports the stream's closure to `onFailure`, without renewing the writer timeout. */
+  /** Starts probes that do not renew the writer timeout. */
   watchClosure(): void {
     this.#isClosureWatched = true;
     this.#scheduleProbe();
-  }
-
-  #needsProbes(): boolean {
-    const isWatching = this.#isClosureWatched && this.#idleIntervalCount < MAX_IDLE_INTERVAL_COUNT;
-    return isWatching && !this.#stop.signal.aborted && !this.source.signal.aborted;
   }
 
   stopProbes(): void {
     this.#stop.abort(null);
   }
 
+  #needsProbes(): boolean {
+    const isWatching = this.#isClosureWatched && this.#probeCount < MAX_PROBE_COUNT;
+    return isWatching && !this.#stop.signal.aborted && !this.source.signal.aborted;
+  }
+
   #scheduleProbe(): void {
     if (this.#isScheduled || !this.#needsProbes()) return;
     this.#isScheduled = true;
-    const timer: unknown = setTimeout(async () => {
-      const isIdle = this.#idleIntervalCount++ > 0 && this.source.pendingCount === 0;
-      if (isIdle && this.#needsProbes()) await this.#sendProbe();
+    const activityTime = this.#activityTime;
+    const handleTimer = async () => {
+      if (this.#activityTime === activityTime) {
+        this.#activityTime = performance.now();
+        if (this.#needsProbes() && this.source.pendingCount === 0) await this.#sendProbe();
+      }
       this.#isScheduled = false;
       this.#scheduleProbe();
-    }, PROBE_INTERVAL_MS);
+    };
+    const delayMs = Math.max(0, Math.ceil(activityTime + PROBE_INTERVAL_MS - performance.now()));
+    const timer: unknown = setTimeout(handleTimer, delayMs);
     // In Node.js, probes alone must not keep the process running.
     (timer as { unref?: () => void }).unref?.();
   }
 
   async #sendProbe(): Promise<void> {
-    const { connection, name } = this.source;
+    const { source } = this;
+    this.#probeCount++;
     try {
-      const request = { method: "HEAD", path: buildStreamPath(name), signal: this.#stop.signal };
-      await connection.sendRequest(request, rejectClosure);
+      const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
+      await source.connection.sendRequest(request, rejectClosure);
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.
-      const isFinal = error instanceof ResponseError && [404, 409, 410].includes(error.status);
-      if (isFinal && !this.#stop.signal.aborted) this.onFailure(error);
+      if (!(error instanceof ResponseError) || this.#stop.signal.aborted) return;
+      if ([404, 409, 410].includes(error.status)) this.onFailure(error);
     }
   }
 }

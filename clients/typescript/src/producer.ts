@@ -4,8 +4,14 @@
  * and the first failure is permanent.
  */
 
-import { type Append, AppendSource, type ProducerIdentity } from "./append.js";
-import { type Batcher, MAX_ITEM_BYTES } from "./batcher.js";
+import {
+  Append,
+  AppendSource,
+  MAX_ITEM_BYTES,
+  type ProducerIdentity,
+  UNREACHABLE_SEQUENCE,
+} from "./append.js";
+import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, type Encoding } from "./encoding.js";
 import { ResponseError, TailwaterError } from "./errors.js";
@@ -30,21 +36,29 @@ export interface ProducerOptions {
 /** Browsers open six HTTP/1.1 connections to a host, and readers need some. */
 const MAX_IN_FLIGHT_COUNT = 4;
 const MAX_MERGED_BYTES = 1024 * 1024;
-const UNREACHABLE_SEQUENCE = Number.MAX_SAFE_INTEGER;
-
-interface SentAppend {
-  readonly sequence: number;
-  readonly content: Content;
-  /** Whether a predecessor was unacknowledged when it was sent. */
-  mayOvertake: boolean;
-  offset: string | undefined;
-  failure: { error: unknown } | undefined;
-}
+/** Text up to this length counts as three bytes for each code unit, because an exact count is slow. */
+const MAX_UNCOUNTED_LENGTH = 4096;
 
 interface FlushWaiter {
   readonly appendCount: number;
   resolve(offset: string | undefined): void;
   reject(error: unknown): void;
+}
+
+/**
+ * A producer's lists usually have at most one element, and all empty ones are this array. With thousands of
+ * producers, a long-lived array would cost two cache misses and a reallocation for each value.
+ */
+const EMPTY_LIST: never[] = [];
+
+function addElement<E>(list: E[], element: E): E[] {
+  if (list.length === 0) return [element];
+  list.push(element);
+  return list;
+}
+
+function removeFirstElement<E>(list: E[]): E[] {
+  return list.length === 1 ? EMPTY_LIST : list.slice(1);
 }
 
 function isSequenceGap(error: unknown): error is ResponseError {
@@ -62,11 +76,14 @@ export class Producer<T> {
   readonly #identity: ProducerIdentity;
   readonly #source: AppendSource;
   readonly #idleMonitor: IdleMonitor;
-  readonly #unsentAppends: { values: Content[]; byteCount: number }[] = [];
+  #unsentAppends: { values: Content[]; byteCount: number }[] = EMPTY_LIST;
   /** In sequence order, starting at `#acknowledgedCount`. */
-  readonly #sentAppends: SentAppend[] = [];
+  #sentAppends: Append[] = EMPTY_LIST;
   #acknowledgedCount = 0;
-  #waiters: FlushWaiter[] = [];
+  #waiters: FlushWaiter[] = EMPTY_LIST;
+  readonly #onResult = () => this.#applyResults();
+  /** Whether the producer has failed, or has a signal from its caller. */
+  #mayBeAborted: boolean;
   #needsEpochCheck: boolean;
   #closure: Promise<Closure> | undefined;
 
@@ -79,6 +96,7 @@ export class Producer<T> {
   ) {
     // `randomUUID` is absent from pages that are served without TLS.
     this.#identity = identity ?? { id: crypto.getRandomValues(new Uint32Array(4)).join("-"), epoch: 0 };
+    this.#mayBeAborted = signal !== undefined;
     this.#needsEpochCheck = identity !== undefined;
     const failureSignal = signal ? AbortSignal.any([signal, this.#failure.signal]) : this.#failure.signal;
     this.#source = new AppendSource(connection, failureSignal, encoding.contentType, this.#identity);
@@ -110,7 +128,7 @@ export class Producer<T> {
    */
   async submit(value: T): Promise<void> {
     this.#enqueueValue(value, true);
-    while (this.#unsentAppends.length > 1) await this.#waitForAcknowledgements(this.#acknowledgedCount + 1);
+    if (this.#unsentAppends.length > 1) await this.#waitForCapacity();
   }
 
   /** Resolves with `acknowledgedOffset` when all earlier values are durable. */
@@ -132,7 +150,10 @@ export class Producer<T> {
    */
   async pipeFrom(source: AsyncIterable<T> | Iterable<T>): Promise<Closure> {
     const submitValues = async () => {
-      for await (const value of source) await this.submit(value);
+      for await (const value of source) {
+        this.#enqueueValue(value, true);
+        if (this.#unsentAppends.length > 1) await this.#waitForCapacity();
+      }
     };
     try {
       await raceWithSignal(submitValues(), this.signal);
@@ -145,58 +166,80 @@ export class Producer<T> {
     return this.close();
   }
 
+  /** In Node.js 20, each access to an `AbortSignal` is slow. */
+  #throwIfFailed(): void {
+    if (this.#mayBeAborted) this.#source.signal.throwIfAborted();
+  }
+
   #enqueueValue(value: T, mayBeIncomplete: boolean): void {
-    this.#source.signal.throwIfAborted();
+    this.#throwIfFailed();
     if (this.#closure) throw new TailwaterError("producer_closed", "close has been called on this producer");
     this.#enqueueContent(this.encoding.encodeValue(value, mayBeIncomplete));
   }
 
   #enqueueContent(content: Content): void {
-    const byteCount = countBytes(content);
+    const isShortText = typeof content === "string" && content.length <= MAX_UNCOUNTED_LENGTH;
+    const byteCount = isShortText ? 3 * content.length : countBytes(content);
     if (byteCount >= MAX_APPEND_BYTES) {
       throw new RangeError(`value has ${byteCount} bytes, but must have fewer than ${MAX_APPEND_BYTES}`);
     }
     if (byteCount === 0) return;
-    this.#idleMonitor.recordActivity();
+    if (this.#sentAppends.length === 0) {
+      this.#startAppend([content], byteCount);
+      return;
+    }
     const lastAppend = this.#unsentAppends.at(-1);
     if (lastAppend && lastAppend.byteCount + byteCount <= MAX_MERGED_BYTES) {
       lastAppend.values.push(content);
       lastAppend.byteCount += byteCount;
     } else {
-      this.#unsentAppends.push({ values: [content], byteCount });
+      this.#unsentAppends = addElement(this.#unsentAppends, { values: [content], byteCount });
     }
     this.#startAppends();
   }
 
+  async #waitForCapacity(): Promise<void> {
+    while (this.#unsentAppends.length > 1) await this.#waitForAcknowledgements(this.#acknowledgedCount + 1);
+  }
+
   #waitForAcknowledgements(appendCount: number): Promise<string | undefined> {
     if (this.#acknowledgedCount >= appendCount) return Promise.resolve(this.acknowledgedOffset);
-    const { signal } = this.#source;
     const acknowledgement = new Promise<string | undefined>((resolve, reject) => {
-      signal.throwIfAborted();
-      this.#waiters.push({ appendCount, resolve, reject });
+      this.#throwIfFailed();
+      this.#waiters = addElement(this.#waiters, { appendCount, resolve, reject });
     });
     // The caller's signal does not abort a batch, which other producers share.
-    return signal === this.#failure.signal ? acknowledgement : raceWithSignal(acknowledgement, signal);
+    return this.#mayBeAborted ? raceWithSignal(acknowledgement, this.#source.signal) : acknowledgement;
   }
 
   #startAppends(): void {
-    for (
-      let next = this.#unsentAppends[0];
-      next && this.#canSend(next.byteCount);
-      next = this.#unsentAppends[0]
-    ) {
-      this.#unsentAppends.shift();
-      const append: SentAppend = {
-        sequence: this.#acknowledgedCount + this.#sentAppends.length,
-        content: this.encoding.joinValues(next.values),
-        mayOvertake: this.#sentAppends.length > 0,
-        offset: undefined,
-        failure: undefined,
-      };
-      this.#sentAppends.push(append);
-      if (this.#needsEpochCheck) void this.#sendAfterEpochCheck(append);
-      else this.#sendAppend(append);
+    for (;;) {
+      const next = this.#unsentAppends[0];
+      if (!next || !this.#canSend(next.byteCount)) return;
+      this.#unsentAppends = removeFirstElement(this.#unsentAppends);
+      // The upper bound would exclude a backlog from batches too early.
+      const countExactly = () => next.values.reduce((byteCount, value) => byteCount + countBytes(value), 0);
+      const mayFitItem = next.byteCount >= MAX_ITEM_BYTES && next.byteCount < 3 * MAX_ITEM_BYTES;
+      this.#startAppend(next.values, mayFitItem ? countExactly() : next.byteCount);
     }
+  }
+
+  #startAppend(values: Content[], maxByteCount: number): void {
+    const sequence = this.#acknowledgedCount + this.#sentAppends.length;
+    // Joining adds at most one byte.
+    const append = new Append(
+      this.#source,
+      sequence,
+      this.encoding.joinValues(values),
+      maxByteCount + 1,
+      undefined,
+      this.#onResult,
+    );
+    append.mayOvertake = this.#sentAppends.length > 0;
+    this.#sentAppends = addElement(this.#sentAppends, append);
+    this.#idleMonitor.recordActivity(append.startTime);
+    if (this.#needsEpochCheck) void this.#sendAfterEpochCheck(append);
+    else this.batcher.submitAppend(append);
   }
 
   #canSend(byteCount: number): boolean {
@@ -207,51 +250,44 @@ export class Producer<T> {
     return byteCount > MAX_ITEM_BYTES || !this.batcher.hasOtherProducers(this.#source);
   }
 
-  #sendAppend(append: SentAppend): void {
-    const onSuccess = (headers: ResultHeaders) => {
-      append.offset = parseOffset(headers);
-      this.#applyResults();
-    };
-    const onFailure = (error: unknown) => {
-      append.failure = { error };
-      this.#applyResults();
-    };
-    this.#submitRequest(append.sequence, append.content, undefined, onSuccess, onFailure);
-  }
-
   #applyResults(): void {
-    while (this.#sentAppends[0]?.offset !== undefined) {
-      this.acknowledgedOffset = this.#sentAppends.shift()?.offset;
+    for (let headers = this.#sentAppends[0]?.headers; headers; headers = this.#sentAppends[0]?.headers) {
+      this.#sentAppends = removeFirstElement(this.#sentAppends);
+      this.acknowledgedOffset = parseOffset(headers);
       this.#acknowledgedCount++;
     }
-    this.#waiters = this.#waiters.filter(({ appendCount, resolve }) => {
-      if (appendCount <= this.#acknowledgedCount) resolve(this.acknowledgedOffset);
-      return appendCount > this.#acknowledgedCount;
-    });
+    const waiters = this.#waiters;
+    this.#waiters = EMPTY_LIST;
+    for (const waiter of waiters) {
+      if (waiter.appendCount <= this.#acknowledgedCount) waiter.resolve(this.acknowledgedOffset);
+      else this.#waiters = addElement(this.#waiters, waiter);
+    }
     const first = this.#sentAppends[0];
     if (first?.failure) {
       // A gap after acknowledged predecessors means that the stream was deleted and created again.
       if (first.mayOvertake && isSequenceGap(first.failure.error)) {
         first.mayOvertake = false;
         first.failure = undefined;
-        this.#sendAppend(first);
+        this.batcher.submitAppend(first);
       } else {
         this.#failProducer(first.failure.error);
       }
     }
-    if (this.#unsentAppends.length > 0 && !this.#source.signal.aborted) this.#startAppends();
+    if (!this.#mayBeAborted || !this.#source.signal.aborted) this.#startAppends();
   }
 
   #failProducer(error: unknown): void {
+    this.#mayBeAborted = true;
     this.#failure.abort(error);
-    for (const { reject } of this.#waiters.splice(0)) reject(this.#source.signal.reason);
+    for (const { reject } of this.#waiters) reject(this.#source.signal.reason);
+    this.#waiters = EMPTY_LIST;
   }
 
   /**
    * In an epoch that an earlier producer has used, the server would acknowledge new bytes as duplicates. An
    * unreachable sequence number stores nothing, and its refusal reveals the expected one.
    */
-  async #sendAfterEpochCheck(append: SentAppend): Promise<void> {
+  async #sendAfterEpochCheck(append: Append): Promise<void> {
     this.#needsEpochCheck = false;
     try {
       await this.#sendRequest(UNREACHABLE_SEQUENCE, append.content, undefined);
@@ -260,7 +296,7 @@ export class Producer<T> {
       if (Number(error.headers.get("Producer-Expected-Seq")) > 0)
         return this.#failProducer(this.#buildEpochError());
     }
-    this.#sendAppend(append);
+    this.batcher.submitAppend(append);
   }
 
   async #closeStream(reason: CloseReason): Promise<Closure> {
@@ -284,30 +320,7 @@ export class Producer<T> {
     content: Content,
     closeReason: CloseReason | undefined,
   ): Promise<ResultHeaders> {
-    const result = new Promise<ResultHeaders>((resolve, reject) =>
-      this.#submitRequest(sequence, content, closeReason, resolve, reject),
-    );
+    const result = this.batcher.sendAppend(this.#source, sequence, content, closeReason);
     return raceWithSignal(result, this.#source.signal);
-  }
-
-  #submitRequest(
-    sequence: number,
-    content: Content,
-    closeReason: CloseReason | undefined,
-    onSuccess: Append["onSuccess"],
-    onFailure: Append["onFailure"],
-  ): void {
-    this.batcher.submitAppend({
-      source: this.#source,
-      sequence,
-      content,
-      byteCount: countBytes(content),
-      closeReason,
-      startTime: performance.now(),
-      mayBeDelayed: sequence === UNREACHABLE_SEQUENCE,
-      retryState: undefined,
-      onSuccess,
-      onFailure,
-    });
   }
 }

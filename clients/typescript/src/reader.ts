@@ -7,6 +7,7 @@ import type { Attempt } from "./attempt.js";
 import type { Connection } from "./connection.js";
 import { encodeContents } from "./encoding.js";
 import { TailwaterError } from "./errors.js";
+import type { HttpResponse } from "./http.js";
 import { buildStreamPath, type CloseReason, rewindOffset } from "./protocol.js";
 import { RetryState } from "./retry.js";
 
@@ -37,8 +38,11 @@ interface ControlEvent {
 }
 
 /** Yields the payloads of the data events before each control event, with that event. */
-async function* parseEvents(response: Response, attempt: Attempt): AsyncGenerator<[string[], ControlEvent]> {
-  if (!response.body || !response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
+async function* parseEvents(
+  response: HttpResponse,
+  attempt: Attempt,
+): AsyncGenerator<[string[], ControlEvent]> {
+  if (!response.headers.get("Content-Type")?.startsWith("text/event-stream")) {
     throw new Error("the response is not an event stream");
   }
   const readLines = attempt.createLineReader(response);
@@ -78,7 +82,7 @@ async function* readPayloads(
     retryState = new RetryState(connection, signal, undefined, live ? Number.POSITIVE_INFINITY : undefined);
   };
   for (;;) {
-    const endpoint = transport.endpoints.current;
+    const endpoint = retryState.selectEndpoint();
     let attempt: Attempt | undefined;
     let hasProgress = false;
     try {

@@ -39,6 +39,12 @@ export class RetryState {
     private readonly timeoutMs = connection.transport.options.retryTimeoutMs ?? DEFAULT_RETRY_TIMEOUT_MS,
   ) {}
 
+  /** Only the first attempt follows the route, which may be the cause of its failure. */
+  selectEndpoint(): Endpoint {
+    const { endpoints, routes } = this.connection.transport;
+    return this.#failureCount === 0 ? routes.selectEndpoint(this.connection) : endpoints.current;
+  }
+
   reportSuccess(): void {
     this.connection.transport.reportState(this, "connected");
   }

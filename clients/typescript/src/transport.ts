@@ -3,7 +3,15 @@
 import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
 import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
+import {
+  canUseNodeHttp,
+  type HttpOptions,
+  type HttpResponse,
+  sendWithFetch,
+  sendWithNodeHttp,
+} from "./http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
+import { RouteTable } from "./routes.js";
 
 export interface HttpRequest {
   method: string;
@@ -27,8 +35,11 @@ function isEndpointFailure(error: unknown): boolean {
 
 export class Transport {
   readonly endpoints: EndpointList;
+  readonly routes: RouteTable = new RouteTable(this);
   readonly maxIdleTimeoutMs: number;
   connectionState: ConnectionState = "connecting";
+  /** Set by the first batch. Until then, the cost of `fetch` does not matter. */
+  hasConcurrentProducers = false;
   readonly #retriedOperations = new Set<object>();
   #lastResponseTimeMs = 0;
 
@@ -81,23 +92,24 @@ export class Transport {
     { method, path, query, headers, body }: HttpRequest,
     token: string | undefined,
     attempt: Attempt,
-  ): Promise<Response> {
+  ): Promise<HttpResponse> {
     attempt.signal.throwIfAborted();
-    const { fetch: sendFetch = fetch } = this.options;
+    const url = endpoint.buildUrl(path, query);
+    const options: HttpOptions = {
+      method,
+      headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
+      body: body ?? null,
+      signal: attempt.signal,
+    };
+    // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
+    if (query?.live) options.cache = "no-store";
     const startTime = performance.now();
     const response = await attempt.waitFor(
-      sendFetch(endpoint.buildUrl(path, query), {
-        method,
-        headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
-        body: body ?? null,
-        signal: attempt.signal,
-        // A followed redirect can turn an append into a successful GET.
-        redirect: "error",
-        // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
-        ...(query?.live && { cache: "no-store" }),
-      }),
+      this.hasConcurrentProducers && !this.options.fetch && canUseNodeHttp()
+        ? sendWithNodeHttp(url, options)
+        : sendWithFetch(this.options.fetch ?? fetch, url, options),
     );
-    if (!response.ok) {
+    if (response.status < 200 || response.status >= 300) {
       const text = await attempt.readText(response);
       const hasProblem = text !== "" && response.headers.get("Content-Type") === "application/problem+json";
       throw buildResponseError(response.status, response.headers, hasProblem ? JSON.parse(text) : {});

@@ -43,7 +43,7 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     };
     const options = { endpoints: [endpoints[0]], fetch: observeRequest };
     const { streams, producers } = await createProducers("backlog", 300, options);
-    assert.equal(counts.peak, 32);
+    assert.equal(counts.peak, 64);
     for (const value of "a😀é\n€") await Promise.all(producers.map((producer) => producer.submit(value)));
     gate.resolve();
     await Promise.all(producers.map((producer) => producer.close()));

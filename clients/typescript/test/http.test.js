@@ -1,0 +1,54 @@
+import assert from "node:assert/strict";
+import { subscribe } from "node:diagnostics_channel";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { FaultProxy } from "./fault-proxy.js";
+import { collectText, startCluster, TEST_OPTIONS } from "./support.js";
+
+test("HTTP modules of Node.js", { ...TEST_OPTIONS, skip: !process.getBuiltinModule }, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const proxy = await FaultProxy.start(context, endpoints[0]);
+  const client = new Client({ endpoints: [proxy.url] });
+  const streams = Array.from({ length: 10 }, (_, index) => client.getStream(`http/${index}`));
+  for (const stream of streams) await stream.create();
+  const producers = streams.map((stream) => stream.createProducer());
+  let requestCount = 0;
+  subscribe("http.client.request.start", () => requestCount++);
+  const countModuleRequests = async (value) => {
+    requestCount = 0;
+    await Promise.all(producers.map((producer) => producer.append(value)));
+    return requestCount;
+  };
+
+  await context.test("do not bypass a replaced fetch", async ({ mock }) => {
+    mock.method(globalThis, "fetch");
+    assert.equal(await countModuleRequests("a"), 0);
+  });
+
+  await context.test("do not bypass a replaced dispatcher", async (subtest) => {
+    const keys = Object.getOwnPropertySymbols(globalThis).filter((key) =>
+      /globalDispatcher/.test(key.description),
+    );
+    for (const key of keys) {
+      const agent = globalThis[key];
+      globalThis[key] = { dispatch: (...parameters) => agent.dispatch(...parameters) };
+      subtest.after(() => Object.assign(globalThis, { [key]: agent }));
+    }
+    assert.equal(await countModuleRequests("b"), 0);
+  });
+
+  await context.test("carry batches by default, also after silent connections", async () => {
+    assert.ok((await countModuleRequests("c")) > 0);
+    proxy.silenceConnections();
+    assert.ok((await countModuleRequests("d")) > 0);
+    for (const stream of streams) assert.equal(await collectText(stream.readText({ live: false })), "abcd");
+  });
+
+  await context.test("raise no socket error if a read is aborted at the end of its response", async () => {
+    await Promise.all(producers.map((producer) => producer.close()));
+    for (let roundIndex = 0; roundIndex < 20; roundIndex++) {
+      const texts = await Promise.all(streams.map((stream) => collectText(stream.readText())));
+      assert.deepEqual(new Set(texts), new Set(["abcd"]));
+    }
+  });
+});
