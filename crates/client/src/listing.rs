@@ -2,6 +2,7 @@
 
 use http::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_types::StreamName;
 
@@ -39,9 +40,36 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
+        self.fetch_listing(prefix, after, "").await
+    }
+
+    /// Like [`Self::list_streams`], with the deleted and expired streams whose forks may still hold their bytes.
+    pub async fn list_purgeable_streams(
+        &self,
+        prefix: &str,
+        after: Option<&StreamName>,
+    ) -> Result<Listing, ClientError> {
+        #[derive(Deserialize)]
+        struct ConfirmedListing {
+            /// Missing, and so an error, if the server has ignored the parameter.
+            #[serde(rename = "includes_deleted")]
+            _confirmation: bool,
+            #[serde(flatten)]
+            listing: Listing,
+        }
+        Ok(self.fetch_listing::<ConfirmedListing>(prefix, after, "&include_deleted=true").await?.listing)
+    }
+
+    async fn fetch_listing<T: DeserializeOwned>(
+        &self,
+        prefix: &str,
+        after: Option<&StreamName>,
+        query_suffix: &str,
+    ) -> Result<T, ClientError> {
         let [prefix, after] = [prefix, after.map_or("", StreamName::as_str)]
             .map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
-        let request = Request::new(Method::GET, &format!("/v1/streams?prefix={prefix}&after={after}"));
+        let request =
+            Request::new(Method::GET, &format!("/v1/streams?prefix={prefix}&after={after}{query_suffix}"));
         self.send_request(&request).await?.require_success()?.parse_json()
     }
 }

@@ -64,7 +64,7 @@ pub(crate) fn plan_query(
         (Query::Inspect(_), Some(stream)) => {
             build_prefix_range(keys::build_producer_key(stream.stream_id, &[]))
         }
-        (Query::ListStreams { .. }, _) if header.stream_count == 0 => {
+        (Query::ListStreams { includes_deleted: false, .. }, _) if header.stream_count == 0 => {
             return QueryPlan::Ready(Answer::Streams { streams: Vec::new(), last_visited: None });
         }
         (Query::ListStreams { prefix, after, .. }, _) => {
@@ -143,7 +143,9 @@ impl StoredQuery {
         match self.query {
             Query::DescribeSource(_) => unreachable!("a source is described from memory"),
             Query::Inspect(_) => self.finish_report(rows, is_segment_local).map(Some).map(Answer::Report),
-            Query::ListStreams { limit, .. } => self.list_streams(rows, limit.into()),
+            Query::ListStreams { limit, includes_deleted, .. } => {
+                self.list_streams(rows, limit.into(), includes_deleted)
+            }
             Query::ListPins { limit, .. } => {
                 decode_values::<Incarnation>(&self.scan_rows(rows, limit.into())?).map(Answer::Pins)
             }
@@ -181,12 +183,22 @@ impl StoredQuery {
         Ok(merged_rows.into_iter().take(limit).collect())
     }
 
-    fn list_streams(&mut self, rows: &(impl RowSource + ?Sized), limit: usize) -> io::Result<Answer> {
+    fn list_streams(
+        &mut self,
+        rows: &(impl RowSource + ?Sized),
+        limit: usize,
+        includes_deleted: bool,
+    ) -> io::Result<Answer> {
         let visited_rows = self.scan_rows(rows, limit)?;
         let mut streams = Vec::new();
         for (key, value) in &visited_rows {
             let stream: StreamRow = decode_value(value)?;
-            if stream.get_visibility() == Visibility::Visible && !stream.is_expired(self.time, None) {
+            let is_listed = match stream.get_visibility() {
+                Visibility::Visible => includes_deleted || !stream.is_expired(self.time, None),
+                Visibility::SoftDeleted => includes_deleted,
+                Visibility::Copying => false,
+            };
+            if is_listed {
                 streams.push((decode_name(key)?, stream.get_info()));
             }
         }

@@ -29,6 +29,8 @@ pub enum Query {
         prefix: ByteString,
         /// Lists only names above this one.
         after: Option<StreamName>,
+        /// Whether to list deleted and expired streams too, whose forks may still hold their bytes.
+        includes_deleted: bool,
         /// Most rows to visit.
         limit: u16,
     },
@@ -63,7 +65,7 @@ pub enum Answer {
     Source(Option<SourceState>),
     /// Absent if the name is free.
     Report(Option<StreamReport>),
-    /// Visible streams in bytewise order of their names.
+    /// Streams in bytewise order of their names.
     Streams {
         /// The streams.
         streams: Vec<(StreamName, StreamInfo)>,

@@ -128,3 +128,24 @@ fn export_acknowledged_appends_that_restarted_survivor_cannot_confirm() {
     let unknown_url = format!("{}/v1/cluster/recover/unconfirmed/unknown", cluster.get_node_url(0));
     assert_eq!(send_once("GET", &unknown_url, &[], &[]).status, 404);
 }
+
+#[test]
+fn report_erasure_that_cannot_reach_discarded_objects() {
+    let options = ClusterOptions { group_count: 1, ..build_tiering_options() }
+        .with_setting("tiering.compaction_interval", "1s")
+        .with_setting("tiering.gc_interval", "1s")
+        .with_setting("tiering.gc_grace", "0s");
+    let mut cluster = start_cluster(options);
+    RecordedStream::create(&cluster, 0, "chat").append_bytes(0, b"private");
+    wait_until_tiered(&cluster, &[0, 1, 2]);
+    cluster.kill_node(1);
+    // Node 0 holds all earlier entries once this is acknowledged.
+    RecordedStream::create(&cluster, 0, "other");
+    cluster.kill_node(2);
+    recover_all_groups(&cluster, 1, &["--keep-uncommitted"]);
+
+    let count_overdue = || cluster.get_metric(0, "tailwater_tiering_overdue_erasures_total");
+    assert_eq!(count_overdue(), 0.0);
+    run_tailwater(&["delete", "chat", "--endpoint", cluster.get_node_url(0)], &[]).expect_success();
+    wait_until("the erasure counts as overdue", || count_overdue() > 0.0);
+}

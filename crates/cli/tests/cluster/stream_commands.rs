@@ -3,9 +3,9 @@
 use std::io::{Read, Write};
 use std::process::{Child, Command, Output, Stdio};
 
-use tailwater_testkit::{ClusterOptions, TestCluster};
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 
-use crate::support::PROGRAM;
+use crate::support::{PROGRAM, send_with_retries};
 
 /// Starts a stream command that prefers the first node.
 fn spawn_command(cluster: &TestCluster, arguments: &[&str]) -> Child {
@@ -84,4 +84,43 @@ fn fork_stream_of_many_pages() {
     run(&["append", "source"], &data);
     run(&["fork", "source", "copy", "--offset", "11234567"], b"");
     assert!(run(&["read", "copy"], b"") == data[..11_234_567]);
+}
+
+#[test]
+fn purge_prefix_with_forks_of_deleted_and_expired_streams() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions::default());
+    let try_run = |line: &str| run_command(&cluster, &line.split(' ').collect::<Vec<_>>(), b"");
+    let run = |line: &str| String::from_utf8(expect_success(try_run(line))).unwrap();
+    for line in [
+        "create user/7/deleted",
+        "fork user/7/deleted share/a",
+        "fork share/a share/b",
+        "delete user/7/deleted",
+        "delete share/a",
+        "create user/7/live",
+        "fork user/7/live user/7/live-fork",
+        "create user/70/other",
+        "fork user/70/other user/7/expired --ttl 15s",
+        "fork user/7/expired share/c --ttl 1h",
+    ] {
+        run(line);
+    }
+    wait_until("the stream has expired", || run("list user/7/") == "user/7/live\nuser/7/live-fork\n");
+    expect_failure(try_run("purge --prefix="), "--prefix");
+    assert_eq!(run("purge --prefix user/7/").lines().count(), 4);
+    assert_eq!(run("list"), "user/70/other\n");
+    assert_eq!(run("purge --prefix user/7/") + &run("purge --prefix share/"), "");
+}
+
+#[test]
+fn purge_prefix_of_several_pages() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    for index in 0..1010 {
+        assert!(
+            send_with_retries("PUT", &cluster.get_stream_url(0, &format!("a/{index}")), &[], &[]).status
+                < 300
+        );
+    }
+    expect_success(run_command(&cluster, &["purge", "--prefix", "a/"], b""));
+    assert_eq!(expect_success(run_command(&cluster, &["list"], b"")), b"");
 }

@@ -21,7 +21,7 @@ pub enum ExtendedRequest {
     Trim { name: StreamName, end: ReadStart },
     Purge(StreamName),
     Inspect(StreamName),
-    List { prefix: ByteString, after: Option<StreamName>, limit: usize },
+    List { prefix: ByteString, after: Option<StreamName>, limit: usize, includes_deleted: bool },
 }
 
 impl ExtendedRequest {
@@ -56,16 +56,25 @@ fn parse_list(query: &str) -> Result<ExtendedRequest, Problem> {
     let limit = limit.map_or(Some(MAX_LISTING_COUNT), |text| text.parse().ok());
     let limit = (limit.filter(|limit| (1..=MAX_LISTING_COUNT).contains(limit)))
         .ok_or_else(|| reject_query(format!("limit must be an integer from 1 to {MAX_LISTING_COUNT}")))?;
-    Ok(ExtendedRequest::List { prefix: (*prefix).into(), after, limit })
+    Ok(ExtendedRequest::List {
+        prefix: (*prefix).into(),
+        after,
+        limit,
+        includes_deleted: parse_flag(query, "include_deleted")?,
+    })
 }
 
 /// Returns whether the `query` of a `DELETE` asks for the stream's forks to be deleted too.
 pub fn parse_purge(query: &str) -> Result<bool, Problem> {
-    let [purge] = find_parameters(query, ["purge"])?;
-    match purge.map(|value| value.to_ascii_lowercase()).as_deref() {
+    parse_flag(query, "purge")
+}
+
+fn parse_flag(query: &str, name: &'static str) -> Result<bool, Problem> {
+    let [flag] = find_parameters(query, [name])?;
+    match flag.map(|value| value.to_ascii_lowercase()).as_deref() {
         None | Some("false") => Ok(false),
         Some("true") => Ok(true),
-        Some(_) => Err(reject_query("purge must be true or false")),
+        Some(_) => Err(reject_query(format!("{name} must be true or false"))),
     }
 }
 

@@ -8,9 +8,14 @@ use tailwater_types::{Expiry, StreamInfo, StreamName, StreamOffset, StreamReport
 
 use super::response::{format_time, get_close_reason_name};
 
-pub fn describe_listing(listing: &Listing) -> Value {
+pub fn describe_listing(listing: &Listing, includes_deleted: bool) -> Value {
     let streams: Vec<_> = listing.streams.iter().map(|(name, info)| describe_stream(name, info)).collect();
-    json!({ "streams": streams, "next_after": listing.next_after })
+    let mut body = json!({ "streams": streams, "next_after": listing.next_after });
+    // Release 0.1 ignores the parameter, and a purge must not rely on such a listing.
+    if includes_deleted {
+        body["includes_deleted"] = true.into();
+    }
+    body
 }
 
 fn describe_stream(name: &StreamName, info: &StreamInfo) -> Value {

@@ -89,6 +89,8 @@ fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Resul
         // The forks that it deletes can have any name.
         ExtendedRequest::Purge(_) => grant.authorize_prefix("", Action::Delete),
         ExtendedRequest::Inspect(name) => grant.authorize_action(name.as_str(), Action::Admin),
-        ExtendedRequest::List { prefix, after: _, limit: _ } => grant.authorize_prefix(prefix, Action::Read),
+        ExtendedRequest::List { prefix, after: _, limit: _, includes_deleted: _ } => {
+            grant.authorize_prefix(prefix, Action::Read)
+        }
     }
 }

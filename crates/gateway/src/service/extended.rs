@@ -43,12 +43,13 @@ impl StreamService {
             ExtendedRequest::Inspect(name) => {
                 Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))
             }
-            ExtendedRequest::List { prefix, after, limit } => {
+            ExtendedRequest::List { prefix, after, limit, includes_deleted } => {
                 let _permit = tokio::time::timeout(LISTING_QUEUE_TIMEOUT, self.listing_permits.acquire())
                     .await
                     .map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?;
                 Ok(respond_with_json(&describe_listing(
-                    &self.router.list_streams(prefix, after, limit).await?,
+                    &self.router.list_streams(prefix, after, limit, includes_deleted).await?,
+                    includes_deleted,
                 )))
             }
         }

@@ -65,13 +65,19 @@ impl RouterHandle {
         prefix: ByteString,
         after: Option<StreamName>,
         limit: usize,
+        includes_deleted: bool,
     ) -> Result<Listing, RouteError> {
         let (group_count, limit) = (self.get_group_count(), limit.clamp(1, MAX_LISTING_COUNT));
         if group_count == 0 {
             return Err(RouteError::Unavailable(UnavailableCause::NotInitialized));
         }
         let share = (2 * limit).div_ceil(group_count as usize) + SPARE_NAME_COUNT;
-        let query = Query::ListStreams { prefix, after, limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16 };
+        let query = Query::ListStreams {
+            prefix,
+            after,
+            includes_deleted,
+            limit: share.min(MAX_QUERY_ENTRY_COUNT) as u16,
+        };
         let mut merge = Merge { limit, streams: BTreeMap::new(), bound: None };
         let mut waiting_groups: Vec<_> = (0..group_count).map(GroupId).collect();
         let (mut queries, mut max_query_count) = (FuturesUnordered::new(), MAX_CONCURRENT_QUERY_COUNT);

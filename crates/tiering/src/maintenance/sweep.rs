@@ -30,6 +30,7 @@ pub(super) struct SweepCursor {
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     pub(super) async fn continue_sweep(&self, cursor: &mut SweepCursor) -> Result<()> {
+        self.report_unreachable_garbage();
         self.require_delete_access()?;
         self.sweep_earlier_epochs(&mut cursor.next_earlier_epoch).await?;
         let epoch = self.led_group.status.epoch;
@@ -59,6 +60,17 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         cursor.clean_cycle_count =
             if orphan_count > 0 { 0 } else { pause + u32::from(cursor.offset.is_none()) };
         Ok(())
+    }
+
+    /// What a forced recovery has set aside may hold bytes that count as erased, and no later round reaches it.
+    fn report_unreachable_garbage(&self) {
+        let LedGroup { group, status, .. } = self.led_group;
+        if status.epoch > self.get_config().accepted_epoch && self.get_header().erasure.erased_bytes > 0 {
+            self.context.metrics.overdue_erasures.add(1);
+            if self.context.take_warning_permit() {
+                tracing::warn!(%group, epoch = status.epoch, "erasure is incomplete until tiering.accepted_epoch is set to this epoch");
+            }
+        }
     }
 
     /// Nothing is uploaded in an earlier epoch, so each is swept once in a period of leadership.

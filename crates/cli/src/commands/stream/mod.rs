@@ -2,6 +2,7 @@
 
 mod append;
 mod metadata;
+mod purge;
 mod read;
 
 use std::io::{self, Write};
@@ -29,6 +30,8 @@ pub enum Command {
     Close(CloseArgs),
     /// Delete a stream
     Delete(DeleteArgs),
+    /// Delete all streams with a prefix, also soft-deleted ones, with their forks, and print their names
+    Purge(purge::Args),
     /// Create a stream that starts with a copy of another's bytes, and print its offset
     Fork(ForkArgs),
     /// Discard a stream's bytes before an offset, and print the first retained offset
@@ -208,6 +211,7 @@ pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
             };
             stream.run_operation(async |stream| print_offset(stream.create(&options).await?))
         }
+        Command::Purge(args) => purge::purge_prefix(&args),
         Command::Append(args) => append::append_input(&args),
         Command::Read(args) => read::print_stream(&args, Stream::open_reader),
         Command::Tail(args) => read::print_stream(&args, Stream::open_tail),
