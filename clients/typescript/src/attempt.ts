@@ -23,8 +23,15 @@ export class Attempt {
 
   /** The timer runs only during this call, so a slow consumer does not cause a timeout. */
   async waitFor<T>(operation: T | Promise<T>): Promise<T> {
+    const deadline = performance.now() + this.idleTimeoutMs;
     const abortIdle = () => this.abortExchange(new IdleTimeoutError(`no data for ${this.idleTimeoutMs} ms`));
-    const timer = setTimeout(abortIdle, this.idleTimeoutMs);
+    let timer = setTimeout(() => {
+      // A late timer means that this process has stalled, and may not have read the bytes that arrived.
+      timer = setTimeout(
+        abortIdle,
+        Math.min(Math.max(1, 4 * (performance.now() - deadline)), this.idleTimeoutMs),
+      );
+    }, this.idleTimeoutMs);
     try {
       return await new Promise<T>((resolve, reject) => {
         this.#rejectWait = reject;

@@ -230,6 +230,17 @@ test("client", TEST_OPTIONS, async (context) => {
     await assert.rejects(client.getStream("tree/absent").trim("now"), { code: "stream_not_found" });
   });
 
+  await context.test("does not take a stall of its own process for a silent connection", async () => {
+    const stallProcess = async () => {
+      await Promise.resolve();
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200);
+      await new Promise((resolve) => setTimeout(resolve));
+      return new Response(null, { status: 204 });
+    };
+    const options = { endpoints, fetch: stallProcess, idleTimeoutMs: 100, retryTimeoutMs: 0 };
+    await assert.doesNotReject(new Client(options).getStream("stall").delete());
+  });
+
   await context.test("aborts a waiting reader", async () => {
     const controller = new AbortController();
     const reader = (await createStream("abort")).readText({ signal: controller.signal });
