@@ -1,12 +1,11 @@
 // The process under test: a chat backend with one client and default options.
 
-import { readFileSync } from "node:fs";
+import { readdirSync, readFileSync } from "node:fs";
 import { getToken, runWorker, TOKEN_INTERVAL_MS } from "./workload.js";
 
-let peakSocketCount = 0;
+let peakDescriptorCount = 0;
 setInterval(() => {
-  const socketCount = process.getActiveResourcesInfo().filter((type) => type === "TCPSocketWrap").length;
-  peakSocketCount = Math.max(peakSocketCount, socketCount);
+  peakDescriptorCount = Math.max(peakDescriptorCount, readdirSync("/proc/self/fd").length);
 }, 1000);
 
 /** Returns a function that runs a callback at a time. A promise for each wait would cost a third of the core. */
@@ -62,7 +61,7 @@ async function createWriter({ clientModule, endpoints, token, method }, clock) {
 }
 
 runWorker(1000, createWriter, () => ({
-  peakSocketCount,
+  peakDescriptorCount,
   peakResidentMib: process.resourceUsage().maxRSS / 1024,
   // The share of the time in which the main thread was runnable, but other work had its CPU.
   cpuWaitShare: readFileSync("/proc/self/schedstat", "utf8").split(" ")[1] / 1e6 / performance.now(),

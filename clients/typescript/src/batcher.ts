@@ -190,7 +190,7 @@ export class Batcher {
 
   /** Clears each element of `appends` whose result it has handled. If it throws, the others need a retry. */
   async #sendBatch(appends: Append[], endpoint: Endpoint, token: string | undefined): Promise<void> {
-    this.transport.hasConcurrentProducers = true;
+    this.transport.isBusy = true;
     this.transport.routes.refreshRoutes(token);
     const request = buildBatchRequest(appends);
     const timeoutCount = appends.reduce(

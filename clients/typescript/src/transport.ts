@@ -3,13 +3,8 @@
 import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
 import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
-import {
-  canUseNodeHttp,
-  type HttpOptions,
-  type HttpResponse,
-  sendWithFetch,
-  sendWithNodeHttp,
-} from "./http.js";
+import { type HttpOptions, type HttpResponse, sendWithFetch } from "./http.js";
+import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { RouteTable } from "./routes.js";
 
@@ -25,6 +20,7 @@ export interface HttpRequest {
 const MIN_IDLE_TIMEOUT_MS = 2500;
 /** The first attempt allows for an upload at this rate, because `fetch` reports no upload progress. */
 const UPLOAD_BYTES_PER_MS = 100;
+const BUSY_REQUEST_COUNT = 8;
 /** Error codes that concern the responding node, and not the stream's group or the cluster. */
 const ENDPOINT_ERROR_CODES = ["not_ready", "not_initialized", "shutting_down"];
 
@@ -38,8 +34,9 @@ export class Transport {
   readonly routes: RouteTable = new RouteTable(this);
   readonly maxIdleTimeoutMs: number;
   connectionState: ConnectionState = "connecting";
-  /** Set by the first batch. Until then, the cost of `fetch` does not matter. */
-  hasConcurrentProducers = false;
+  /** Set by the first batch or burst of requests. Until then, the cost of `fetch` does not matter. */
+  isBusy = false;
+  #requestCount = 0;
   readonly #retriedOperations = new Set<object>();
   #lastResponseTimeMs = 0;
 
@@ -71,6 +68,7 @@ export class Transport {
   ): Promise<T> {
     const earlierFailure = endpoint.failure;
     await permits.acquirePermit(signal);
+    if (++this.#requestCount >= BUSY_REQUEST_COUNT) this.isBusy = true;
     try {
       if (endpoint.failure && endpoint.failure !== earlierFailure) throw endpoint.failure.error;
       return await exchange();
@@ -78,6 +76,7 @@ export class Transport {
       this.recordError(endpoint, error, signal);
       throw error;
     } finally {
+      this.#requestCount--;
       permits.releasePermit();
     }
   }
@@ -105,7 +104,7 @@ export class Transport {
     if (query?.live) options.cache = "no-store";
     const startTime = performance.now();
     const response = await attempt.waitFor(
-      this.hasConcurrentProducers && !this.options.fetch && canUseNodeHttp()
+      this.isBusy && !this.options.fetch && canUseNodeHttp()
         ? sendWithNodeHttp(url, options)
         : sendWithFetch(this.options.fetch ?? fetch, url, options),
     );
