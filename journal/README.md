@@ -58,6 +58,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [CPU per append](cpu-per-append.md) | Cache misses, compression and allocation on the append path; one hot stream |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
+| [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
 | [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
 

@@ -5,7 +5,7 @@ use serde::de::{
     DeserializeOwned, DeserializeSeed, Deserializer, EnumAccess, Error as _, SeqAccess, VariantAccess,
     Visitor,
 };
-use tailwater_streams::LogRecord;
+use tailwater_streams::Command;
 use tailwater_types::codec;
 
 const BOUNDARY_NUMBERS: [u64; 8] =
@@ -49,7 +49,10 @@ impl Input<'_> {
     fn take_bytes(&mut self) -> Vec<u8> {
         match self.take_byte() {
             length @ ..192 => (0..length % 24).map(|_| self.take_byte()).collect(),
-            _ => self.take_value::<LogRecord>().map(|record| codec::encode(&record)).unwrap_or_default(),
+            _ => self
+                .take_value::<(tailwater_types::QuorumTime, Command, i64)>()
+                .map(|record| codec::encode(&record))
+                .unwrap_or_default(),
         }
     }
 }

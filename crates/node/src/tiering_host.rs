@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use futures::channel::oneshot;
 use tailwater_replication as replication;
-use tailwater_streams::Command;
+use tailwater_streams::{Command, GroupTime};
 use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
 use tokio::time::Instant;
@@ -109,6 +109,14 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     fn get_time(&self) -> QuorumTime {
         self.time.get()
+    }
+
+    async fn read_group_time(&self, group: GroupId) -> Option<GroupTime> {
+        let (sender, receiver) = oneshot::channel();
+        self.node.notify_worker(self.node.get_worker(group), move |context| {
+            sender.send(context.shard.read_group_time(group)).ok();
+        });
+        receiver.await.ok()?
     }
 
     fn get_peer_retention_ms(&self) -> u64 {

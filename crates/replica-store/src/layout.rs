@@ -10,7 +10,7 @@ use crate::StoreError;
 use crate::fragment::FragmentSummary;
 
 /// The version of everything in this module, and of the hot files.
-pub(crate) const FORMAT_VERSION: u32 = 1;
+pub(crate) const FORMAT_VERSION: u32 = 2;
 
 /// One copy of a group's rows or of its fragments on this node. Unique across groups; never reused.
 pub(crate) type Generation = u32;
@@ -130,9 +130,10 @@ impl Metadata {
         codec::encode(&(FORMAT_VERSION, self)).into()
     }
 
-    pub(crate) fn decode(mut value: &[u8]) -> Result<Self, StoreError> {
+    /// Also returns the format version.
+    pub(crate) fn decode(mut value: &[u8]) -> Result<(u32, Self), StoreError> {
         match codec::decode_next(&mut value)? {
-            FORMAT_VERSION => Ok(codec::decode(value)?),
+            version @ 1..=FORMAT_VERSION => Ok((version, codec::decode(value)?)),
             found => Err(StoreError::UnsupportedVersion { found, supported: FORMAT_VERSION }),
         }
     }

@@ -6,10 +6,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tailwater_storage::{Disk, RowStore};
-use tailwater_types::{Bytes, GroupId, codec};
+use tailwater_types::{Bytes, GroupId, LogIndex, codec};
 
 use crate::hot_files::{HOT_DIRECTORY, HotFiles, parse_file_name};
-use crate::layout::{FileId, Generation, Metadata, Table, parse_key_field};
+use crate::layout::{ChangeLink, FileId, Generation, Metadata, Table, parse_key_field};
 use crate::transaction::{Transaction, visit_rows};
 use crate::writer::{FileState, Garbage, Writer};
 use crate::{StoreConfig, StoreError};
@@ -45,7 +45,13 @@ pub(crate) fn recover_writer(
         deferred_trims: BTreeMap::new(),
     };
     match writer.transaction.get_row(&Table::Metadata.build_key(&[]))? {
-        Some(value) => writer.metadata = Metadata::decode(&value)?,
+        Some(value) => {
+            let version;
+            (version, writer.metadata) = Metadata::decode(&value)?;
+            if version == 1 {
+                migrate_from_version_1(&mut writer)?;
+            }
+        }
         None if is_initialized || !file_ids.is_empty() => {
             return Err(StoreError::Corrupt("the row store is empty, but it held a checkpoint".into()));
         }
@@ -59,6 +65,22 @@ pub(crate) fn recover_writer(
     }
     disk.sync_directory(HOT_DIRECTORY)?;
     Ok(writer)
+}
+
+/// Prepends the service clock's fields to each group's header, in one commit with the new version.
+fn migrate_from_version_1(writer: &mut Writer) -> Result<(), StoreError> {
+    type FieldsBeforeHeader = (Bytes, Option<(Generation, Generation, LogIndex, ChangeLink)>);
+    visit_rows(&*writer.row_store.snapshot(), Table::Groups.get_range(), |key, value| {
+        let mut suffix = &value[..];
+        if let (_, Some(_)) = codec::decode_next::<FieldsBeforeHeader>(&mut suffix)? {
+            let prefix = &value[..value.len() - suffix.len()];
+            writer
+                .transaction
+                .put_encoded(key, [prefix, &codec::encode(&(None::<u64>, 0u64)), suffix].concat().into());
+        }
+        Ok(())
+    })?;
+    writer.commit_changes()
 }
 
 fn load_tables(writer: &mut Writer) -> Result<(), StoreError> {

@@ -1,7 +1,7 @@
 //! Applies committed entries to the state machine.
 
 use tailwater_streams::{LogRecord, RowMiss};
-use tailwater_types::{LogPosition, Payload, codec};
+use tailwater_types::{LogPosition, Payload};
 
 use crate::group::{Context, Group};
 
@@ -58,7 +58,7 @@ impl Group {
             self.prefetched_index = index;
             if let Some(Payload::Command(encoded_record)) = log.get_entry(index).map(|entry| &entry.payload)
                 && encoded_record.len() <= MAX_PREFETCH_ENTRY_BYTES
-                && let Ok(record) = codec::decode::<LogRecord>(encoded_record)
+                && let Ok(record) = LogRecord::decode(encoded_record)
             {
                 context.machines.prefetch_rows(self.id, &record.command);
             }
@@ -79,7 +79,7 @@ impl Group {
             let is_proposed = proposal.is_some();
             let applied = match proposal {
                 Some(proposal) => context.machines.apply_record(self.id, position, &proposal.record)?,
-                None => match decoded_record.map_or_else(|| codec::decode(encoded_record), Ok) {
+                None => match decoded_record.map_or_else(|| LogRecord::decode(encoded_record), Ok) {
                     Ok(record) => context.machines.apply_record(self.id, position, &record)?,
                     Err(error) => {
                         tracing::error!(group = %self.id, index, %error, "the replica stops at a committed entry");

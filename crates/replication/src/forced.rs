@@ -3,10 +3,10 @@
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tailwater_raft::{EpochCheck, get_entry_bytes, get_epoch};
-use tailwater_streams::{Command, LogRecord};
+use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::{
     Entry, GroupId, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, SegmentId,
-    StreamCommand, Term, Trust, codec,
+    StreamCommand, Term, Trust,
 };
 
 use crate::group::{Context, Group};
@@ -49,7 +49,7 @@ pub struct UncommittedPage {
 
 fn decode_stream_command(entry: &Entry) -> Option<StreamCommand> {
     let Payload::Command(record) = &entry.payload else { return None };
-    match codec::decode::<LogRecord>(record).ok()?.command {
+    match LogRecord::decode(record).ok()?.command {
         Command::Stream(command) => Some(command),
         _ => None,
     }
@@ -175,9 +175,9 @@ impl Shard {
         {
             return;
         }
-        let record = LogRecord { time: context.get_time(), command: Command::StartEpoch { epoch } };
+        let record = LogRecord { time: GroupTime::default(), command: Command::StartEpoch { epoch } };
         group.call_replica(context, |replica, _| {
-            replica.force_recovery(epoch, committed_index, codec::encode(&record).into())
+            replica.force_recovery(epoch, committed_index, record.encode())
         });
         group.timers = crate::leadership::Timers::new(context.now);
     }

@@ -7,14 +7,15 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica, get_entry_bytes, is_voter};
 use tailwater_streams::StateMachines;
 use tailwater_types::{
-    Entry, Fitness, GroupId, LatencyHistogram, LogIndex, Membership, Message, NodeId, QuorumTime,
-    RaftMessage, Reply, Term, WorkerIndex,
+    Entry, Fitness, GroupId, LatencyHistogram, LogIndex, Membership, Message, NodeId, RaftMessage, Reply,
+    Term, WorkerIndex,
 };
 
 use crate::admission::Admission;
 use crate::catch_up::{CatchUp, ReservationSlot};
 use crate::checkpoint::Replacement;
 use crate::disk_speed::DiskSpeed;
+use crate::leader_clock::LeaderClock;
 use crate::leadership::Timers;
 use crate::parking::{ParkedWrites, ParkingBudget};
 use crate::peer_speed::PeerSpeeds;
@@ -24,6 +25,7 @@ use crate::reads::PendingRead;
 use crate::repair::Repair;
 use crate::subscriptions::{SubscriberCounts, Subscriptions};
 use crate::target::Target;
+use crate::wall_clocks::WallClocks;
 use crate::writes::Proposal;
 use crate::{Job, NodeCondition, ShardConfig, ShardStats};
 
@@ -56,9 +58,7 @@ pub(crate) struct Context {
     /// idle stream takes several times the memory of its entry, so refusing new entries is no bound.
     pub(crate) is_apply_paused: bool,
     pub(crate) now: Duration,
-    /// The last estimate and when it was made. Absent until another node's clock is known, unless
-    /// this node is the only voter of a group.
-    pub(crate) time: Option<(QuorumTime, Duration)>,
+    pub(crate) wall_clocks: WallClocks,
     pub(crate) random: SmallRng,
     pub(crate) peers: PeerTable,
     pub(crate) peer_speeds: PeerSpeeds,
@@ -177,6 +177,7 @@ pub(crate) struct Group {
     pub(crate) queries: Vec<PendingQuery>,
     pub(crate) subscriptions: Subscriptions,
     pub(crate) timers: Timers,
+    pub(crate) clock: LeaderClock,
     pub(crate) target: Target,
     /// The cost of all requests so far, in units of one small request.
     pub(crate) load_count: u64,
@@ -220,6 +221,7 @@ impl Group {
             queries: Vec::new(),
             subscriptions: Subscriptions::default(),
             timers: Timers::new(now),
+            clock: LeaderClock::default(),
             target: Target::default(),
             load_count: 0,
             replacement: None,

@@ -131,7 +131,11 @@ impl Group {
                 self.note_lagging_follower(from, *index, context);
             }
             RaftBody::Resign if is_current => self.timers.set_deadline(now, true),
-            RaftBody::Campaign if context.get_fitness() == Fitness::Unfit || context.time.is_none() => return,
+            RaftBody::Campaign
+                if context.get_fitness() == Fitness::Unfit || self.estimate_wall_time(context).is_none() =>
+            {
+                return;
+            }
             // A candidate with an older log cannot win, so this replica need not wait for its turn.
             RaftBody::VoteRequest { phase: VotePhase::PreVote, last, .. }
                 if *last < self.replica.get_log().get_last() && self.is_waiting_to_campaign(now) =>
@@ -168,6 +172,7 @@ impl Group {
         self.catch_up = None;
         if self.replica.is_leader() {
             context.stats.won_election_count += 1;
+            self.start_clock(context);
             let delay = context.random.random_range(Duration::ZERO..GROUP_HEARTBEAT_INTERVAL);
             self.timers.set_deadline(context.now + delay, false);
         } else {
@@ -241,7 +246,7 @@ impl Group {
         self.timers.deadline = now + context.random.random_range(backoff..backoff * 2);
         self.query_removal(context);
         // A leader stamps entries with the time, and its votes count only once they are on disk.
-        if context.time.is_some() && !context.disk.is_stalled() {
+        if self.estimate_wall_time(context).is_some() && !context.disk.is_stalled() {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
             context.stats.campaign_count += 1;
             self.call_replica(context, |replica, environment| replica.start_campaign(environment));
@@ -287,12 +292,14 @@ impl Group {
             self.timers.last_contact_at = now;
             self.call_replica(context, |replica, environment| replica.check_quorum(environment));
         }
+        self.check_clock(context);
         self.replica.request_heartbeat();
         self.prune_lagging_followers();
         self.advance_membership();
         if self.replica.accepts_proposals()
             && let Some(successor) = self.choose_successor(context)
         {
+            self.save_service_time(context);
             self.replica.set_transfer_target(Some(successor));
             self.timers.transfer_deadline = Some(now + context.add_disk_delay(TRANSFER_TIMEOUT));
             context.stats.transfer_count += 1;

@@ -25,6 +25,7 @@ mod group;
 mod group_table;
 mod health;
 mod job;
+mod leader_clock;
 mod leadership;
 mod liveness;
 mod log_cache;
@@ -43,6 +44,7 @@ mod subscriptions;
 mod target;
 mod version_1;
 mod wal;
+mod wall_clocks;
 mod warm_up;
 mod writes;
 

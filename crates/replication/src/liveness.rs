@@ -4,13 +4,12 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tailwater_raft::{get_members, has_quorum};
+use tailwater_raft::get_members;
 use tailwater_types::{Fitness, GroupId, Heartbeat, Message, NodeId, UnixMillis};
 
 use crate::Shard;
 use crate::config::NODE_HEARTBEAT_INTERVAL;
 use crate::group::Context;
-use crate::peers::get_local_time;
 use crate::target::Target;
 
 /// Transfers toward preferred leaders that a shard starts in one tick.
@@ -53,14 +52,10 @@ impl RowLoadProgress {
 pub(crate) struct Liveness {
     pub(crate) row_loads: RowLoadProgress,
     last_tick_at: Duration,
-    /// The wall clock at `last_tick_at`. Absent before the first tick.
-    wall_time: Option<UnixMillis>,
     next_heartbeat_at: Duration,
     next_subscriber_check_at: Duration,
     /// The other members and the leaders of all groups.
     replication_peers: BTreeSet<NodeId>,
-    /// Whether some group has no other voter, so that it must work without another node's clock.
-    is_sole_voter: bool,
     pub(crate) are_peers_outdated: bool,
     /// The node's fitness in the previous tick.
     fitness: Fitness,
@@ -73,11 +68,9 @@ impl Liveness {
         Self {
             row_loads: RowLoadProgress::default(),
             last_tick_at: now,
-            wall_time: None,
             next_heartbeat_at: now,
             next_subscriber_check_at: now,
             replication_peers: BTreeSet::new(),
-            is_sole_voter: false,
             are_peers_outdated: true,
             fitness: Fitness::Fit,
             pending_targets: FxHashMap::default(),
@@ -102,7 +95,7 @@ impl Context {
             disk_delay_ms: self.disk.get_recent_delay().as_millis() as u32,
             is_receiver_slow: None,
             is_receiving: true,
-            needs_clock: self.time.is_none(),
+            needs_clock: false,
             retention_ms: self.condition.retention_ms,
         }
     }
@@ -112,7 +105,8 @@ impl Shard {
     /// Advances the timers. Call it every [`crate::TICK_INTERVAL`].
     pub fn handle_tick(&mut self, now: Duration, wall_time: UnixMillis) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.liveness.last_tick_at, now));
-        self.liveness.wall_time = Some(wall_time);
+        let Context { config, condition, wall_clocks, .. } = &mut self.context;
+        wall_clocks.add_report(config.node_id, wall_time, condition.retention_ms, now);
         self.context.now = now;
         self.context.transfer_allowance = TRANSFERS_PER_TICK;
         self.context.parking_budget.handle_tick();
@@ -133,10 +127,6 @@ impl Shard {
             self.send_heartbeats(wall_time);
             self.reduce_log_memory();
         }
-        let local_time = self.liveness.is_sole_voter.then(|| get_local_time(wall_time));
-        if let Some(time) = self.context.peers.estimate_time(now, wall_time).or(local_time) {
-            self.context.time = Some((time, now));
-        }
         if now >= self.liveness.next_subscriber_check_at {
             self.check_subscribers();
         }
@@ -156,20 +146,24 @@ impl Shard {
     }
 
     pub(crate) fn receive_heartbeat(&mut self, from: NodeId, heartbeat: Heartbeat) {
+        self.context.wall_clocks.add_report(
+            from,
+            heartbeat.wall_time,
+            heartbeat.retention_ms,
+            self.context.now,
+        );
         if self.context.peers.note_heartbeat(from, heartbeat, self.context.now) {
             self.handle_node_failure(from);
             self.handle_node_recovery(from);
         }
-        // The sender cannot campaign without a second clock, and may be the only replica whose log has
+        // The sender cannot campaign without its voters' clocks, and may be the only replica whose log has
         // the membership that added it.
         if heartbeat.needs_clock
             && !self.liveness.replication_peers.contains(&from)
-            && let Some(wall_time) = self.liveness.wall_time
+            && let Some(wall_time) =
+                self.context.wall_clocks.read_clock(self.context.config.node_id, self.context.now)
         {
-            // After a pause, messages are handled before the next tick.
-            let age = self.context.now.saturating_sub(self.liveness.last_tick_at);
-            let wall_time = wall_time.saturating_add(age.as_millis() as u64);
-            let reply = Heartbeat { needs_clock: false, ..self.context.build_heartbeat(wall_time) };
+            let reply = self.context.build_heartbeat(wall_time);
             self.context.messages.push((from, Message::Heartbeat(reply)));
         }
     }
@@ -201,23 +195,25 @@ impl Shard {
         liveness.next_heartbeat_at = context.now + NODE_HEARTBEAT_INTERVAL - crate::TICK_INTERVAL / 2;
         if std::mem::take(&mut liveness.are_peers_outdated) {
             liveness.replication_peers.clear();
-            liveness.is_sole_voter = false;
             for replica in self.groups.iter().map(|group| &group.replica) {
-                let (membership, own_node) = (replica.get_log().get_membership(), context.config.node_id);
-                liveness.is_sole_voter |= has_quorum(membership, |node| node == own_node);
-                let members = get_members(membership);
+                let members = get_members(replica.get_log().get_membership());
                 liveness.replication_peers.extend(members.into_iter().chain(replica.get_leader()));
             }
             liveness.replication_peers.remove(&context.config.node_id);
         }
+        context
+            .wall_clocks
+            .retain_reports(|node| node == context.config.node_id || context.peers.is_known(node));
         let heartbeat = context.build_heartbeat(wall_time);
         context.peer_speeds.finish_window(context.now);
         for &node in &liveness.replication_peers {
             let is_receiver_slow = context.peer_speeds.is_slow(node, context.config.node_id);
             let is_receiving = context.peers.is_up(node);
-            context
-                .messages
-                .push((node, Message::Heartbeat(Heartbeat { is_receiving, is_receiver_slow, ..heartbeat })));
+            let needs_clock = context.wall_clocks.needs_report(node, context.now);
+            context.messages.push((
+                node,
+                Message::Heartbeat(Heartbeat { is_receiving, needs_clock, is_receiver_slow, ..heartbeat }),
+            ));
         }
     }
 

@@ -1,12 +1,12 @@
-//! One failure detector for all of a shard's groups, and the clocks of the other nodes.
+//! One failure detector for all of a shard's groups.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{Fitness, Heartbeat, NodeId, QuorumTime, RunId, UnixMillis};
+use tailwater_types::{Fitness, Heartbeat, NodeId, RunId};
 
-use crate::config::{NODE_TIMEOUT, TICK_INTERVAL};
+use crate::config::NODE_TIMEOUT;
 
 /// Bytes of older entries that may be sent to one node in each tick: 50 MiB/s.
 const CATCH_UP_BYTES_PER_TICK: isize = 1 << 20;
@@ -14,10 +14,6 @@ const CATCH_UP_BYTES_PER_TICK: isize = 1 << 20;
 const PEER_RETENTION: Duration = Duration::from_secs(60);
 /// A gap between ticks above this means that this node was paused, not that its peers were silent.
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
-/// Added to the upper time bound, which is computed once a tick from delayed heartbeats.
-const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
-/// Heartbeats that are delayed by up to this long cannot make a deadline early.
-const MAX_HEARTBEAT_DELAY_MS: u64 = 8_000;
 
 #[derive(Debug)]
 struct Peer {
@@ -88,6 +84,10 @@ impl PeerTable {
         self.peers.get(&node).filter(|peer| peer.up_since.is_some())
     }
 
+    pub(crate) fn is_known(&self, node: NodeId) -> bool {
+        self.peers.contains_key(&node)
+    }
+
     pub(crate) fn is_up(&self, node: NodeId) -> bool {
         self.get_live_peer(node).is_some()
     }
@@ -132,10 +132,6 @@ impl PeerTable {
         Duration::from_millis(heartbeats.map(|heartbeat| heartbeat.disk_delay_ms).min().unwrap_or(0).into())
     }
 
-    pub(crate) fn get_longest_retention_ms(&self) -> u64 {
-        self.peers.values().filter_map(|peer| Some(peer.heartbeat?.0.retention_ms)).max().unwrap_or_default()
-    }
-
     pub(crate) fn is_any_full(&self) -> bool {
         self.is_any_full
     }
@@ -157,74 +153,8 @@ impl PeerTable {
         }
         is_allowed
     }
-
-    /// Returns the lower and the upper median of the known clocks, which enclose a correct clock
-    /// if only one is wrong; `None` if no other clock is known.
-    pub(crate) fn estimate_time(&self, now: Duration, wall_time: UnixMillis) -> Option<QuorumTime> {
-        let mut clocks: SmallVec<[UnixMillis; 16]> = (self.peers.values())
-            .filter_map(|peer| peer.heartbeat)
-            .map(|(heartbeat, received_at)| {
-                heartbeat.wall_time.saturating_add(now.saturating_sub(received_at).as_millis() as u64)
-            })
-            .collect();
-        if clocks.is_empty() {
-            return None;
-        }
-        clocks.push(wall_time);
-        clocks.sort_unstable();
-        let (earliest, upper_median) = (clocks[(clocks.len() - 1) / 2], clocks[clocks.len() / 2]);
-        // A delayed heartbeat makes a correct clock look slow, so the upper bound also covers nearby faster ones.
-        let is_nearby = |clock: &&UnixMillis| **clock <= upper_median.saturating_add(MAX_HEARTBEAT_DELAY_MS);
-        let latest = *clocks.iter().rfind(is_nearby).unwrap_or(&upper_median);
-        Some(QuorumTime { earliest, spread_ms: (latest - earliest).saturating_add(CLOCK_SLACK_MS) })
-    }
 }
 
 fn get_usable_fitness(heartbeat: &Heartbeat) -> Fitness {
     if heartbeat.is_receiving { heartbeat.fitness } else { Fitness::Unfit }
-}
-
-/// Returns the time of a node that shares no group with another node.
-pub(crate) fn get_local_time(wall_time: UnixMillis) -> QuorumTime {
-    QuorumTime { earliest: wall_time, spread_ms: CLOCK_SLACK_MS }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const TRUE_TIME: UnixMillis = 1_800_000_000_000;
-
-    /// Returns the bounds of a node with a correct clock, whose peers' heartbeats show `peer_times`.
-    fn estimate_bounds(peer_times: [UnixMillis; 2]) -> (UnixMillis, UnixMillis) {
-        let mut table = PeerTable::default();
-        for (node, wall_time) in (1..).map(NodeId).zip(peer_times) {
-            let heartbeat = Heartbeat {
-                run_id: RunId(0),
-                worker: Default::default(),
-                worker_count: 1,
-                wall_time,
-                is_disk_stalled: false,
-                is_full: false,
-                fitness: Fitness::Fit,
-                disk_delay_ms: 0,
-                is_receiver_slow: None,
-                is_receiving: true,
-                needs_clock: false,
-                retention_ms: 0,
-            };
-            table.note_contact(node, Duration::ZERO);
-            table.note_heartbeat(node, heartbeat, Duration::ZERO);
-        }
-        let time = table.estimate_time(Duration::ZERO, TRUE_TIME).unwrap();
-        (time.earliest, time.get_latest() - CLOCK_SLACK_MS)
-    }
-
-    #[test]
-    fn enclose_true_time_despite_delayed_heartbeats_or_one_wrong_clock() {
-        let delayed_time = TRUE_TIME - 3_000;
-        assert_eq!(estimate_bounds([delayed_time, delayed_time]), (delayed_time, TRUE_TIME));
-        assert_eq!(estimate_bounds([0, delayed_time]), (delayed_time, TRUE_TIME));
-        assert_eq!(estimate_bounds([TRUE_TIME, 2 * TRUE_TIME]), (TRUE_TIME, TRUE_TIME));
-    }
 }

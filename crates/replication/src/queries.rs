@@ -50,9 +50,9 @@ impl Group {
         }
     }
 
-    fn serve_query(&self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
+    fn serve_query(&mut self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
         let (requester, reserved_bytes) = (pending.requester, pending.query.estimate_answer_bytes());
-        match context.machines.plan_query(self.id, &pending.query, context.get_time())? {
+        match context.machines.plan_query(self.id, &pending.query, self.clock.read_time(context.now))? {
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
             QueryPlan::Stored(query) if context.reserve_read_bytes(reserved_bytes) => {
                 let ticket =

@@ -114,13 +114,13 @@ impl Group {
             context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             return None;
         }
-        match context.machines.plan_read(self.id, &read.request, context.get_time()) {
+        match context.machines.plan_read(self.id, &read.request, self.clock.read_time(context.now)) {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
                 // One renewal is enough, however long its commit takes.
                 read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
                 return Some(PendingRead {
-                    index: self.propose_command(command, Proposer::Read, context),
+                    index: self.propose_command(command, Proposer::Leader, context),
                     ..read
                 });
             }

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{Replica, get_entry_bytes, is_voter, requires_saved_state};
 use tailwater_streams::{MachineConfig, RowLoad, StateMachines, WARM_UP_BATCH_LENGTH};
 use tailwater_types::{
-    Bytes, GroupId, Message, NodeId, NodeList, Outbox, QuorumTime, RaftBody, RaftMessage, Reply, Request,
+    Bytes, GroupId, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request,
 };
 
 use crate::checkpoint::CheckpointProgress;
@@ -50,14 +50,6 @@ impl Context {
             && group.0 < self.config.group_count
             && self.machines.get_header(group).restore.used_epoch_count.is_none()
     }
-
-    /// Returns time zero, at which nothing expires, until a time is known. No replica campaigns before then.
-    pub(crate) fn get_time(&self) -> QuorumTime {
-        let Some((time, estimated_at)) = self.time else { return QuorumTime::default() };
-        // After a pause, requests are handled before the next tick. A deadline must not start early.
-        let age_ms = self.now.saturating_sub(estimated_at).as_millis() as u64;
-        QuorumTime { spread_ms: time.spread_ms.saturating_add(age_ms), ..time }
-    }
 }
 
 impl Shard {
@@ -81,7 +73,7 @@ impl Shard {
                 received_entry_bytes: 0,
                 is_apply_paused: false,
                 now,
-                time: None,
+                wall_clocks: Default::default(),
                 random: SmallRng::seed_from_u64(config.seed),
                 peers: Default::default(),
                 peer_speeds: Default::default(),

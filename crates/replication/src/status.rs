@@ -138,13 +138,13 @@ impl Shard {
         })
     }
 
-    /// Returns the time that the clocks of this node and its peers support.
+    /// Returns the median time of this node and its peers, for scheduling. Zero before the first tick.
     pub fn get_time(&self) -> QuorumTime {
-        self.context.get_time()
+        self.context.wall_clocks.estimate_median_time(self.context.now).unwrap_or_default()
     }
 
-    /// Returns the longest `streams.retention` that a peer reports, or zero.
+    /// Returns the longest `streams.retention` of this node and its peers.
     pub fn get_peer_retention_ms(&self) -> u64 {
-        self.context.peers.get_longest_retention_ms()
+        self.context.wall_clocks.get_longest_retention_ms()
     }
 }

@@ -7,7 +7,7 @@
 use smallvec::SmallVec;
 use tailwater_streams::{Command, LogRecord, WARM_UP_BATCH_LENGTH};
 use tailwater_types::cpu_cache::{prefetch_back_slot, prefetch_value};
-use tailwater_types::{GroupId, Message, Payload, RaftBody, Request, StreamCommand, codec};
+use tailwater_types::{GroupId, Message, Payload, RaftBody, Request, StreamCommand};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -89,7 +89,7 @@ impl Group {
             .collect();
         encoded_records.iter().for_each(|encoded| prefetch_value(*encoded));
         let mut records = Vec::with_capacity(encoded_records.len());
-        records.extend(encoded_records.iter().map_while(|encoded| codec::decode::<LogRecord>(encoded).ok()));
+        records.extend(encoded_records.iter().map_while(|encoded| LogRecord::decode(encoded).ok()));
         let commands = records.iter().filter_map(|record| Some((self.id, get_stream_command(record)?)));
         context.machines.warm_up_buffers(&commands.collect::<Batch<_>>());
         records

@@ -6,7 +6,7 @@ use tailwater_raft::has_quorum;
 use tailwater_streams::{ApplyResult, Command, LogRecord};
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{
-    Bytes, LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Unavailability, codec,
+    Bytes, LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Unavailability,
 };
 
 use crate::group::{Context, Group, Requester};
@@ -30,8 +30,8 @@ pub(crate) enum Proposer {
     Maintenance {
         proposal_id: u64,
     },
-    /// A read, which waits for the index itself.
-    Read,
+    /// The leader itself, which needs no answer. A read waits for the index.
+    Leader,
 }
 
 /// An entry of the current term that is not yet applied.
@@ -56,6 +56,10 @@ impl Group {
         }
         if let Some(refusal) = self.check_budgets(&command.operation, context) {
             context.stats.refused_write_count += 1;
+            // Bulk writes are deferred routinely, and one client must not stop the timers of all others.
+            if command.operation.get_byte_count() <= SMALL_BODY_BYTES {
+                self.clock.record_refusal(context.now);
+            }
             return context.send_reply(requester, Reply::Refused(refusal));
         }
         if self.is_out_of_order(&command, context) {
@@ -72,9 +76,17 @@ impl Group {
         }
     }
 
-    /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
     fn check_budgets(&self, operation: &Operation, context: &mut Context) -> Option<Unavailability> {
-        let adds_data = operation.adds_data();
+        self.check_availability(operation.adds_data(), context).or_else(|| {
+            (self.pending_bytes > MAX_PENDING_BYTES
+                || (context.defers_bulk_writes && operation.get_byte_count() > SMALL_BODY_BYTES)
+                || self.exceeds_reservation(operation.get_byte_count(), context))
+            .then_some(Unavailability::GroupOverloaded)
+        })
+    }
+
+    /// Closes, deletes and maintenance commands pass the hot budget, so a full group can drain.
+    pub(crate) fn check_availability(&self, adds_data: bool, context: &Context) -> Option<Unavailability> {
         let has_capacity = || {
             let membership = self.replica.get_log().get_membership();
             !context.peers.is_any_full() || has_quorum(membership, |node| !context.peers.is_full(node))
@@ -87,11 +99,6 @@ impl Group {
             Some(Unavailability::HotBudgetExhausted)
         } else if context.is_overloaded {
             Some(Unavailability::Overloaded)
-        } else if self.pending_bytes > MAX_PENDING_BYTES
-            || (context.defers_bulk_writes && operation.get_byte_count() > SMALL_BODY_BYTES)
-            || self.exceeds_reservation(operation.get_byte_count(), context)
-        {
-            Some(Unavailability::GroupOverloaded)
         } else {
             None
         }
@@ -105,9 +112,9 @@ impl Group {
         context: &mut Context,
     ) -> LogIndex {
         context.machines.prefetch_rows(self.id, &command);
-        let record = LogRecord { time: context.get_time(), command };
+        let record = self.clock.build_record(command, context.now);
         context.encode_buffer.clear();
-        codec::encode_into(&record, &mut context.encode_buffer);
+        record.encode_into(&mut context.encode_buffer);
         let byte_count = context.encode_buffer.len() + size_of::<Proposal>();
         let index = self.replica.propose_command(Bytes::copy_from_slice(&context.encode_buffer));
         let index = index.expect("the caller checked that the replica accepts proposals");
@@ -171,7 +178,7 @@ impl Group {
                 let result = if is_rejected { ProposalResult::Rejected } else { ProposalResult::Accepted };
                 context.jobs.push(Job::ReportProposal { proposal_id, result });
             }
-            (Proposer::Read, ..) => {}
+            (Proposer::Leader, ..) => {}
         }
     }
 
@@ -184,7 +191,7 @@ impl Group {
                 Proposer::Maintenance { proposal_id } => {
                     context.jobs.push(Job::ReportProposal { proposal_id, result: ProposalResult::Unknown });
                 }
-                Proposer::Read => {}
+                Proposer::Leader => {}
             }
         }
         self.expire_parked_writes(context);

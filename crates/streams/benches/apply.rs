@@ -25,7 +25,7 @@ fn build_record(stream_index: usize, operation: Operation) -> (GroupId, LogRecor
     let name = StreamName::parse(&format!("chat/{stream_index:035}")).unwrap();
     let group = name.get_group(GROUP_COUNT);
     let command = Command::Stream(StreamCommand { name, session: None, operation });
-    (group, LogRecord { time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 2 }, command })
+    (group, LogRecord { time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 2 }.into(), command })
 }
 
 fn build_append(stream_index: usize, sequence: u64) -> (GroupId, LogRecord) {

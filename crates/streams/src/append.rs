@@ -61,7 +61,7 @@ impl Transition<'_> {
     fn store_append(&mut self, stream: &mut StreamRow, append: &Append) {
         let offset = stream.tail_offset;
         stream.lifecycle.close_reason = append.close;
-        stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
+        stream.record_activity(self.time);
         self.renew_expiry(stream);
         if let Some(sequence) = &append.stream_sequence {
             sequence[..].clone_into(stream.stream_sequence.get_or_insert_default());

@@ -4,11 +4,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
     Acknowledgement, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
-    StreamCommand, StreamId, StreamName, StreamOffset, TailEvent,
+    StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, codec,
 };
 
 use crate::manifest::Replacement;
 use crate::restore::RestoredRun;
+use crate::time::GroupTime;
 
 /// A replicated change to a group. Variants are encoded by position: add new ones at the end.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,15 +80,43 @@ pub enum Command {
     },
     /// Replaces [`crate::ClusterMetadata::lineage`].
     SetLineage(Bytes),
+    /// Only saves the entry's service time, from which the next leader continues.
+    SaveServiceTime,
 }
 
 /// The payload of a log entry.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct LogRecord {
     /// The time at which the leader proposed the entry.
-    pub time: QuorumTime,
+    pub time: GroupTime,
     /// The change.
     pub command: Command,
+}
+
+impl LogRecord {
+    /// Appends the wall time, the command and, if there is a service time, its distance from the wall time.
+    pub fn encode_into(&self, output: &mut Vec<u8>) {
+        let GroupTime { wall, service } = self.time;
+        codec::encode_into(&(wall, &self.command), output);
+        if let Some(service) = service {
+            codec::encode_into(&wall.earliest.wrapping_sub(service).cast_signed(), output);
+        }
+    }
+
+    /// Returns the output of [`Self::encode_into`].
+    pub fn encode(&self) -> Bytes {
+        let mut output = Vec::new();
+        self.encode_into(&mut output);
+        output.into()
+    }
+
+    /// Decodes the output of [`Self::encode_into`].
+    pub fn decode(mut input: &[u8]) -> Result<Self, codec::DecodeError> {
+        let (wall, command): (QuorumTime, Command) = codec::decode_next(&mut input)?;
+        let lag_ms: Option<i64> = if input.is_empty() { None } else { Some(codec::decode(input)?) };
+        let service = lag_ms.map(|lag_ms| wall.earliest.wrapping_sub(lag_ms.cast_unsigned()));
+        Ok(Self { time: GroupTime { wall, service }, command })
+    }
 }
 
 /// The effects of one applied entry.

@@ -14,7 +14,8 @@ use crate::rows::{decode_value, encode_value};
 pub struct Lifecycle {
     /// First readable offset.
     pub start_offset: StreamOffset,
-    /// Upper bound of the time of the creation, the last append or the close.
+    /// Upper bound of the time of the creation, the last append or the close: on the service clock in a
+    /// stream's row, and on the wall clock in a [`StreamDescriptor`].
     pub last_append_time: UnixMillis,
     /// Present once the stream is closed.
     pub close_reason: Option<CloseReason>,

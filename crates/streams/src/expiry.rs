@@ -1,10 +1,12 @@
 //! The expiry index, and the correction of deadlines that a wrong clock has put far ahead.
 //!
-//! A deadline counts from the upper time bound, which is one clock's if only two are known. A *suspect*
-//! deadline is indexed as due, and the first check at which the clocks agree starts it again.
+//! Until the service clock has started, as in release 0.1's entries, a deadline counts from the upper
+//! wall-clock bound, which can be a wrong clock's. A *suspect* deadline is indexed as due, and the first
+//! check with a reliable time starts it again.
 
 use tailwater_types::{Expiry, UnixMillis};
 
+use crate::keys;
 use crate::rows::StreamRow;
 use crate::transition::Transition;
 
@@ -29,8 +31,16 @@ impl Transition<'_> {
     #[inline]
     pub fn renew_expiry(&mut self, stream: &mut StreamRow) {
         stream.renew_deadline(self.time);
-        if self.time.spread_ms > MAX_CLOCK_SPREAD_MS {
+        self.record_idle_deadline(stream);
+        if self.time.get_timer_bounds().spread_ms > MAX_CLOCK_SPREAD_MS {
             self.update_expiry_row(stream);
+        }
+    }
+
+    #[inline]
+    fn record_idle_deadline(&mut self, stream: &StreamRow) {
+        if stream.idle_deadline > self.header.last_idle_deadline && self.time.service.is_some() {
+            self.header.last_idle_deadline = stream.idle_deadline;
         }
     }
 
@@ -39,7 +49,7 @@ impl Transition<'_> {
         let is_removed = self.remove_if_expired(row, retention_ms);
         let Some(stream) = row else { return is_removed };
         // Every upper bound is after the last renewal, so the correction cannot make the stream expire early.
-        let latest_time = self.time.get_latest();
+        let latest_time = self.time.get_timer_bounds().get_latest();
         if stream.indexed_time == SUSPECT_INDEX_TIME
             && stream.is_renewed_after(latest_time.saturating_add(MAX_CLOCK_SPREAD_MS))
         {
@@ -53,21 +63,39 @@ impl Transition<'_> {
     }
 
     pub fn add_expiry_row(&mut self, stream: &mut StreamRow) {
+        self.record_idle_deadline(stream);
         stream.indexed_time = self.choose_index_time(stream);
-        self.writes.put_row(&stream.build_expiry_key(), self.name);
+        let tag = match stream.expiry {
+            Expiry::Retention => keys::RETENTION_TAG,
+            Expiry::IdleSeconds(_) if self.time.service.is_some() => keys::IDLE_TAG,
+            Expiry::IdleSeconds(_) | Expiry::At(_) => keys::DEADLINE_TAG,
+        };
+        self.writes.put_row(&keys::build_expiry_key(tag, stream.indexed_time, stream.stream_id), self.name);
         self.is_row_changed = true;
+    }
+
+    pub fn delete_expiry_row(&mut self, stream: &StreamRow) {
+        let tags: &[u8] = match stream.expiry {
+            Expiry::Retention => &[keys::RETENTION_TAG],
+            Expiry::IdleSeconds(_) => &[keys::IDLE_TAG, keys::DEADLINE_TAG],
+            Expiry::At(_) => &[keys::DEADLINE_TAG],
+        };
+        for &tag in tags {
+            self.writes.delete_row(&keys::build_expiry_key(tag, stream.indexed_time, stream.stream_id));
+        }
     }
 
     fn update_expiry_row(&mut self, stream: &mut StreamRow) {
         if stream.check_visibility().is_ok() && stream.indexed_time != self.choose_index_time(stream) {
-            self.writes.delete_row(&stream.build_expiry_key());
+            self.delete_expiry_row(stream);
             self.add_expiry_row(stream);
         }
     }
 
     /// The margin is twice that of a correction, so a deadline that was checked at agreeing clocks is not suspect.
     fn choose_index_time(&self, stream: &StreamRow) -> UnixMillis {
-        let is_suspect = stream.is_renewed_after(self.time.earliest.saturating_add(2 * MAX_CLOCK_SPREAD_MS));
+        let is_suspect = stream
+            .is_renewed_after(self.time.get_timer_bounds().earliest.saturating_add(2 * MAX_CLOCK_SPREAD_MS));
         if is_suspect { SUSPECT_INDEX_TIME } else { stream.get_index_time() }
     }
 }

@@ -134,16 +134,18 @@ impl Transition<'_> {
         result
     }
 
-    /// Acts if the deadline has passed on every clock that the entry's time covers.
+    /// Acts if the deadline has passed.
     fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
         let stream = row.as_mut().expect("the stream exists");
         // Every upper bound is after the last append, so the correction cannot make the timer fire early.
-        let latest_time = self.time.get_latest();
+        let latest_time = self.time.get_timer_bounds().get_latest();
         if stream.lifecycle.last_append_time > latest_time.saturating_add(MAX_CLOCK_SPREAD_MS) {
             stream.lifecycle.last_append_time = latest_time;
             self.is_row_changed = true;
         }
-        let is_due = stream.get_timer_deadline().is_some_and(|deadline| deadline <= self.time.earliest);
+        let is_due = stream
+            .get_timer_deadline()
+            .is_some_and(|deadline| deadline <= self.time.get_timer_bounds().earliest);
         match stream.get_visibility() {
             _ if !is_due => {}
             Visibility::Copying => {
@@ -171,7 +173,7 @@ impl Transition<'_> {
     /// Brings the timer index row of `stream` up to date. A timer that starts far in the future is indexed
     /// before its deadline, so that a check can correct it.
     pub fn update_timer(&mut self, stream: &mut StreamRow) {
-        let max_start_time = self.time.earliest.saturating_add(MAX_CLOCK_SPREAD_MS);
+        let max_start_time = self.time.get_timer_bounds().earliest.saturating_add(MAX_CLOCK_SPREAD_MS);
         let excess_ms = stream.lifecycle.last_append_time.saturating_sub(max_start_time);
         let check_time = stream.get_timer_deadline().map(|deadline| deadline - excess_ms);
         self.set_timer(stream, check_time);

@@ -151,7 +151,7 @@ impl Transition<'_> {
 
     /// Also restarts the timer. A cluster that is rebuilt from objects omits the hidden stream.
     fn store_hidden_bytes(&mut self, stream: &mut StreamRow, data: &[u8]) {
-        stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
+        stream.record_activity(self.time);
         self.record_change(stream, data).is_deleted = true;
     }
 
@@ -228,7 +228,7 @@ impl Transition<'_> {
         };
         extension.visibility = Visibility::SoftDeleted;
         self.store_hidden_bytes(stream, &[]);
-        self.writes.delete_row(&stream.build_expiry_key());
+        self.delete_expiry_row(stream);
         self.update_timer(stream);
         self.event = Some((stream.stream_id, TailEvent::Deleted));
         true

@@ -17,9 +17,11 @@ use crate::rows::{Tombstone, TombstoneKind, decode_value};
 /// One of the two indexes of streams by time.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum ExpiryIndex {
-    /// By the deadline that `Stream-TTL` or `Stream-Expires-At` sets.
+    /// By the wall-clock deadline: `Stream-Expires-At`, or a `Stream-TTL` from before the service clock started.
     Deadline,
-    /// By the time of the last append.
+    /// By the service time at which `Stream-TTL` ends.
+    Idle,
+    /// By the service time of the last append.
     Retention,
 }
 
@@ -39,6 +41,7 @@ pub fn list_expiry_candidates(
 ) -> io::Result<Vec<(ExpiryPosition, StreamName)>> {
     let tag = match index {
         ExpiryIndex::Deadline => keys::DEADLINE_TAG,
+        ExpiryIndex::Idle => keys::IDLE_TAG,
         ExpiryIndex::Retention => keys::RETENTION_TAG,
     };
     if start.0 > last_time {

@@ -6,8 +6,8 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, Operation, ProducerTuple, QuorumTime, ReadRequest, SegmentId, SessionTag, StreamCommand,
-    StreamError, StreamName,
+    LogPosition, Operation, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand, StreamError,
+    StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -18,6 +18,7 @@ use crate::header::GroupHeader;
 use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
 use crate::rows::{Producer, StreamRow};
+use crate::time::GroupTime;
 use crate::transition::Transition;
 use crate::{keys, sessions};
 
@@ -118,6 +119,21 @@ impl Group {
         position: LogPosition,
         record: &LogRecord,
     ) -> Result<Applied, RowMiss> {
+        let applied = self.execute_record(cache, position, record)?;
+        if record.time.service > self.header.service_time {
+            self.header.service_time = record.time.service;
+            self.is_header_changed = true;
+        }
+        Ok(applied)
+    }
+
+    #[inline]
+    fn execute_record(
+        &mut self,
+        cache: &mut RowCache,
+        position: LogPosition,
+        record: &LogRecord,
+    ) -> Result<Applied, RowMiss> {
         let is_accepted = match &record.command {
             Command::Stream(command) => return self.apply_command(cache, position, record.time, command),
             Command::Renew { name } => {
@@ -132,7 +148,7 @@ impl Group {
             Command::Seal { segment_id } => self.seal_segment(*segment_id),
             Command::CommitObject(object) => self.get_manifest().commit_object(object, position.term),
             Command::ReplaceObjects(replacement) => {
-                self.get_manifest().replace_objects(replacement, position.term, record.time.get_latest())
+                self.get_manifest().replace_objects(replacement, position.term, record.time.wall.get_latest())
             }
             Command::CompleteDeletions { first_index, keys } => {
                 self.get_manifest().complete_deletions(*first_index, keys)
@@ -150,6 +166,7 @@ impl Group {
                 self.header.restore.used_epoch_count = Some(*used_epoch_count);
                 true
             }
+            Command::SaveServiceTime => true,
             Command::StartEpoch { epoch } => self.header.start_epoch(*epoch),
             Command::RaiseFence { key } => self.header.raise_fence(*key, position.term),
             Command::SetClusterMap(cluster_map) => {
@@ -169,7 +186,7 @@ impl Group {
         &self,
         cache: &mut RowCache,
         request: &ReadRequest,
-        time: QuorumTime,
+        time: GroupTime,
     ) -> Result<ReadPlan, RowMiss> {
         let slot = self.find_stream_slot(cache, &request.name);
         match cache.get_row(slot) {
@@ -230,7 +247,7 @@ impl Group {
         &mut self,
         cache: &mut RowCache,
         position: LogPosition,
-        time: QuorumTime,
+        time: GroupTime,
         command: &StreamCommand,
     ) -> Result<Applied, RowMiss> {
         let slots = self.find_command_slots(cache, command);
@@ -242,7 +259,8 @@ impl Group {
         let session = get_session_tag(command).zip(slots.sessions);
         if let Some((tag, slot)) = session {
             self.mark_dirty(cache, slot);
-            if let Some(outcome) = cache.get_sessions(slot).admit_request(tag, position.index, time.earliest)
+            if let Some(outcome) =
+                cache.get_sessions(slot).admit_request(tag, position.index, time.wall.earliest)
             {
                 return Ok(Applied { result: ApplyResult::Outcome(outcome), event: None });
             }
@@ -263,7 +281,7 @@ impl Group {
         &mut self,
         cache: &mut RowCache,
         name: &StreamName,
-        time: QuorumTime,
+        time: GroupTime,
         maintain: impl FnOnce(&mut Transition, &mut Option<StreamRow>) -> bool,
     ) -> Result<Applied, RowMiss> {
         let slots =
@@ -281,7 +299,7 @@ impl Group {
         cache: &mut RowCache,
         slots: &CommandSlots,
         name: &StreamName,
-        time: QuorumTime,
+        time: GroupTime,
         change: impl FnOnce(&mut Transition, &mut Option<StreamRow>, Option<&mut Option<Producer>>) -> ApplyResult,
     ) -> Applied {
         let (group, group_count) = (self.owner.group, self.group_count);

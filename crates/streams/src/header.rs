@@ -8,6 +8,7 @@ use tailwater_types::{ObjectKey, SegmentId, StreamId, Term, UnixMillis};
 
 use crate::manifest::ErasureProgress;
 use crate::restore::RestoreProgress;
+use crate::time::ServiceMillis;
 
 /// Each epoch starts its stream IDs at a multiple of this number.
 pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
@@ -15,6 +16,11 @@ pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 /// A group's counters, saved with every checkpoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupHeader {
+    /// The service time of the last entry that had one. The migration of release 0.1's headers
+    /// prepends this field and the next.
+    pub service_time: Option<ServiceMillis>,
+    /// The latest `Stream-TTL` deadline that an entry with a service time has set.
+    pub last_idle_deadline: ServiceMillis,
     /// The cluster epoch.
     pub epoch: u32,
     /// The segment that receives changes. The first one is segment zero.

@@ -10,6 +10,7 @@ pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
 pub(crate) const PIN_TAG: u8 = b'f';
 pub(crate) const SESSION_TAG: u8 = b'g';
+pub(crate) const IDLE_TAG: u8 = b'i';
 pub(crate) const MANIFEST_TAG: u8 = b'm';
 pub(crate) const REFERENCE_TAG: u8 = b'o';
 pub(crate) const PRODUCER_TAG: u8 = b'p';

@@ -34,6 +34,7 @@ mod restore;
 mod rows;
 mod segment_index;
 mod sessions;
+mod time;
 mod transition;
 mod warm_up;
 
@@ -57,4 +58,5 @@ pub use read::{ReadPlan, StoredRead};
 pub use restore::{RestoreProgress, RestoredRun};
 pub use rows::{Tombstone, TombstoneKind};
 pub use segment_index::SegmentIndex;
+pub use time::{GroupTime, ServiceMillis};
 pub use warm_up::WARM_UP_BATCH_LENGTH;

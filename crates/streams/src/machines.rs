@@ -1,7 +1,7 @@
 //! The state machines of all of one shard's groups.
 
 use bytes::Bytes;
-use tailwater_types::{GroupId, LogPosition, Query, QuorumTime, ReadRequest};
+use tailwater_types::{GroupId, LogPosition, Query, ReadRequest};
 
 use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
@@ -10,6 +10,7 @@ use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
 use crate::query::QueryPlan;
 use crate::read::ReadPlan;
+use crate::time::GroupTime;
 use tailwater_types::cpu_cache::prefetch_value;
 
 /// Local settings. None of them affects replicated state.
@@ -111,7 +112,7 @@ impl StateMachines {
         &mut self,
         group: GroupId,
         request: &ReadRequest,
-        time: QuorumTime,
+        time: GroupTime,
     ) -> Result<ReadPlan, RowMiss> {
         get_group(&mut self.groups, group).plan_read(&mut self.cache, request, time)
     }
@@ -121,7 +122,7 @@ impl StateMachines {
         &mut self,
         group: GroupId,
         query: &Query,
-        time: QuorumTime,
+        time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
         get_group(&mut self.groups, group).plan_query(&mut self.cache, query, time)
     }

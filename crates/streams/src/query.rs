@@ -8,8 +8,8 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use tailwater_types::{
     Answer, GroupId, Incarnation, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
-    PendingTasks, ProducerTuple, Query, QuorumTime, SegmentId, SourceState, StreamName, StreamOffset,
-    StreamReport, Visibility,
+    PendingTasks, ProducerTuple, Query, SegmentId, SourceState, StreamName, StreamOffset, StreamReport,
+    Visibility,
 };
 
 use crate::changes::RowWrites;
@@ -18,6 +18,7 @@ use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, visit_pages};
 use crate::rows::{Producer, StreamRow, decode_value};
 use crate::segment_index::SegmentIndex;
+use crate::time::GroupTime;
 
 /// How to answer a [`Query`].
 #[derive(Debug)]
@@ -32,7 +33,7 @@ pub enum QueryPlan {
 #[derive(Debug)]
 pub struct StoredQuery {
     query: Query,
-    time: QuorumTime,
+    time: GroupTime,
     first_uncommitted_segment: SegmentId,
     release_queue: Range<u64>,
     /// The keys that the query scans.
@@ -54,7 +55,7 @@ pub(crate) fn plan_query(
     query: &Query,
     stream: Option<&StreamRow>,
     header: &GroupHeader,
-    time: QuorumTime,
+    time: GroupTime,
 ) -> QueryPlan {
     let key_range = match (query, stream) {
         (Query::DescribeSource(_), _) => {
@@ -75,7 +76,8 @@ pub(crate) fn plan_query(
         (Query::ListPins { source_id, .. }, _) => build_prefix_range(keys::build_pin_prefix(*source_id)),
         (Query::ListPendingTasks { lookback_ms }, _) => {
             let build_bound = |time| RowKey::new(keys::TIMER_TAG).add_number(time);
-            build_bound(time.earliest.saturating_sub(*lookback_ms))..build_bound(time.earliest + 1)
+            let now = time.get_timer_bounds().earliest;
+            build_bound(now.saturating_sub(*lookback_ms))..build_bound(now + 1)
         }
     };
     QueryPlan::Stored(Box::new(StoredQuery {
@@ -85,7 +87,7 @@ pub(crate) fn plan_query(
         release_queue: header.release_queue.clone(),
         key_range,
         unsaved_rows: RowWrites::default(),
-        inspection: stream.map(|stream| (start_report(stream), stream.extents.clone())),
+        inspection: stream.map(|stream| (start_report(stream, time), stream.extents.clone())),
     }))
 }
 
@@ -103,11 +105,11 @@ fn describe_producer(producer: &Producer) -> ProducerTuple {
 }
 
 /// The ranges and spilled producers are added off the shard; the replicas and subscribers by the shard.
-fn start_report(stream: &StreamRow) -> StreamReport {
+fn start_report(stream: &StreamRow, time: GroupTime) -> StreamReport {
     StreamReport {
         info: stream.get_info(),
         visibility: stream.get_visibility(),
-        last_append_time: stream.lifecycle.last_append_time,
+        last_append_time: time.convert_to_wall_time(stream.lifecycle.last_append_time),
         origin: stream.get_origin().map(|origin| (origin.source.name.clone(), origin.fork_offset)),
         fork_count: stream.extension.as_ref().map_or(0, |extension| extension.pin_count),
         hot_range: 0..0,

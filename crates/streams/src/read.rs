@@ -5,13 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    QuorumTime, ReadPage, ReadRequest, ReadResult, ReadStart, StreamError, StreamInfo, StreamName,
-    StreamOffset, Visibility,
+    ReadPage, ReadRequest, ReadResult, ReadStart, StreamError, StreamInfo, StreamName, StreamOffset,
+    Visibility,
 };
 
 use crate::buffer::GroupBuffers;
 use crate::command::Command;
 use crate::rows::StreamRow;
+use crate::time::GroupTime;
 
 /// How to answer a read.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,7 +43,7 @@ pub(crate) fn plan_stream_read(
     stream: &StreamRow,
     buffers: &GroupBuffers,
     request: &ReadRequest,
-    time: QuorumTime,
+    time: GroupTime,
 ) -> ReadPlan {
     if stream.is_expired(time, None) {
         return ReadPlan::Propose(Command::Expire { name: request.name.clone(), retention_ms: None });

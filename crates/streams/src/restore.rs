@@ -101,7 +101,7 @@ impl Transition<'_> {
         run: &RunSummary,
         descriptor: &StreamDescriptor,
     ) {
-        self.writes.delete_row(&stream.build_expiry_key());
+        self.delete_expiry_row(stream);
         let previous_start = stream.lifecycle.start_offset;
         // Only erasure leaves a gap, and only in bytes that a later run shows as removed.
         let minimum_start =
@@ -113,7 +113,7 @@ impl Transition<'_> {
         stream.tail_offset = tail_offset;
         stream.lifecycle = Lifecycle {
             start_offset: descriptor.lifecycle.start_offset.clamp(minimum_start, tail_offset),
-            last_append_time: descriptor.lifecycle.last_append_time,
+            last_append_time: self.time.convert_to_service_time(descriptor.lifecycle.last_append_time),
             // Appends after the last upload are lost, so their offsets must never be assigned again.
             close_reason: descriptor.lifecycle.close_reason.or(Some(CloseReason::Failed)),
         };

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tailwater_types::{
-    Expiry, MediaType, OffsetToken, QuorumTime, SegmentId, StreamError, StreamId, StreamInfo, StreamOffset,
-    UnixMillis, codec,
+    Expiry, MediaType, OffsetToken, SegmentId, StreamError, StreamId, StreamInfo, StreamOffset, UnixMillis,
+    codec,
 };
 
 use crate::buffer::BufferId;
@@ -17,6 +17,7 @@ use crate::descriptor::Lifecycle;
 use crate::extension::Extension;
 use crate::keys::{self, RowKey};
 use crate::segment_index::SegmentIndex;
+use crate::time::GroupTime;
 
 /// The first byte of every value.
 const FORMAT_VERSION: u8 = 1;
@@ -200,28 +201,36 @@ impl StreamRow {
         }
     }
 
-    pub fn build_expiry_key(&self) -> RowKey {
-        let tag = if self.expiry == Expiry::Retention { keys::RETENTION_TAG } else { keys::DEADLINE_TAG };
-        keys::build_expiry_key(tag, self.indexed_time, self.stream_id)
+    /// Restarts the retention period and the stream's timer.
+    #[inline]
+    pub fn record_activity(&mut self, time: GroupTime) {
+        self.lifecycle.last_append_time =
+            self.lifecycle.last_append_time.max(time.get_timer_bounds().get_latest());
     }
 
     /// Returns whether the deadline has passed. Without `retention_ms`, retention has no deadline.
-    pub fn is_expired(&self, time: QuorumTime, retention_ms: Option<u64>) -> bool {
-        let delay_ms = if matches!(self.expiry, Expiry::Retention) { retention_ms } else { Some(0) };
+    pub fn is_expired(&self, time: GroupTime, retention_ms: Option<u64>) -> bool {
+        let (time, delay_ms) = match self.expiry {
+            Expiry::Retention => (time.get_timer_bounds(), retention_ms),
+            Expiry::IdleSeconds(_) => (time.get_timer_bounds(), Some(0)),
+            Expiry::At(_) => (time.wall, Some(0)),
+        };
         delay_ms.is_some_and(|delay_ms| self.get_index_time().saturating_add(delay_ms) <= time.earliest)
             && self.get_visibility() == tailwater_types::Visibility::Visible
     }
 
     /// Returns whether less than one `Stream-TTL` remains.
-    pub fn needs_renewal(&self, time: QuorumTime) -> bool {
+    pub fn needs_renewal(&self, time: GroupTime) -> bool {
         matches!(self.expiry, Expiry::IdleSeconds(seconds)
-            if self.idle_deadline < time.get_latest().saturating_add(seconds.saturating_mul(1000)))
+            if self.idle_deadline < time.get_timer_bounds().get_latest().saturating_add(seconds.saturating_mul(1000)))
     }
 
     /// Moves the deadline to one `Stream-TTL` plus 10% after `time`, so that most reads need no renewal.
-    pub fn renew_deadline(&mut self, time: QuorumTime) {
+    pub fn renew_deadline(&mut self, time: GroupTime) {
         if let Expiry::IdleSeconds(seconds) = self.expiry {
-            self.idle_deadline = self.idle_deadline.max(Self::get_idle_deadline(time.get_latest(), seconds));
+            self.idle_deadline = self
+                .idle_deadline
+                .max(Self::get_idle_deadline(time.get_timer_bounds().get_latest(), seconds));
         }
     }
 

@@ -1,8 +1,8 @@
 //! The effect of one log entry on one stream: creation, trimming, deletion and expiry.
 
 use tailwater_types::{
-    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, QuorumTime,
-    StreamError, StreamId, StreamName, TailEvent, Visibility,
+    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, StreamError, StreamId,
+    StreamName, TailEvent, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
@@ -13,6 +13,7 @@ use crate::extension::Extension;
 use crate::header::GroupHeader;
 use crate::keys;
 use crate::rows::{ContentType, Producer, StreamRow, Tombstone, TombstoneKind};
+use crate::time::GroupTime;
 
 /// What each change adds to `open_byte_count`, so that changes without bytes also fill a segment.
 const CHANGE_OVERHEAD_BYTES: u64 = 8;
@@ -29,7 +30,7 @@ pub(crate) struct Transition<'a> {
     /// Receives the rows that the state machine never reads back.
     pub writes: &'a mut RowWrites,
     pub name: &'a StreamName,
-    pub time: QuorumTime,
+    pub time: GroupTime,
     pub event: Option<(StreamId, TailEvent)>,
     pub is_row_changed: bool,
 }
@@ -87,7 +88,7 @@ impl Transition<'_> {
         self.renew_expiry(stream);
         if stream.get_visibility() == Visibility::SoftDeleted {
             // A fork is still copying, so the timer that discards the bytes restarts.
-            stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.max(self.time.get_latest());
+            stream.record_activity(self.time);
         }
         self.is_row_changed = true;
         true
@@ -106,11 +107,13 @@ impl Transition<'_> {
         self.is_row_changed = true;
         let descriptor = self.buffers.extend_run(stream.last_buffer, data);
         descriptor.lifecycle = stream.lifecycle;
+        descriptor.lifecycle.last_append_time =
+            self.time.convert_to_wall_time(stream.lifecycle.last_append_time);
         descriptor
     }
 
     fn start_run(&mut self, stream: &mut StreamRow, byte_count: usize) {
-        self.header.open_since.get_or_insert(self.time.earliest);
+        self.header.open_since.get_or_insert(self.time.wall.earliest);
         self.add_extent(stream);
         self.buffers.start_run(stream, self.name, self.header.open_segment, byte_count);
     }
@@ -152,7 +155,7 @@ impl Transition<'_> {
 
     /// Starts the visible life of `stream` with its first own bytes.
     pub fn publish_stream(&mut self, stream: &mut StreamRow, data: &[u8], close: Option<CloseReason>) {
-        stream.lifecycle.last_append_time = self.time.get_latest();
+        stream.lifecycle.last_append_time = self.time.get_timer_bounds().get_latest();
         stream.lifecycle.close_reason = close;
         stream.renew_deadline(self.time);
         self.add_expiry_row(stream);
@@ -202,7 +205,7 @@ impl Transition<'_> {
         let byte_count = stream.tail_offset - stream.lifecycle.start_offset + STREAM_OVERHEAD_BYTES;
         let kind = TombstoneKind::Deleted { has_spilled_rows: stream.has_spilled_rows() };
         self.add_tombstone(stream, byte_count, kind);
-        self.writes.delete_row(&stream.build_expiry_key());
+        self.delete_expiry_row(stream);
         self.header.stream_count -= 1;
     }
 
@@ -210,7 +213,7 @@ impl Transition<'_> {
         let (segment_id, stream_id) = (self.header.open_segment, stream.stream_id);
         let extents = stream.extents.clone();
         let tombstone =
-            Tombstone { segment_id, stream_id, time: self.time.earliest, byte_count, kind, extents };
+            Tombstone { segment_id, stream_id, time: self.time.wall.earliest, byte_count, kind, extents };
         self.writes.put_row(&tombstone.build_key(), &tombstone);
         self.header.removed_bytes += byte_count;
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_streams::{Command, TieringStatus};
+use tailwater_streams::{Command, GroupTime, TieringStatus};
 use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,6 +56,9 @@ pub trait TieringHost {
 
     /// Returns the longest `streams.retention` of the nodes that share a group with this one, or zero.
     fn get_peer_retention_ms(&self) -> u64;
+
+    /// Returns the time by which the streams of `group` expire, if the node leads it.
+    fn read_group_time(&self, group: GroupId) -> impl Future<Output = Option<GroupTime>>;
 
     /// Asks for a checkpoint soon, because sealed segments are waiting for one.
     fn request_checkpoint(&self);

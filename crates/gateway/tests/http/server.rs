@@ -151,7 +151,9 @@ impl Leader {
     }
 
     fn read_page(&mut self, request: &ReadRequest) -> ReadResult {
-        match self.retry_row_misses(|machines| machines.plan_read(GROUP, request, QuorumTime::default())) {
+        match self
+            .retry_row_misses(|machines| machines.plan_read(GROUP, request, QuorumTime::default().into()))
+        {
             ReadPlan::Ready(result) => result,
             plan => panic!("expected a read from memory, got {plan:?}"),
         }
@@ -160,7 +162,7 @@ impl Leader {
     fn apply_command(&mut self, command: StreamCommand) -> Reply {
         self.index += 1;
         let position = LogPosition { term: 1, index: self.index };
-        let record = LogRecord { time: QuorumTime::default(), command: Command::Stream(command) };
+        let record = LogRecord { time: QuorumTime::default().into(), command: Command::Stream(command) };
         let applied = self.retry_row_misses(|machines| machines.apply_record(GROUP, position, &record));
         if let Some((stream_id, event)) = applied.event {
             self.output.push(Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event });

@@ -8,7 +8,7 @@ use tailwater_types::{Bytes, GroupId, Message, RunId};
 
 use super::page::{Cursor, DeltaBase, Page};
 
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 5;
 
 /// Chosen by the receiving node. Never reused, also across restarts.
@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn refuse_unknown_protocol_version() {
-        let error = SnapshotMessage::decode(&[2; PREFIX_BYTES]).unwrap_err();
-        assert_eq!(error.to_string(), "snapshot protocol version 2 is not supported; expected 1");
+        let error = SnapshotMessage::decode(&[3; PREFIX_BYTES]).unwrap_err();
+        assert_eq!(error.to_string(), "snapshot protocol version 3 is not supported; expected 2");
     }
 }

@@ -28,7 +28,7 @@ fn learn_time_from_nodes_that_share_no_group() {
     assert_eq!(cluster[2].get_status().membership.voters.len(), 2);
     cluster.restart_node(3);
     cluster.drop_packets(|packet| packet.source == 3 && matches!(packet.message, Message::Raft { .. }));
-    cluster.wait_until(|cluster| cluster[3].shard.get_time() != Default::default());
+    cluster.wait_until(|cluster| cluster[3].shard.get_stats().campaign_count > 0);
 }
 
 /// After a pause, requests are handled before the next tick. A TTL must not start early.

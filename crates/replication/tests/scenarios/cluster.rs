@@ -38,6 +38,7 @@ pub struct TestNode {
     pub are_row_loads_hung: bool,
     /// A paused node gets no ticks, and its messages wait.
     pub is_paused: bool,
+    pub clock_offset_ms: u64,
 }
 
 fn open_shard(config: &ShardConfig, initial_state: Option<&Bytes>, wal: &MemoryWal, now: Duration) -> Shard {
@@ -125,7 +126,7 @@ pub fn build_name(name: &str) -> StreamName {
     StreamName::parse(name).unwrap()
 }
 
-fn build_write(operation: Operation) -> Request {
+pub fn build_write(operation: Operation) -> Request {
     Request::Write(StreamCommand { name: build_name("stream"), session: None, operation })
 }
 
@@ -185,6 +186,7 @@ impl TestCluster {
                 is_wal_hung,
                 are_row_loads_hung,
                 is_paused,
+                clock_offset_ms: 0,
             }
         };
         let mut cluster = Self {
@@ -198,16 +200,21 @@ impl TestCluster {
             is_delayed: Box::new(|_| false),
         };
         assert_eq!(cluster.wait_for_leader(&NODES), 1);
+        cluster.create_stream(Expiry::Retention, None);
+        cluster
+    }
+
+    /// Creates `stream` through node 1.
+    pub fn create_stream(&mut self, expiry: Expiry, writer_timeout_seconds: Option<u32>) {
         let create = Create {
             content_type: "application/octet-stream".into(),
-            expiry: Expiry::Retention,
+            expiry,
             data: Bytes::new(),
             close: None,
-            writer_timeout_seconds: None,
+            writer_timeout_seconds,
         };
-        let reply = cluster.call_node(1, build_write(Operation::Create(create)));
+        let reply = self.call_node(1, build_write(Operation::Create(create)));
         assert!(matches!(reply, Reply::Applied { outcome: Outcome::Created(_), .. }), "{reply:?}");
-        cluster
     }
 
     pub fn get_wall_time_ms(&self) -> u64 {
@@ -286,7 +293,7 @@ impl TestCluster {
         self.now += TICK_INTERVAL;
         let (now, wall_time) = (self.now, self.get_wall_time_ms());
         let running_nodes = self.nodes.iter_mut().filter(|node| !node.is_paused);
-        running_nodes.for_each(|node| node.shard.handle_tick(now, wall_time));
+        running_nodes.for_each(|node| node.shard.handle_tick(now, wall_time + node.clock_offset_ms));
         self.deliver_packets();
     }
 

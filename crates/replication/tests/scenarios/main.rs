@@ -9,3 +9,4 @@ mod leadership;
 mod malformed_input;
 mod memory;
 mod subscriptions;
+mod timers;

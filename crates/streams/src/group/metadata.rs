@@ -1,12 +1,13 @@
 //! Finds the cached rows of fork steps and queries.
 
-use tailwater_types::{ForkStep, Outcome, Query, QuorumTime, StreamName};
+use tailwater_types::{ForkStep, Outcome, Query, StreamName};
 
 use super::{CommandSlots, Group};
 use crate::cache::{Row, RowCache, RowMiss, Slot};
 use crate::command::{Applied, ApplyResult};
 use crate::fork::find_pin_key;
 use crate::query::{QueryPlan, plan_query};
+use crate::time::GroupTime;
 
 impl Group {
     pub(super) fn find_pin_slot(&self, cache: &mut RowCache, step: &ForkStep) -> Option<Slot> {
@@ -19,7 +20,7 @@ impl Group {
         cache: &mut RowCache,
         slots: &CommandSlots,
         name: &StreamName,
-        time: QuorumTime,
+        time: GroupTime,
         step: &ForkStep,
     ) -> Applied {
         let pin_slot = self.find_pin_slot(cache, step);
@@ -41,7 +42,7 @@ impl Group {
         &self,
         cache: &mut RowCache,
         query: &Query,
-        time: QuorumTime,
+        time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
         let slot = match query {
             Query::DescribeSource(name) | Query::Inspect(name) => Some(self.find_stream_slot(cache, name)),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tailwater_streams::{Applied, ApplyResult, Command, LogRecord, ReadPlan};
+use tailwater_streams::{Applied, ApplyResult, Command, GroupTime, LogRecord, ReadPlan};
 use tailwater_types::*;
 
 pub struct ModelStream {
@@ -20,11 +20,15 @@ impl ModelStream {
         OffsetToken { stream_id: self.info.stream_id, offset }
     }
 
-    fn is_expired(&self, time: QuorumTime, retention_ms: Option<u64>) -> bool {
+    fn is_expired(&self, time: GroupTime, retention_ms: Option<u64>) -> bool {
         match self.info.expiry {
-            Expiry::Retention => retention_ms.is_some_and(|ms| time.earliest >= self.last_append_time + ms),
-            Expiry::IdleSeconds(seconds) => time.earliest >= self.last_renewal_time + seconds * 1100,
-            Expiry::At(deadline) => time.earliest >= deadline,
+            Expiry::Retention => {
+                retention_ms.is_some_and(|ms| time.get_timer_bounds().earliest >= self.last_append_time + ms)
+            }
+            Expiry::IdleSeconds(seconds) => {
+                time.get_timer_bounds().earliest >= self.last_renewal_time + seconds * 1100
+            }
+            Expiry::At(deadline) => time.wall.earliest >= deadline,
         }
     }
 
@@ -49,7 +53,7 @@ impl ModelStream {
     fn apply_append(
         &mut self,
         append: &Append,
-        time: QuorumTime,
+        time: GroupTime,
         event: &mut Event,
     ) -> Result<Outcome, StreamError> {
         let offset = self.info.tail_offset;
@@ -91,13 +95,13 @@ impl ModelStream {
         Ok(Outcome::Appended(self.build_acknowledgement(append, self.info.tail_offset)))
     }
 
-    fn store_append(&mut self, append: &Append, time: QuorumTime) {
+    fn store_append(&mut self, append: &Append, time: GroupTime) {
         self.data.extend_from_slice(&append.data);
         self.info.tail_offset = self.data.len() as u64;
         self.info.close_reason = append.close;
         self.stream_sequence = append.stream_sequence.clone().or(self.stream_sequence.take());
-        self.last_append_time = self.last_append_time.max(time.get_latest());
-        self.last_renewal_time = self.last_renewal_time.max(time.get_latest());
+        self.last_append_time = self.last_append_time.max(time.get_timer_bounds().get_latest());
+        self.last_renewal_time = self.last_renewal_time.max(time.get_timer_bounds().get_latest());
         if let Some(tuple) = &append.producer {
             let (epoch, receipts) = self.producers.entry(tuple.id.clone()).or_default();
             *epoch = tuple.epoch;
@@ -128,7 +132,8 @@ impl Model {
                 let stream = self.streams.get_mut(name);
                 let is_accepted = stream.is_some();
                 if let Some(stream) = stream {
-                    stream.last_renewal_time = stream.last_renewal_time.max(time.get_latest());
+                    stream.last_renewal_time =
+                        stream.last_renewal_time.max(time.get_timer_bounds().get_latest());
                 }
                 ApplyResult::Maintenance { is_accepted }
             }
@@ -141,7 +146,7 @@ impl Model {
         Some(Applied { result, event })
     }
 
-    pub fn read_page(&self, request: &ReadRequest, time: QuorumTime) -> ReadPlan {
+    pub fn read_page(&self, request: &ReadRequest, time: GroupTime) -> ReadPlan {
         let Some(stream) = self.streams.get(&request.name) else {
             return ReadPlan::Ready(Err(StreamError::NotFound));
         };
@@ -163,12 +168,12 @@ impl Model {
         }))
     }
 
-    fn remove_if_expired(&mut self, name: &StreamName, time: QuorumTime, retention_ms: Option<u64>) -> Event {
+    fn remove_if_expired(&mut self, name: &StreamName, time: GroupTime, retention_ms: Option<u64>) -> Event {
         let is_expired = self.streams.get(name)?.is_expired(time, retention_ms);
         is_expired.then(|| (self.streams.remove(name).unwrap().info.stream_id, TailEvent::Deleted))
     }
 
-    fn apply_command(&mut self, command: &StreamCommand, time: QuorumTime, event: &mut Event) -> Outcome {
+    fn apply_command(&mut self, command: &StreamCommand, time: GroupTime, event: &mut Event) -> Outcome {
         if let Some(tag) = command.session {
             let low_water = self.low_waters.entry(tag.session_id).or_default();
             *low_water = tag.low_water.max(*low_water);
@@ -188,7 +193,7 @@ impl Model {
     fn apply_operation(
         &mut self,
         command: &StreamCommand,
-        time: QuorumTime,
+        time: GroupTime,
         event: &mut Event,
     ) -> Result<Outcome, StreamError> {
         let Some(stream) = self.streams.get_mut(&command.name) else {
@@ -223,7 +228,7 @@ impl Model {
         }
     }
 
-    fn create_stream(&mut self, name: &StreamName, create: &Create, time: QuorumTime) -> StreamInfo {
+    fn create_stream(&mut self, name: &StreamName, create: &Create, time: GroupTime) -> StreamInfo {
         self.last_stream_id += 1;
         let info = StreamInfo {
             writer_timeout_seconds: None,
@@ -240,8 +245,8 @@ impl Model {
             data: create.data.to_vec(),
             producers: BTreeMap::new(),
             stream_sequence: None,
-            last_append_time: time.get_latest(),
-            last_renewal_time: time.get_latest(),
+            last_append_time: time.get_timer_bounds().get_latest(),
+            last_renewal_time: time.get_timer_bounds().get_latest(),
         };
         self.streams.insert(name.clone(), stream);
         info

@@ -20,7 +20,7 @@ const CONTENT_TYPES: [&str; 4] =
 struct Generator {
     random: StdRng,
     model: Model,
-    time: QuorumTime,
+    time: GroupTime,
     log: Vec<LogRecord>,
     /// Probability of an entry that ends a stream. Streams need a low one to spill rows.
     removal_rate: f64,
@@ -81,7 +81,8 @@ impl Generator {
         if self.random.random_bool(self.removal_rate) {
             return Operation::Delete;
         }
-        let expiries = [Expiry::Retention, Expiry::IdleSeconds(1), Expiry::At(self.time.earliest + 9000)];
+        let expiries =
+            [Expiry::Retention, Expiry::IdleSeconds(1), Expiry::At(self.time.wall.earliest + 9000)];
         match self.random.random_range(0..100) {
             0..8 => Operation::Create(Create {
                 writer_timeout_seconds: None,
@@ -115,9 +116,14 @@ impl Generator {
     }
 
     fn generate_record(&mut self, open_segment: SegmentId) -> LogRecord {
-        self.time.earliest = self.time.earliest + self.random.random_range(0..24) - 4;
-        self.time.spread_ms = self.random.random_range(0..30);
+        self.time.wall.earliest = self.time.wall.earliest + self.random.random_range(0..24) - 4;
+        self.time.wall.spread_ms = self.random.random_range(0..30);
+        // The log starts like one of release 0.1, without service times.
+        if self.log.len() >= ENTRY_COUNT / 2 {
+            *self.time.service.get_or_insert(self.time.wall.earliest) += self.time.wall.spread_ms / 3;
+        }
         let record = LogRecord { time: self.time, command: self.generate_command(open_segment) };
+        assert_eq!(LogRecord::decode(&record.encode()).as_ref(), Ok(&record));
         self.log.push(record.clone());
         record
     }
@@ -173,7 +179,8 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
     }
     let list_index =
         |index| list_expiry_candidates(&saved.rows, index, Default::default(), u64::MAX, usize::MAX).unwrap();
-    let candidates = [ExpiryIndex::Deadline, ExpiryIndex::Retention].into_iter().flat_map(list_index);
+    let candidates =
+        [ExpiryIndex::Deadline, ExpiryIndex::Idle, ExpiryIndex::Retention].into_iter().flat_map(list_index);
     let mut indexed_names: Vec<_> = candidates.map(|(_, name)| name).collect();
     indexed_names.sort();
     assert!(indexed_names.iter().eq(model.streams.keys()));
@@ -218,5 +225,5 @@ fn match_model_and_save_identical_state_on_every_replica() {
         assert!(replica.stored_read_count > 0 && replica.stored_receipt_count > 0, "seed {seed}");
         row_tags.extend(replica.saved.rows.0.keys().map(|key| char::from(key[0])));
     }
-    assert_eq!(String::from_iter(row_tags), "degpqrst", "every kind of row but the manifest occurs");
+    assert_eq!(String::from_iter(row_tags), "degipqrst", "every kind of row but the manifest occurs");
 }

@@ -79,7 +79,7 @@ pub struct Replica {
     pub saved: SavedState,
     pub applied_index: LogIndex,
     /// The time of the entries that [`Self::execute_command`] creates, and of reads.
-    pub time: QuorumTime,
+    pub time: GroupTime,
     pub stored_read_count: usize,
     pub stored_receipt_count: usize,
     capture: Option<(LogIndex, Option<CapturedChanges>)>,
@@ -95,7 +95,7 @@ impl Replica {
             machines,
             saved: SavedState::default(),
             applied_index: 0,
-            time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 0 },
+            time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 0 }.into(),
             stored_read_count: 0,
             stored_receipt_count: 0,
             capture: None,

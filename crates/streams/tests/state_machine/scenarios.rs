@@ -198,13 +198,13 @@ fn renew_ttl_only_when_less_than_one_ttl_remains() {
     let mut replica = create_replica_with_stream("a", Expiry::IdleSeconds(10));
     let request = ReadRequest { renews_ttl: true, ..build_read("a", ReadStart::Tail, 0) };
     let renew = Command::Renew { name: parse_name("a") };
-    replica.time.earliest += 1000;
+    replica.time.wall.earliest += 1000;
     assert!(matches!(replica.read_page(&request), ReadPlan::Ready(Ok(_))));
-    replica.time.earliest += 1;
+    replica.time.wall.earliest += 1;
     assert_eq!(replica.read_page(&request), ReadPlan::Propose(renew.clone()));
     assert_eq!(replica.execute_command(renew.clone()), ACCEPTED);
     assert!(matches!(replica.read_page(&request), ReadPlan::Ready(Ok(_))));
-    replica.time.earliest += 11_000;
+    replica.time.wall.earliest += 11_000;
     assert!(matches!(replica.read_page(&request), ReadPlan::Propose(Command::Expire { .. })));
     assert_eq!(replica.execute_command(renew), REJECTED);
 }
@@ -215,8 +215,8 @@ fn move_the_expiry_index_row_on_expire_but_not_on_append() {
     let expire = Command::Expire { name: parse_name("a"), retention_ms: Some(1000) };
     let count_candidates = |replica: &mut Replica, elapsed_ms| {
         replica.write_checkpoint();
-        replica.time.earliest += elapsed_ms;
-        let last_time = replica.time.earliest - 1000;
+        replica.time.wall.earliest += elapsed_ms;
+        let last_time = replica.time.wall.earliest - 1000;
         list_expiry_candidates(&replica.saved.rows, ExpiryIndex::Retention, Default::default(), last_time, 10)
             .unwrap()
             .len()
@@ -261,7 +261,7 @@ fn keep_soft_deleted_bytes_while_fork_copies() {
     replica.execute_command(build_command("a", None, Operation::Delete));
     let request = build_read("a", ReadStart::Pinned(page.info.build_token(0)), 1);
     for (delay_ms, is_readable) in [(29_000, true), (29_000, true), (29_000, true), (30_000, false)] {
-        replica.time.earliest += delay_ms;
+        replica.time.wall.earliest += delay_ms;
         replica.execute_command(build_command("a", None, Operation::CheckTimer));
         if let ReadPlan::Propose(command) =
             replica.read_page(&ReadRequest { renews_ttl: true, ..request.clone() })
@@ -287,7 +287,7 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
         copy_timeout_seconds: 30,
         may_create: true,
     };
-    replica.time.spread_ms = 1 << 38;
+    replica.time.wall.spread_ms = 1 << 38;
     let begin = build_command("b", None, Operation::Fork(Box::new(ForkStep::Begin(begin))));
     let ApplyResult::Outcome(Outcome::Fork(ForkOutcome::Copying { fork_id, .. })) =
         replica.execute_command(begin)
@@ -295,7 +295,7 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
         panic!("the copy did not begin")
     };
     for (delay_ms, is_aborted) in [(40_000, false), (29_999, false), (1, true)] {
-        replica.time = QuorumTime { earliest: replica.time.earliest + delay_ms, spread_ms: 0 };
+        replica.time.wall = QuorumTime { earliest: replica.time.wall.earliest + delay_ms, spread_ms: 0 };
         replica.execute_command(build_command("b", None, Operation::CheckTimer));
         // An incomplete fork only reports its progress.
         let complete = ForkStep::Complete { fork_id, data: Bytes::new(), close: None };

@@ -1,6 +1,6 @@
 //! Removes streams whose retention period, `Stream-TTL` or `Stream-Expires-At` has passed.
 //!
-//! The job only nominates streams. `Expire` compares the deadline with the entry's quorum time at apply.
+//! The job only nominates streams. `Expire` compares the deadline with the entry's time at apply.
 
 use std::time::Duration;
 
@@ -27,6 +27,7 @@ const PASSES_PER_FULL_PASS: u64 = 64;
 #[derive(Default)]
 pub(super) struct ExpiryCursors {
     deadline: UnixMillis,
+    idle: UnixMillis,
     retention: UnixMillis,
     pass_count: u64,
     has_skipped_suspects: bool,
@@ -41,7 +42,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         if cursors.pass_count == PASSES_PER_FULL_PASS {
             *cursors = ExpiryCursors::default();
         }
-        let time = self.host.get_time();
+        let group_time =
+            self.host.read_group_time(self.led_group.group).await.ok_or(MaintenanceError::Outdated)?;
+        let time = group_time.get_timer_bounds();
         // While the clocks disagree, a check cannot correct a suspect deadline, so only full passes make one.
         let checks_suspects = time.spread_ms <= MAX_CLOCK_SPREAD_MS || cursors.pass_count == 0;
         if !checks_suspects {
@@ -50,11 +53,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             *cursors = ExpiryCursors::default();
         }
         let min_time = SUSPECT_INDEX_TIME + u64::from(!checks_suspects);
-        for (index, delay_ms, cursor) in [
-            (ExpiryIndex::Deadline, 0, &mut cursors.deadline),
-            (ExpiryIndex::Retention, self.get_retention_ms(), &mut cursors.retention),
+        for (index, last_time, cursor) in [
+            (ExpiryIndex::Deadline, Some(group_time.wall.earliest), &mut cursors.deadline),
+            (ExpiryIndex::Idle, Some(time.earliest), &mut cursors.idle),
+            (
+                ExpiryIndex::Retention,
+                time.earliest.checked_sub(self.get_retention_ms()),
+                &mut cursors.retention,
+            ),
         ] {
-            if let Some(last_time) = time.earliest.checked_sub(delay_ms) {
+            if let Some(last_time) = last_time {
                 *cursor = self.expire_range(index, min_time.max(*cursor), last_time).await?;
             }
         }

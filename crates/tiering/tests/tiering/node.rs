@@ -65,7 +65,7 @@ impl Shard {
     pub fn apply_command(&self, group: GroupId, command: Command) -> ApplyResult {
         self.last_index.set(self.last_index.get() + 1);
         let position = LogPosition { term: self.term.get(), index: self.last_index.get() };
-        let record = LogRecord { time: self.get_time(), command };
+        let record = LogRecord { time: self.get_time().into(), command };
         self.run_with_rows(|machines| machines.apply_record(group, position, &record)).result
     }
 
@@ -137,6 +137,10 @@ impl TieringHost for Host {
 
     fn get_time(&self) -> QuorumTime {
         self.0.get_time()
+    }
+
+    async fn read_group_time(&self, _group: GroupId) -> Option<tailwater_streams::GroupTime> {
+        Some(self.get_time().into())
     }
 
     fn get_peer_retention_ms(&self) -> u64 {
@@ -307,7 +311,9 @@ impl TestNode {
         let name = StreamName::parse(name).unwrap();
         let start = ReadStart::At(OffsetToken { stream_id: StreamId(0), offset });
         let request = ReadRequest { name, start, max_bytes, renews_ttl: false, subscribes: false };
-        match self.shard.run_with_rows(|machines| machines.plan_read(group, &request, self.shard.get_time()))
+        match self
+            .shard
+            .run_with_rows(|machines| machines.plan_read(group, &request, self.shard.get_time().into()))
         {
             ReadPlan::Stored(read) => read,
             plan => panic!("expected a stored read, got {plan:?}"),

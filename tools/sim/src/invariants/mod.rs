@@ -70,6 +70,7 @@ impl Invariants {
     }
 
     pub fn check_sample(&self, cluster: &Cluster, process: &Process, sample: &Sample) {
+        crate::model::record_availability(cluster, sample);
         self.0.borrow_mut().iter_mut().for_each(|invariant| invariant.check_sample(cluster, process, sample));
     }
 

@@ -6,6 +6,7 @@
 //! state that any client had seen when the request started.
 
 mod content;
+mod outages;
 mod reads;
 mod records;
 mod writes;
@@ -17,6 +18,8 @@ use std::rc::Rc;
 use tailwater_types::{Expiry, StreamId, StreamInfo, StreamName, StreamOffset, UnixMillis};
 
 use self::content::Incarnation;
+use self::outages::Outages;
+pub(crate) use self::outages::record_availability;
 use self::records::Record;
 use crate::cluster::Cluster;
 use crate::host::get_true_time;
@@ -110,6 +113,7 @@ pub(crate) struct StreamModel {
     index: u32,
     expiry: Expiry,
     retention_ms: u64,
+    outages: Outages,
     pub floor: Floor,
     records: Vec<Record>,
     incarnations: BTreeMap<StreamId, Incarnation>,
@@ -193,10 +197,11 @@ impl StreamModel {
         {
             return;
         }
+        let start_time = floor.write_time + self.outages.get_duration_ms_after(floor.write_time);
         let deadline = match self.expiry {
-            Expiry::IdleSeconds(seconds) => floor.write_time + seconds * 1000,
+            Expiry::IdleSeconds(seconds) => start_time + seconds * 1000,
             Expiry::At(time) => time,
-            _ => floor.write_time + self.retention_ms,
+            _ => start_time + self.retention_ms,
         };
         count_path("stream expired");
         let early_ms = deadline.saturating_sub(get_true_time());

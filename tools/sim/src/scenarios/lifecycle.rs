@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_tiering::parse_object_path;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
-use tailwater_types::{Expiry, OffsetToken, Operation, ReadRequest, ReadStart, StreamId, StreamOffset};
+use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadStart, StreamId, StreamOffset};
 use tokio::time::sleep;
 
 use crate::client::Client;
@@ -13,7 +13,7 @@ use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::faults::inject_random_faults;
 use crate::model::{DURABILITY, Stream};
 use crate::random::draw_duration;
-use crate::run_state::{count_path, get_path_count, verify};
+use crate::run_state::{count_path, verify};
 use crate::settings::Settings;
 use crate::signal::wait_until;
 use crate::workloads::{retry_until_answered, run_appender, run_reader, start_random_workloads};
@@ -33,14 +33,6 @@ pub(super) async fn run_retention() {
     cluster.spawn_fault(inject_random_faults(cluster.clone()));
     sleep(cluster.settings.fault_duration).await;
     cluster.verify_recovery().await;
-    // A clock that was ahead at an append postpones that stream's expiry by its error.
-    if get_path_count("fault: shift_clock") > 0 {
-        let (client, streams) = (Client::new(&cluster).remove_timeout(), cluster.streams.borrow().clone());
-        for stream in &streams {
-            let delete_stream = async || client.submit_write(stream, Operation::Delete).await;
-            retry_until_answered("recovery", stream, RECOVERY_TIMEOUT, delete_stream).await;
-        }
-    }
     wait_until("empty bucket", RECOVERY_TIMEOUT, || {
         let state = cluster.bucket.lock_state();
         let path = state.objects.keys().find(|path| parse_object_path(path).is_some());

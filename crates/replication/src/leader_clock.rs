@@ -1,0 +1,196 @@
+//! The times that a leader puts into its entries. See `journal/service-clock.md`.
+//!
+//! The *service clock* follows the leader's monotonic clock while the group accepts writes. A new leader
+//! continues from the last entry in its log. So the clock counts neither an outage nor a step of any wall
+//! clock, and an election loses only the time since that entry.
+
+use std::time::Duration;
+
+use tailwater_raft::has_quorum;
+use tailwater_streams::{Command, GroupTime, LogRecord, MAX_CLOCK_SPREAD_MS, ServiceMillis};
+use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime};
+
+use crate::Shard;
+use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
+use crate::group::{Context, Group};
+use crate::writes::Proposer;
+
+/// A longer interval between two checks means that the leader was paused, and is not counted.
+const MAX_CHECK_INTERVAL: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
+/// The clock stands still for this long after a refusal, while the client waits for `Retry-After`.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(2);
+/// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
+/// Without a TTL or a timeout, saving more often than this is not worth the writes.
+const SAVES_PER_RETENTION: u64 = 16;
+
+/// Invariant: `last_activity_time <= saved_time <= used_time`, and `checked_time <= used_time`.
+#[derive(Debug)]
+struct ServiceClock {
+    /// The service time at `checked_at`.
+    checked_time: Duration,
+    checked_at: Duration,
+    /// The latest time that was given out. The time after it is dropped if the next check fails.
+    used_time: Duration,
+    /// The time of the last entry.
+    saved_time: Duration,
+    /// The time of the election, or of the last entry that may have restarted a timer.
+    last_activity_time: Duration,
+    /// While present, the clock stands still. The first successful check from this instant on restarts it.
+    stopped_until: Option<Duration>,
+}
+
+impl ServiceClock {
+    fn start(time: ServiceMillis, now: Duration) -> Self {
+        let time = Duration::from_millis(time);
+        Self {
+            checked_time: time,
+            checked_at: now,
+            used_time: time,
+            saved_time: time,
+            last_activity_time: time,
+            stopped_until: None,
+        }
+    }
+
+    #[inline]
+    fn read_time(&mut self, now: Duration) -> ServiceMillis {
+        let elapsed = now.saturating_sub(self.checked_at);
+        if self.stopped_until.is_none() && elapsed <= MAX_CHECK_INTERVAL {
+            self.used_time = self.used_time.max(self.checked_time + elapsed);
+        }
+        self.used_time.as_millis() as u64
+    }
+
+    fn record_check(&mut self, is_available: bool, now: Duration) {
+        if is_available {
+            self.read_time(now);
+            self.stopped_until.take_if(|end| *end <= now);
+        } else {
+            self.stopped_until.get_or_insert(now);
+        }
+        (self.checked_time, self.checked_at) = (self.used_time, now);
+    }
+
+    fn is_save_due(&self, min_interval: Duration) -> bool {
+        let idle_time = self.used_time - self.last_activity_time;
+        self.used_time - self.saved_time
+            >= (idle_time / 3).max(min_interval).clamp(MIN_SAVE_INTERVAL, MAX_SAVE_INTERVAL)
+    }
+}
+
+/// The clocks of one period of leadership.
+#[derive(Debug, Default)]
+pub(crate) struct LeaderClock {
+    /// The voters' time at `estimated_at`.
+    wall_time: QuorumTime,
+    estimated_at: Duration,
+    service: Option<ServiceClock>,
+    /// The applied index at the previous check, if entries were waiting then.
+    waiting_index: Option<LogIndex>,
+}
+
+impl LeaderClock {
+    #[inline]
+    pub(crate) fn read_time(&mut self, now: Duration) -> GroupTime {
+        let age_ms = now.saturating_sub(self.estimated_at).as_millis() as u64;
+        let wall = QuorumTime { earliest: self.wall_time.earliest.saturating_add(age_ms), ..self.wall_time };
+        GroupTime { wall, service: self.service.as_mut().map(|clock| clock.read_time(now)) }
+    }
+
+    /// Returns the entry for `command`, which the caller proposes.
+    #[inline]
+    pub(crate) fn build_record(&mut self, command: Command, now: Duration) -> LogRecord {
+        let time = self.read_time(now);
+        if let Some(clock) = &mut self.service {
+            clock.saved_time = clock.used_time;
+            if matches!(command, Command::Stream(_) | Command::Renew { .. }) {
+                clock.last_activity_time = clock.used_time;
+            }
+        }
+        LogRecord { time, command }
+    }
+
+    /// Stops the service clock, because a request that would have restarted a timer was refused.
+    pub(crate) fn record_refusal(&mut self, now: Duration) {
+        if let Some(clock) = &mut self.service {
+            clock.stopped_until = Some(now + REFUSAL_PAUSE);
+        }
+    }
+}
+
+impl Group {
+    /// A replica campaigns only while this is known.
+    pub(crate) fn estimate_wall_time(&self, context: &Context) -> Option<QuorumTime> {
+        context.wall_clocks.estimate_quorum_time(self.replica.get_log().get_membership(), context.now)
+    }
+
+    /// Runs when the replica has won an election.
+    pub(crate) fn start_clock(&mut self, context: &Context) {
+        let log = self.replica.get_log();
+        let unapplied_time = (self.applied_index + 1..=log.get_last().index).rev().find_map(|index| {
+            let Payload::Command(record) = &log.get_entry(index)?.payload else { return None };
+            LogRecord::decode(record).ok()?.time.service
+        });
+        let last_time = unapplied_time.or(context.machines.get_header(self.id).service_time);
+        self.clock.service = last_time.map(|time| ServiceClock::start(time, context.now));
+        self.clock.waiting_index = None;
+        self.update_wall_time(context);
+    }
+
+    /// Also starts the group's first service clock. Existing streams have wall-clock deadlines, so with
+    /// them that waits until the voters' clocks agree.
+    fn update_wall_time(&mut self, context: &Context) {
+        let Some(time) = self.estimate_wall_time(context) else { return };
+        (self.clock.wall_time, self.clock.estimated_at) = (time, context.now);
+        if self.clock.service.is_none() && (time.spread_ms <= MAX_CLOCK_SPREAD_MS || self.is_empty(context)) {
+            self.clock.service = Some(ServiceClock::start(time.earliest, context.now));
+        }
+    }
+
+    /// Returns whether the group has no stream, and no unapplied command that could create one.
+    fn is_empty(&self, context: &Context) -> bool {
+        let log = self.replica.get_log();
+        let mut unapplied_entries =
+            (self.applied_index + 1..=log.get_last().index).filter_map(|index| log.get_entry(index));
+        context.machines.get_header(self.id).stream_count == 0
+            && !unapplied_entries.any(|entry| matches!(entry.payload, Payload::Command(_)))
+    }
+
+    /// Decides whether the time since the previous check counts. Runs with each of the leader's heartbeats.
+    pub(crate) fn check_clock(&mut self, context: &mut Context) {
+        self.update_wall_time(context);
+        let (now, log) = (context.now, self.replica.get_log());
+        let is_reachable =
+            |node| node == context.config.node_id || context.peers.get_silence(node, now) <= NODE_TIMEOUT / 2;
+        let is_available = self.clock.waiting_index != Some(self.applied_index)
+            && has_quorum(log.get_membership(), is_reachable)
+            && self.check_availability(true, context).is_none();
+        self.clock.waiting_index = (log.get_last().index > self.applied_index).then_some(self.applied_index);
+        let Some(clock) = &mut self.clock.service else { return };
+        clock.record_check(is_available, now);
+        let header = context.machines.get_header(self.id);
+        let has_short_timers =
+            header.timer_count > 0 || header.last_idle_deadline > header.service_time.unwrap_or(0);
+        let min_interval_ms =
+            if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };
+        if is_available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {
+            self.save_service_time(context);
+        }
+    }
+
+    pub(crate) fn save_service_time(&mut self, context: &mut Context) {
+        if self.replica.accepts_proposals() && !context.disk.is_stalled() && !self.is_empty(context) {
+            self.propose_command(Command::SaveServiceTime, Proposer::Leader, context);
+        }
+    }
+}
+
+impl Shard {
+    /// Returns the time of `group`, if this node leads it.
+    pub fn read_group_time(&mut self, group: GroupId) -> Option<GroupTime> {
+        let group = self.groups.get_mut(group).filter(|group| group.led_term.is_some())?;
+        Some(group.clock.read_time(self.context.now))
+    }
+}

@@ -1,0 +1,140 @@
+//! The wall clocks and retention settings that heartbeats report, and the time that a quorum supports.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+use tailwater_raft::{get_members, has_quorum, is_voter};
+use tailwater_types::{Membership, NodeId, QuorumTime, UnixMillis};
+
+use crate::config::TICK_INTERVAL;
+
+/// Added to the upper time bound, which is computed from delayed heartbeats.
+const CLOCK_SLACK_MS: u64 = 2 * TICK_INTERVAL.as_millis() as u64;
+/// Heartbeats that are delayed by up to this long cannot make the upper bound early.
+const MAX_HEARTBEAT_DELAY_MS: u64 = 8_000;
+/// A peer is asked for its clock once its last report is this old.
+const REPORT_REFRESH_AGE: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct ClockReport {
+    wall_time: UnixMillis,
+    retention_ms: u64,
+    received_at: Duration,
+}
+
+/// The last report of each node, this one included.
+#[derive(Debug, Default)]
+pub(crate) struct WallClocks {
+    reports: FxHashMap<NodeId, ClockReport>,
+}
+
+impl WallClocks {
+    pub(crate) fn add_report(
+        &mut self,
+        node: NodeId,
+        wall_time: UnixMillis,
+        retention_ms: u64,
+        now: Duration,
+    ) {
+        self.reports.insert(node, ClockReport { wall_time, retention_ms, received_at: now });
+    }
+
+    pub(crate) fn retain_reports(&mut self, is_retained: impl Fn(NodeId) -> bool) {
+        self.reports.retain(|&node, _| is_retained(node));
+    }
+
+    pub(crate) fn needs_report(&self, node: NodeId, now: Duration) -> bool {
+        self.reports.get(&node).is_none_or(|report| now >= report.received_at + REPORT_REFRESH_AGE)
+    }
+
+    pub(crate) fn get_longest_retention_ms(&self) -> u64 {
+        self.reports.values().map(|report| report.retention_ms).max().unwrap_or_default()
+    }
+
+    /// Returns what the clock of `node` shows at `now`.
+    pub(crate) fn read_clock(&self, node: NodeId, now: Duration) -> Option<UnixMillis> {
+        let report = self.reports.get(&node)?;
+        Some(report.wall_time.saturating_add(now.saturating_sub(report.received_at).as_millis() as u64))
+    }
+
+    /// Returns bounds that a majority of the voters supports, and that therefore enclose a correct clock.
+    /// `None` if the clocks of too few voters are known.
+    pub(crate) fn estimate_quorum_time(&self, membership: &Membership, now: Duration) -> Option<QuorumTime> {
+        let voters = get_members(membership).into_iter().filter(|&node| is_voter(membership, node));
+        let times = self.read_sorted_clocks(voters, now);
+        let has_quorum_in = |range: std::ops::RangeInclusive<UnixMillis>| {
+            has_quorum(membership, |node| {
+                self.read_clock(node, now).is_some_and(|time| range.contains(&time))
+            })
+        };
+        let lower_bound = *times.iter().rfind(|&&time| has_quorum_in(time..=UnixMillis::MAX))?;
+        let upper_bound = *times.iter().find(|&&time| has_quorum_in(0..=time))?;
+        Some(widen_bounds(&times, lower_bound, upper_bound))
+    }
+
+    /// Returns the medians of all known clocks. They schedule background work, and decide no expiry.
+    pub(crate) fn estimate_median_time(&self, now: Duration) -> Option<QuorumTime> {
+        let times = self.read_sorted_clocks(self.reports.keys().copied(), now);
+        Some(widen_bounds(&times, times[times.len().checked_sub(1)? / 2], times[times.len() / 2]))
+    }
+
+    fn read_sorted_clocks(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        now: Duration,
+    ) -> SmallVec<[UnixMillis; 16]> {
+        let mut times: SmallVec<_> = nodes.filter_map(|node| self.read_clock(node, now)).collect();
+        times.sort_unstable();
+        times
+    }
+}
+
+/// A delayed heartbeat makes a correct clock look slow, so the upper bound also covers nearby faster ones.
+fn widen_bounds(sorted_times: &[UnixMillis], earliest: UnixMillis, upper_bound: UnixMillis) -> QuorumTime {
+    let is_nearby = |time: &&UnixMillis| **time <= upper_bound.saturating_add(MAX_HEARTBEAT_DELAY_MS);
+    let latest = *sorted_times.iter().rfind(is_nearby).unwrap_or(&upper_bound);
+    QuorumTime { earliest, spread_ms: (latest - earliest).saturating_add(CLOCK_SLACK_MS) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TRUE_TIME: UnixMillis = 1_800_000_000_000;
+    const FAST_TIME: UnixMillis = 2 * TRUE_TIME;
+
+    /// `times` are the clocks of nodes 1, 2 and so on, of which the first `voter_count` are voters.
+    fn estimate_bounds(voter_count: u32, times: &[UnixMillis]) -> Option<(UnixMillis, UnixMillis)> {
+        let mut clocks = WallClocks::default();
+        (1..).zip(times).for_each(|(id, &time)| clocks.add_report(NodeId(id), time, 0, Duration::ZERO));
+        let membership =
+            Membership { voters: (1..=voter_count).map(NodeId).collect(), ..Membership::default() };
+        let time = clocks.estimate_quorum_time(&membership, Duration::ZERO)?;
+        Some((time.earliest, time.get_latest() - CLOCK_SLACK_MS))
+    }
+
+    #[test]
+    fn enclose_true_time_despite_delayed_heartbeats_or_one_wrong_clock() {
+        let delayed_time = TRUE_TIME - 3_000;
+        assert_eq!(
+            estimate_bounds(3, &[TRUE_TIME, delayed_time, delayed_time]),
+            Some((delayed_time, TRUE_TIME))
+        );
+        assert_eq!(estimate_bounds(3, &[TRUE_TIME, 0, delayed_time]), Some((delayed_time, TRUE_TIME)));
+        assert_eq!(estimate_bounds(3, &[TRUE_TIME, TRUE_TIME, FAST_TIME]), Some((TRUE_TIME, TRUE_TIME)));
+    }
+
+    #[test]
+    fn require_majority_of_all_voters() {
+        assert_eq!(estimate_bounds(5, &[FAST_TIME, FAST_TIME, TRUE_TIME]), Some((TRUE_TIME, FAST_TIME)));
+        assert_eq!(estimate_bounds(5, &[0, 0, TRUE_TIME]), Some((0, TRUE_TIME)));
+        assert_eq!(estimate_bounds(5, &[FAST_TIME, FAST_TIME]), None);
+    }
+
+    #[test]
+    fn ignore_clocks_of_other_nodes() {
+        let times = [TRUE_TIME, TRUE_TIME, FAST_TIME, FAST_TIME, FAST_TIME];
+        assert_eq!(estimate_bounds(3, &times), Some((TRUE_TIME, TRUE_TIME)));
+    }
+}

@@ -1,0 +1,136 @@
+//! Inactivity timers count only the time in which the group accepts writes.
+
+use std::time::Duration;
+
+use tailwater_replication::NodeCondition;
+use tailwater_streams::Command;
+use tailwater_types::{Expiry, Operation, Reply, StreamError};
+
+use crate::cluster::{GROUP, NODES, TestCluster, build_name, build_read, build_write};
+
+const TIMEOUT_SECONDS: u32 = 20;
+const TIMEOUT: Duration = Duration::from_secs(TIMEOUT_SECONDS as u64);
+const OUTAGE_DURATION: Duration = Duration::from_secs(50);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Timer {
+    Ttl,
+    Retention,
+    WriterTimeout,
+    ExpiresAt,
+}
+
+fn start_timer(timer: Timer) -> TestCluster {
+    let mut cluster = TestCluster::create();
+    cluster.call_node(1, build_write(Operation::Delete));
+    let expiry = match timer {
+        Timer::Ttl => Expiry::IdleSeconds(TIMEOUT.as_secs()),
+        Timer::ExpiresAt => Expiry::At(cluster.get_wall_time_ms() + TIMEOUT.as_millis() as u64),
+        Timer::Retention | Timer::WriterTimeout => Expiry::Retention,
+    };
+    cluster.create_stream(expiry, (timer == Timer::WriterTimeout).then_some(TIMEOUT_SECONDS));
+    cluster
+}
+
+/// Runs the leader's background checks, and returns whether the stream is closed or gone.
+fn has_fired(cluster: &mut TestCluster, timer: Timer) -> bool {
+    let leader = cluster.wait_for_leader(&NODES);
+    let term = cluster[leader].get_status().term;
+    let retention_ms = (timer == Timer::Retention).then_some(TIMEOUT.as_millis() as u64);
+    cluster[leader].shard.propose_command(
+        GROUP,
+        term,
+        Command::Expire { name: build_name("stream"), retention_ms },
+        0,
+    );
+    cluster.call_node(leader, build_write(Operation::CheckTimer));
+    match cluster.call_node(leader, build_read("stream", false)) {
+        Reply::Read(Ok(page)) => page.info.close_reason.is_some(),
+        Reply::Read(Err(StreamError::NotFound)) => true,
+        reply => panic!("the read got {reply:?}"),
+    }
+}
+
+/// Checks that `run_fault` neither advances nor restarts a timer that is half elapsed.
+fn assert_timers_ignore(run_fault: impl Fn(&mut TestCluster)) {
+    for timer in [Timer::Ttl, Timer::Retention, Timer::WriterTimeout] {
+        let mut cluster = start_timer(timer);
+        cluster.advance_time(TIMEOUT / 2);
+        run_fault(&mut cluster);
+        cluster.advance_time(TIMEOUT * 4 / 10);
+        assert!(!has_fired(&mut cluster, timer), "{timer:?} fired early");
+        cluster.advance_time(TIMEOUT / 2);
+        assert!(has_fired(&mut cluster, timer), "{timer:?} did not fire");
+    }
+}
+
+fn interrupt_network(cluster: &mut TestCluster) {
+    cluster.drop_packets(|_| true);
+    cluster.advance_time(OUTAGE_DURATION);
+    cluster.heal_network();
+}
+
+/// Calls `set_fault` for every node at the start and at the end of an outage.
+fn assert_timers_ignore_node_fault(set_fault: impl Fn(&mut TestCluster, u32, bool)) {
+    assert_timers_ignore(|cluster| {
+        NODES.into_iter().for_each(|id| set_fault(cluster, id, true));
+        cluster.advance_time(OUTAGE_DURATION);
+        NODES.into_iter().for_each(|id| set_fault(cluster, id, false));
+    });
+}
+
+#[test]
+fn ignore_time_without_quorum() {
+    assert_timers_ignore(interrupt_network);
+}
+
+#[test]
+fn ignore_time_at_hot_budget() {
+    assert_timers_ignore_node_fault(|cluster, id, is_full| {
+        cluster[id].shard.set_condition(NodeCondition { is_full, ..NodeCondition::default() });
+    });
+}
+
+#[test]
+fn ignore_pause_of_all_nodes() {
+    assert_timers_ignore_node_fault(|cluster, id, is_paused| cluster[id].is_paused = is_paused);
+}
+
+#[test]
+fn ignore_downtime_of_all_nodes() {
+    assert_timers_ignore_node_fault(|cluster, id, is_down| {
+        cluster[id].is_paused = is_down;
+        cluster.restart_node(id);
+    });
+}
+
+#[test]
+fn ignore_time_in_which_nothing_commits() {
+    assert_timers_ignore_node_fault(|cluster, id, is_hung| {
+        cluster[id].is_wal_hung = is_hung;
+        cluster.send_request(1, 1, build_write(Operation::CheckTimer));
+    });
+}
+
+#[test]
+fn ignore_forward_step_of_all_wall_clocks() {
+    assert_timers_ignore(|cluster| NODES.into_iter().for_each(|id| cluster[id].clock_offset_ms = 1 << 36));
+}
+
+#[test]
+fn expire_at_absolute_time_despite_outage() {
+    let mut cluster = start_timer(Timer::ExpiresAt);
+    interrupt_network(&mut cluster);
+    assert!(has_fired(&mut cluster, Timer::ExpiresAt));
+}
+
+#[test]
+fn reach_retention_although_every_term_is_shorter() {
+    let mut cluster = start_timer(Timer::Retention);
+    for _ in 0..6 {
+        let leader = cluster.wait_for_leader(&NODES);
+        cluster.restart_node(leader);
+        cluster.advance_time(TIMEOUT / 4);
+    }
+    assert!(has_fired(&mut cluster, Timer::Retention));
+}

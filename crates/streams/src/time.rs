@@ -1,0 +1,43 @@
+//! The two times of a log entry.
+
+use tailwater_types::{QuorumTime, UnixMillis};
+
+/// Milliseconds on a group's *service clock*, which runs only while the group accepts writes.
+///
+/// It starts at the wall-clock time, so the deadlines that release 0.1 has stored are valid on it.
+pub type ServiceMillis = u64;
+
+/// When a leader proposes an entry or plans a read.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct GroupTime {
+    /// Decides `Stream-Expires-At` and erasure.
+    pub wall: QuorumTime,
+    /// Decides the inactivity timers: `Stream-TTL`, retention, and the writer and copy timeouts.
+    /// Absent until the group's service clock has started.
+    pub service: Option<ServiceMillis>,
+}
+
+impl From<QuorumTime> for GroupTime {
+    fn from(wall: QuorumTime) -> Self {
+        Self { wall, service: None }
+    }
+}
+
+impl GroupTime {
+    /// Returns the time for inactivity timers.
+    #[inline]
+    pub fn get_timer_bounds(self) -> QuorumTime {
+        self.service.map_or(self.wall, |earliest| QuorumTime { earliest, spread_ms: 0 })
+    }
+
+    /// Returns an upper bound of the wall-clock time that is as long ago as `time`.
+    #[inline]
+    pub(crate) fn convert_to_wall_time(self, time: ServiceMillis) -> UnixMillis {
+        self.service.map_or(time, |now| self.wall.get_latest().saturating_sub(now.saturating_sub(time)))
+    }
+
+    /// Returns an upper bound of the service time that is as long ago as `time`.
+    pub(crate) fn convert_to_service_time(self, time: UnixMillis) -> ServiceMillis {
+        self.service.map_or(time, |now| now.saturating_sub(self.wall.earliest.saturating_sub(time)))
+    }
+}

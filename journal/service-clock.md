@@ -1,0 +1,35 @@
+# The service clock
+
+## Problem
+
+Release 0.1 measured every timer on the wall clock. With `Stream-TTL: 10` and a producer that kept retrying, 20 s without a quorum
+deleted 30 of 30 streams. It also took the median of the clocks that answered, so two wrong clocks of five decided once two nodes were
+down. The simulator found a third case: after a forced recovery the sole voter trusts its own clock, and streams created while that is
+90 days behind expire when it is corrected.
+
+## Options
+
+None but the last was built; they were compared on paper.
+
+| Option | Result |
+|---|---|
+| Restart all timers at each election | Retention never fires if terms are shorter than 90 days |
+| A grace period after an outage | A stream that is written every hour and misses its turn is still lost |
+| Wall time minus the committed outages | Needs the start of an outage, which nobody knows after a power cut, and a separate rule for clock steps |
+| Count available time on the leader's monotonic clock, and put it into each entry | Chosen. Whatever is not known to be available time is not counted |
+
+The clock starts at the wall time, so the rows of release 0.1 need no rewriting. Its entries have no service time and apply as
+before, because replicas replay them from different checkpoints. `Stream-TTL` has an index of its own: in the wall-clock index, every
+such stream would be due on each pass once the total downtime exceeded its TTL.
+
+## Costs and limits
+
+- An entry grows by the clock's lag as a varint: 2 bytes up to 8 s, 4 up to 37 hours.
+- An idle group must save its time, or each election would lose all of it. A fixed interval is either too long for a TTL of seconds or
+  keeps 3,072 idle groups writing. The interval is therefore a third of the idle time, from 2 s to 10 minutes. A transfer saves it too.
+  That alone failed `write_nothing_while_idle` with 9 checkpoints in 20 s, so a group without a TTL or timeout waits the full 10 minutes
+  at the default retention.
+- Availability is checked every 500 ms, and entries between checks assume it, so up to 1 s of an outage counts. Counting only confirmed
+  time would make every timer up to a second late, which is too coarse for a TTL of 1 s.
+- The leader does not see writes that a router sheds, or clients that cannot reach the cluster.
+- Segments carry wall times, so the time between a cluster's loss and its restore counts toward retention.
