@@ -63,6 +63,10 @@ impl Transition<'_> {
         stream.lifecycle.close_reason = append.close;
         stream.record_activity(self.time);
         self.renew_expiry(stream);
+        if append.is_keep_alive() {
+            self.is_row_changed = true;
+            return;
+        }
         if let Some(sequence) = &append.stream_sequence {
             sequence[..].clone_into(stream.stream_sequence.get_or_insert_default());
         }

@@ -50,6 +50,17 @@ pub struct Append {
     pub close: Option<CloseReason>,
 }
 
+impl Append {
+    /// Returns whether the append only restarts the stream's inactivity timers.
+    #[inline]
+    pub fn is_keep_alive(&self) -> bool {
+        self.data.is_empty()
+            && self.close.is_none()
+            && self.producer.is_none()
+            && self.stream_sequence.is_none()
+    }
+}
+
 /// A change to one stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {

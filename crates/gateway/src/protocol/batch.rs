@@ -32,6 +32,7 @@ struct ItemLine<'a> {
     producer_seq: Option<&'a RawValue>,
     stream_seq: Option<Text<'a>>,
     stream_closed: Option<&'a RawValue>,
+    stream_keep_alive: Option<&'a RawValue>,
     stream_close_reason: Option<Text<'a>>,
 }
 
@@ -85,6 +86,7 @@ impl ItemLine<'_> {
             ("producer-seq", get_scalar(self.producer_seq)),
             ("stream-seq", get_text(&self.stream_seq)),
             ("stream-closed", get_scalar(self.stream_closed)),
+            ("stream-keep-alive", get_scalar(self.stream_keep_alive)),
             ("stream-close-reason", get_text(&self.stream_close_reason)),
         ] {
             let Some(value) = value else { continue };

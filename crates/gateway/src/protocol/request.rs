@@ -72,6 +72,7 @@ pub struct AppendHead {
     pub allows_body: bool,
     /// Whether `append.data` already holds the stored form of a non-empty body.
     pub is_body_converted: bool,
+    is_keep_alive: bool,
     /// Reported only if there is a body: a close without bytes ignores `Content-Type`.
     content_type_problem: Option<Problem>,
 }
@@ -167,6 +168,7 @@ impl AppendHead {
             precondition: None,
             trace: None,
             allows_body: true,
+            is_keep_alive: headers.is_keep_alive(),
             is_body_converted: false,
             content_type_problem,
         })
@@ -175,8 +177,13 @@ impl AppendHead {
     /// Completes the append with the request's `body`.
     pub fn attach_body(self, body: Bytes) -> Result<(StreamName, Append), Problem> {
         let Self { name, mut append, allows_body, is_body_converted, content_type_problem, .. } = self;
-        if body.is_empty() && !is_body_converted {
-            if append.close.is_none() {
+        let has_body = !body.is_empty() || is_body_converted;
+        if self.is_keep_alive && (has_body || !append.is_keep_alive()) {
+            let requirement = "cannot be combined with a body, Producer-Id, Stream-Seq or Stream-Closed";
+            return Err(reject_header("Stream-Keep-Alive", requirement));
+        }
+        if !has_body {
+            if append.close.is_none() && !self.is_keep_alive {
                 let detail = "the body is empty and Stream-Closed is not true";
                 return Err(Problem::new(ErrorCode::EmptyAppend, detail));
             }

@@ -25,6 +25,7 @@ pub struct RequestHeaders<'a> {
     writer_timeout: Option<&'a [u8]>,
     content_type: Option<&'a [u8]>,
     closed: Option<&'a [u8]>,
+    keep_alive: Option<&'a [u8]>,
     close_reason: Option<&'a [u8]>,
     expires_at: Option<&'a [u8]>,
     ttl: Option<&'a [u8]>,
@@ -45,6 +46,7 @@ impl<'a> RequestHeaders<'a> {
             "stream-seq" => (&mut self.stream_sequence, false),
             "stream-closed" => (&mut self.closed, false),
             "stream-close-reason" => (&mut self.close_reason, false),
+            "stream-keep-alive" => (&mut self.keep_alive, false),
             "stream-ttl" => (&mut self.ttl, false),
             "stream-expires-at" => (&mut self.expires_at, false),
             "last-event-id" => (&mut self.last_event_id, false),
@@ -96,6 +98,10 @@ impl<'a> RequestHeaders<'a> {
             .find(|&reason| name.eq_ignore_ascii_case(get_close_reason_name(reason).as_bytes()))
             .map(Some)
             .ok_or_else(|| reject_header("Stream-Close-Reason", "must be completed, cancelled or failed"))
+    }
+
+    pub fn is_keep_alive(&self) -> bool {
+        self.keep_alive.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
     }
 
     pub fn parse_expiry(&self) -> Result<Expiry, Problem> {

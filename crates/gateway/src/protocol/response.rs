@@ -76,7 +76,7 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
         Header::AllowHeaders,
         "Authorization, Content-Type, If-None-Match, Last-Event-ID, Producer-Id, Producer-Epoch, \
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
-         Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
+         Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
          If-Match, traceparent, tracestate, baggage, *",
     ),
 ];

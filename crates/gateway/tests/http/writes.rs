@@ -134,3 +134,28 @@ fn serve_the_same_stream_under_the_plural_path() {
         assert_eq!(client.send_get("/v1/streams/s").await.read_body().await, "ab");
     });
 }
+
+#[test]
+fn accept_keep_alive_only_by_itself_and_on_open_stream() {
+    const KEEP_ALIVE: (&str, &str) = ("stream-keep-alive", "true");
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.send("POST", "s", &[KEEP_ALIVE], "").await.assert_problem(404, "stream_not_found").await;
+        client.create_stream("s", &[TEXT], "a").await;
+        assert_eq!(client.send("POST", "s", &[KEEP_ALIVE], "").await.get_status(), 204);
+        let item = r#"{"stream":"s","length":0,"stream-keep-alive":true}"#;
+        let result_line = client.send("POST", "/v1/batch", &[], item).await.read_body().await;
+        assert!(result_line.starts_with(br#"{"index":0,"status":204,"#), "{result_line:?}");
+        let close = ("stream-closed", "true");
+        for (header, body) in [(TEXT, "b"), (close, ""), (("stream-seq", "1"), "")] {
+            client
+                .send("POST", "s", &[KEEP_ALIVE, header], body)
+                .await
+                .assert_problem(400, "invalid_header")
+                .await;
+        }
+        assert_eq!(client.send("POST", "s", &[close], "").await.get_status(), 204);
+        client.send("POST", "s", &[KEEP_ALIVE], "").await.assert_problem(409, "stream_closed").await;
+        assert_eq!(client.send_get("s").await.read_body().await, "a");
+    });
+}

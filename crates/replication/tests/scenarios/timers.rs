@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_replication::NodeCondition;
 use tailwater_streams::Command;
-use tailwater_types::{Expiry, Operation, Reply, StreamError};
+use tailwater_types::{Append, Bytes, Expiry, Operation, Reply, StreamError};
 
 use crate::cluster::{GROUP, NODES, TestCluster, build_name, build_read, build_write};
 
@@ -133,4 +133,22 @@ fn reach_retention_although_every_term_is_shorter() {
         cluster.advance_time(TIMEOUT / 4);
     }
     assert!(has_fired(&mut cluster, Timer::Retention));
+}
+
+#[test]
+fn restart_timers_at_keep_alive_without_waking_readers() {
+    let keep_alive =
+        Append { media_type: None, data: Bytes::new(), producer: None, stream_sequence: None, close: None };
+    for timer in [Timer::Ttl, Timer::Retention, Timer::WriterTimeout] {
+        let mut cluster = start_timer(timer);
+        cluster.read_stream(1, true);
+        for _ in 0..3 {
+            cluster.advance_time(TIMEOUT * 3 / 4);
+            assert!(!has_fired(&mut cluster, timer), "{timer:?} fired early");
+            cluster.call_node(1, build_write(Operation::Append(keep_alive.clone())));
+        }
+        assert!(cluster.router_inbox.is_empty(), "{:?}", cluster.router_inbox);
+        cluster.advance_time(TIMEOUT * 5 / 4);
+        assert!(has_fired(&mut cluster, timer), "{timer:?} did not fire");
+    }
 }
