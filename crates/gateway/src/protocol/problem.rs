@@ -8,6 +8,10 @@ use tailwater_types::{ByteString, StreamError};
 
 use super::response::{CachePolicy, ResponseHead};
 
+/// The official producers keep this many appends in flight, and stop at a 400. A new epoch's append below it
+/// may have overtaken the first one, and gets a retryable 409. From it on, the conformance suite requires 400.
+const OFFICIAL_PIPELINE_DEPTH: u64 = 5;
+
 /// A parser's message can quote its input, so a longer `detail` is truncated.
 const MAX_DETAIL_BYTES: usize = 512;
 
@@ -127,7 +131,13 @@ impl Problem {
 
     /// Describes a rejected append. `sequence` is the request's `Producer-Seq`.
     pub fn from_append_rejection(rejection: StreamError, sequence: Option<u64>) -> Self {
-        let mut problem = Self::from(rejection);
+        let is_pipelined = sequence.is_some_and(|sequence| sequence < OFFICIAL_PIPELINE_DEPTH);
+        let mut problem = Self::from(match rejection {
+            StreamError::EpochMustStartAtZero if is_pipelined => {
+                StreamError::SequenceGap { expected_sequence: 0 }
+            }
+            rejection => rejection,
+        });
         let head = &mut problem.0.head;
         if head.status == 409 {
             // The official producers resend after a 409 for as long as it could be a gap.

@@ -159,3 +159,27 @@ fn accept_keep_alive_only_by_itself_and_on_open_stream() {
         assert_eq!(client.send_get("s").await.read_body().await, "a");
     });
 }
+
+#[test]
+fn let_new_epoch_retry_appends_that_overtook_its_first_one() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "").await;
+        let send_append = async |epoch, sequence, body: &'static str| {
+            let headers = [TEXT, ("producer-id", "p"), ("producer-epoch", epoch), ("producer-seq", sequence)];
+            client.send("POST", "s", &headers, body).await
+        };
+        assert_eq!(send_append("0", "0", "a").await.get_status(), 200);
+        for sequence in ["1", "4"] {
+            let reply = send_append("1", sequence, "c").await;
+            assert_eq!(reply.get_header("producer-expected-seq"), Some("0"));
+            reply.assert_problem(409, "producer_seq_gap").await;
+        }
+        send_append("1", "5", "c").await.assert_problem(400, "epoch_must_start_at_zero").await;
+        assert_eq!(send_append("1", "0", "b").await.get_status(), 200);
+        assert_eq!(send_append("1", "1", "c").await.get_status(), 200);
+        // The retry of a stored append is fenced too.
+        send_append("0", "0", "a").await.assert_problem(403, "stale_epoch").await;
+        assert_eq!(client.send_get("s").await.read_body().await, "abc");
+    });
+}
