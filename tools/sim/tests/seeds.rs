@@ -19,7 +19,6 @@ const REQUIRED_PATHS: &[&str] = &[
     "disk wiped",
     "deleted_objects",
     "deleted_orphans",
-    "duplicate process exits",
     "erased_objects",
     "erasure_rounds",
     "expired_streams",
@@ -101,6 +100,11 @@ fn heal_cluster_of_one_hundred_nodes() {
 #[test]
 fn move_leadership_during_uploads() {
     assert_seeds_pass("leader-change", 0..1);
+}
+
+#[test]
+fn stop_one_of_two_processes_with_the_same_node_id() {
+    assert_seeds_pass("duplicate-process", 0..4);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Scripts for whole runs.
 
 mod catch_up;
+mod duplicate;
 mod fan_out;
 mod forced_recovery;
 mod forks;
@@ -41,6 +42,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
     Scenario { name: "catch-up", run: || catch_up::run_catch_up(48).boxed_local() },
     Scenario { name: "hot-group-catch-up", run: || catch_up::run_catch_up(1).boxed_local() },
+    Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
