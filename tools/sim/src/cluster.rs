@@ -53,12 +53,11 @@ impl Cluster {
         Self::start(settings, bucket, true).await
     }
 
-    async fn start(settings: Settings, bucket: Arc<Bucket>, is_restore: bool) -> Rc<Self> {
-        tracing::info!(?settings);
-        let cluster = Rc::new(Self {
+    fn create_without_machines(settings: Settings, bucket: Arc<Bucket>, invariants: Invariants) -> Rc<Self> {
+        Rc::new(Self {
             network: Network::new(settings.max_network_delay),
             bucket,
-            invariants: Invariants::default(),
+            invariants,
             streams: RefCell::default(),
             faults_ended: Flag::default(),
             clients_ended: Flag::default(),
@@ -67,7 +66,31 @@ impl Cluster {
             fault_tasks: RefCell::default(),
             client_tasks: RefCell::default(),
             settings,
-        });
+        })
+    }
+
+    /// Returns a snapshot of each machine, retired ones included.
+    pub fn copy_machines(&self) -> Vec<Rc<Machine>> {
+        self.machines.borrow().iter().map(|machine| machine.create_snapshot()).collect()
+    }
+
+    /// Starts `machines` on another network with the same bucket. No invariant is checked there.
+    pub fn start_copy(&self, machines: Vec<Rc<Machine>>) -> Rc<Self> {
+        let copy = Self::create_without_machines(
+            self.settings.clone(),
+            self.bucket.clone(),
+            Invariants::create_empty(),
+        );
+        copy.machines.replace(machines);
+        copy.list_machines()
+            .into_iter()
+            .for_each(|machine| drop(spawn_local(supervise_machine(copy.clone(), machine))));
+        copy
+    }
+
+    async fn start(settings: Settings, bucket: Arc<Bucket>, is_restore: bool) -> Rc<Self> {
+        tracing::info!(?settings);
+        let cluster = Self::create_without_machines(settings, bucket, Invariants::default());
         (0..cluster.settings.node_count).for_each(|_| drop(cluster.add_machine()));
         cluster.wait_for_processes("open its data directory", |process| process.node.get().is_some()).await;
         let initial_voter = cluster.draw_machine().get_live_process().expect("no fault is active");

@@ -35,8 +35,8 @@ pub(crate) struct Machine {
     pub server_number: Cell<u32>,
     /// How often the node has moved to a new server.
     pub move_count: Cell<u32>,
-    /// The `distrust_count` of each run whose clean stop no process has claimed.
-    pub unclaimed_stops: RefCell<FxHashMap<RunId, u32>>,
+    /// The `distrust_count` of each run whose clean stop no process has claimed. A copy of the cluster shares it.
+    pub unclaimed_stops: Rc<RefCell<FxHashMap<RunId, u32>>>,
     /// The error of the wall clock.
     pub clock_offset_ms: Arc<AtomicI64>,
     /// The latest process, which may have exited.
@@ -70,7 +70,7 @@ impl Machine {
             marker: RefCell::default(),
             server_number: Cell::new(0),
             move_count: Cell::new(0),
-            unclaimed_stops: RefCell::default(),
+            unclaimed_stops: Rc::default(),
             clock_offset_ms: Arc::default(),
             process: RefCell::default(),
             hold_count: Cell::new(0),
@@ -84,6 +84,16 @@ impl Machine {
             max_disk_delay: Cell::new(max_disk_delay),
             disk_hung_until: Cell::new(Instant::now()),
         })
+    }
+
+    /// Returns a stopped machine on another server, with a snapshot of the drive.
+    pub fn create_snapshot(&self) -> Rc<Self> {
+        let mut copy = Self::new(self.id, self.max_disk_delay.get());
+        Rc::get_mut(&mut copy).expect("the machine is new").unclaimed_stops = self.unclaimed_stops.clone();
+        copy.is_retired.set(self.is_retired.get());
+        copy.server_number.set(u32::MAX);
+        copy.replace_drive(self.get_drive().copy_contents());
+        copy
     }
 
     pub fn format_address(id: NodeId) -> String {

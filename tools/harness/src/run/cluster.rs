@@ -107,7 +107,7 @@ impl Cluster {
         (0..self.nodes.len()).map(|node| self.get_url(node)).collect()
     }
 
-    fn get_store_url(&self) -> String {
+    pub fn get_store_url(&self) -> String {
         format!("http://127.0.0.1:{}", self.ports.get_first_port())
     }
 
@@ -127,10 +127,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// Repeats a membership command until a node accepts it.
-    pub fn change_membership(&mut self, arguments: &[&str]) -> anyhow::Result<()> {
+    /// Repeats a `tailwater cluster` command until a node accepts it.
+    pub fn repeat_cluster_command(&mut self, arguments: &[&str]) -> anyhow::Result<()> {
         let (mut nodes, mut result) = ((0..self.nodes.len()).cycle(), Ok(()));
-        let wait_result = self.wait_until("a membership change is accepted", |cluster| {
+        let wait_result = self.wait_until("a cluster command succeeds", |cluster| {
             result = cluster.run_cluster_command(nodes.next().expect("cycle is endless"), arguments);
             result.is_ok()
         });
@@ -150,7 +150,7 @@ impl Cluster {
             format!("cluster.seeds={}", seeds.join(",")),
             format!("object_store.endpoint=http://{}", self.get_address(node, NodePort::StoreProxy)),
             "object_store.url=s3://harness".into(),
-            "object_store.access_key_id=harness".into(),
+            format!("object_store.access_key_id=node-{node}"),
             "object_store.secret_access_key=harness".into(),
         ];
         let mut command = Command::new(&self.config.program);

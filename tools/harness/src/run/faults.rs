@@ -62,6 +62,12 @@ pub enum Fault {
     StoreErrors,
     /// One node cannot reach the object store
     StoreCut,
+    /// One node's large PUTs fail
+    LargePuts,
+    /// One node runs with a mistyped prefix
+    OtherPrefix,
+    /// The cluster stops, and a copy of all its disks runs on the same bucket
+    ClusterCopy,
     /// SIGKILL to the object store
     StoreKill,
     /// A spare node is drained, or the drained one is undrained. Later faults hit the moves
@@ -141,9 +147,9 @@ impl<'a> FaultInjector<'a> {
         self.inject_fault(fault, node)?;
         let second_fault = *faults.choose(&mut self.rng).expect("faults is not empty");
         let is_membership_change = matches!(fault, Fault::Drain | Fault::Replace);
-        let can_be_second = !second_fault.is_data_loss()
-            && second_fault != Fault::Drain
-            && !(second_fault.is_reboot() && self.has_removed_voter);
+        let can_be_second = !(second_fault.is_data_loss()
+            || matches!(second_fault, Fault::Drain | Fault::OtherPrefix | Fault::ClusterCopy)
+            || (second_fault.is_reboot() && self.has_removed_voter));
         if can_be_second && (is_membership_change || self.rng.random_bool(0.4)) {
             self.sleep_milliseconds(0..1_500);
             let node = self.draw_node(None);
@@ -222,6 +228,15 @@ impl<'a> FaultInjector<'a> {
             Fault::Corruption => self.corrupt_disk(node)?,
             Fault::StoreErrors => self.inject_store_errors()?,
             Fault::StoreCut => network.set_two_way_fault(host, Host::ObjectStore, LinkFault::Hold),
+            Fault::LargePuts => {
+                self.set_store_faults(&json!({"max_put_bytes": {format!("node-{node}"): 200}}))?
+            }
+            Fault::OtherPrefix => {
+                self.cluster.run_with_other_prefix(node, Duration::from_secs(self.rng.random_range(4..8)))?
+            }
+            Fault::ClusterCopy => {
+                self.cluster.run_cluster_copy(Duration::from_secs(self.rng.random_range(10..16)))?
+            }
             Fault::StoreKill => self.cluster.object_store = None,
             Fault::Drain => self.toggle_drain(node)?,
             Fault::Replace => self.replace_node(node)?,
@@ -351,11 +366,11 @@ impl<'a> FaultInjector<'a> {
     fn toggle_drain(&mut self, node: usize) -> anyhow::Result<()> {
         if let Some(node) = self.cluster.drained_node.take() {
             self.history.write_note(format!("undrain node {node}"));
-            self.cluster.change_membership(&["undrain", &self.cluster.node_ids[node].to_string()])?;
+            self.cluster.repeat_cluster_command(&["undrain", &self.cluster.node_ids[node].to_string()])?;
         } else if self.cluster.nodes.len() > usize::from(self.cluster.config.replica_count) {
             self.cluster.wait_until_replicated()?;
             self.cluster.drained_node = Some(node);
-            self.cluster.change_membership(&[
+            self.cluster.repeat_cluster_command(&[
                 "drain",
                 "--no-wait",
                 &self.cluster.node_ids[node].to_string(),
@@ -373,7 +388,7 @@ impl<'a> FaultInjector<'a> {
         self.cluster.wipe_node(node)?;
         self.cluster.remove_marker(node);
         self.cluster.start_node(node)?;
-        self.cluster.change_membership(&["remove", "--no-wait", &old_id.to_string()])
+        self.cluster.repeat_cluster_command(&["remove", "--no-wait", &old_id.to_string()])
     }
 
     fn inject_store_errors(&mut self) -> anyhow::Result<()> {
@@ -385,6 +400,10 @@ impl<'a> FaultInjector<'a> {
             json!({"outage": true}),
         ];
         let faults = choices.choose(&mut self.rng).expect("choices is not empty");
+        self.set_store_faults(faults)
+    }
+
+    fn set_store_faults(&self, faults: &serde_json::Value) -> anyhow::Result<()> {
         self.history.write_note(faults.to_string());
         if self.cluster.object_store.is_some() { self.cluster.set_store_faults(faults) } else { Ok(()) }
     }

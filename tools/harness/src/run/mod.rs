@@ -1,6 +1,7 @@
 //! Runs a scenario on a local cluster of real processes, and checks the recorded history.
 
 mod bench;
+mod bucket_mistakes;
 mod cluster;
 mod delay_line;
 mod disk;
@@ -132,7 +133,7 @@ fn check_orphans(cluster: &mut Cluster) -> anyhow::Result<()> {
 fn check_final_state(cluster: &mut Cluster) -> anyhow::Result<()> {
     // Only an undrained node shows through `/readyz` that it has recovered.
     if let Some(node) = cluster.drained_node.take() {
-        cluster.change_membership(&["undrain", &cluster.node_ids[node].to_string()])?;
+        cluster.repeat_cluster_command(&["undrain", &cluster.node_ids[node].to_string()])?;
     }
     cluster.wait_until_replicated()?;
     cluster.check_processes()?;

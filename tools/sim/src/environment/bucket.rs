@@ -40,6 +40,8 @@ pub(crate) struct StoreFaults {
     pub corrupt_probability: f64,
     /// Requests wait, and take effect when the stall ends.
     pub is_stalled: bool,
+    /// Larger PUTs fail without effect.
+    pub max_put_bytes: Option<usize>,
     /// Limits the faults to one node's requests.
     pub only_node: Option<NodeId>,
 }
@@ -47,6 +49,8 @@ pub(crate) struct StoreFaults {
 #[derive(Debug, Default)]
 pub(crate) struct BucketState {
     pub faults: StoreFaults,
+    /// What the next processes of these nodes use instead of this bucket.
+    pub other_buckets: BTreeMap<NodeId, Arc<dyn ObjectStore>>,
     pub objects: BTreeMap<Path, Bytes>,
     /// Every path that a DELETE has ever reached.
     pub deleted_paths: BTreeSet<Path>,
@@ -73,7 +77,8 @@ impl Bucket {
     }
 
     pub fn connect(self: &Arc<Self>, node: NodeId) -> Arc<dyn ObjectStore> {
-        Arc::new(BucketClient { bucket: self.clone(), node })
+        let other_bucket = self.lock_state().other_buckets.get(&node).cloned();
+        other_bucket.unwrap_or_else(|| Arc::new(BucketClient { bucket: self.clone(), node }))
     }
 }
 
@@ -180,7 +185,11 @@ impl ObjectStore for BucketClient {
         );
         self.bucket.lock_state().pending_puts.insert(path.clone(), self.node);
         let pending_put = PendingPut(self.bucket.clone(), path.clone());
+        let max_bytes = self.get_faults().max_put_bytes.unwrap_or(usize::MAX);
         self.send_request(async move {
+            if payload.content_length() > max_bytes {
+                return Err(build_error("store: large PUT failed"));
+            }
             let (PendingPut(bucket, path), bytes) = (&pending_put, Bytes::from(payload.clone()));
             tracing::debug!(%path, byte_count = bytes.len(), "PUT takes effect");
             let result = bucket.contents.put_opts(path, payload, options).await?;

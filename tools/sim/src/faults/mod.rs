@@ -3,6 +3,7 @@
 //! Faults overlap freely, with two limits from the fault model: at most a minority of a group's
 //! replicas has lost synced data at a time, and at most one node has a wrong clock.
 
+mod bucket_mistakes;
 mod clock;
 mod data_loss;
 mod disk;
@@ -43,6 +44,8 @@ macro_rules! list_faults {
 }
 
 const FAULTS: &[Fault] = list_faults![
+    bucket_mistakes::start_cluster_copy,
+    bucket_mistakes::use_other_bucket,
     clock::shift_clock,
     data_loss::corrupt_file_of_stopped_node,
     data_loss::corrupt_hot_files,
@@ -60,6 +63,7 @@ const FAULTS: &[Fault] = list_faults![
     network::isolate_one_node,
     network::reset_connections,
     network::split_cluster,
+    object_store::fail_large_puts,
     object_store::inject_store_fault,
     object_store::stall_store,
     process::crash_all_nodes,

@@ -26,6 +26,7 @@ pub(super) async fn inject_store_fault(cluster: Rc<Cluster>) {
         late_probability: draw_probability(),
         corrupt_probability: draw_probability(),
         is_stalled: false,
+        max_put_bytes: None,
         only_node: draw_chance(0.2).then(|| draw_victim(&cluster).id),
     };
     let _faults = set_store_faults(&cluster, faults);
@@ -36,5 +37,12 @@ pub(super) async fn stall_store(cluster: Rc<Cluster>) {
     let only_node = draw_chance(0.3).then(|| draw_victim(&cluster).id);
     let _faults =
         set_store_faults(&cluster, StoreFaults { is_stalled: true, only_node, ..StoreFaults::default() });
+    hold_fault(&cluster).await;
+}
+
+pub(super) async fn fail_large_puts(cluster: Rc<Cluster>) {
+    let (max_put_bytes, only_node) = (Some(draw_option(&[100, 1000])), Some(draw_victim(&cluster).id));
+    let _faults =
+        set_store_faults(&cluster, StoreFaults { max_put_bytes, only_node, ..StoreFaults::default() });
     hold_fault(&cluster).await;
 }

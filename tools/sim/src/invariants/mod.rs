@@ -58,6 +58,10 @@ impl Default for Invariants {
 }
 
 impl Invariants {
+    pub fn create_empty() -> Self {
+        Self(RefCell::default())
+    }
+
     pub fn check_message(&self, cluster: &Cluster, sender: &Process, destination: NodeId, message: &Message) {
         if let Some((destination, message)) = tailwater_node::decode_relayed_message(message) {
             crate::run_state::count_path("message relayed");

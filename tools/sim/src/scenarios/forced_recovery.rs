@@ -243,7 +243,7 @@ pub(super) async fn run_forced_recovery() {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
     let keeps_disks = |name: &str| {
-        !["corrupt_file", "corrupt_hot_files", "duplicate", "roll_back", "wipe"]
+        !["cluster_copy", "corrupt_file", "corrupt_hot_files", "duplicate", "roll_back", "wipe"]
             .iter()
             .any(|word| name.contains(word))
     };

@@ -23,7 +23,8 @@ impl ClusterClient {
             std::thread::sleep(POLL_INTERVAL);
         }
         bail!(
-            "the bucket was not claimed: another copy of the cluster is running, or the object store is unreachable"
+            "the bucket was not claimed: another copy of the cluster is running, the object store is \
+             unreachable, or the coordinator has changed"
         )
     }
 }

@@ -1,0 +1,88 @@
+//! Operator mistakes that give a node another bucket, or the bucket another cluster.
+
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use tailwater_tiering::Ownership;
+use tailwater_types::Operation;
+use tokio::time::{Instant, sleep};
+
+use super::{draw_victim, hold_fault};
+use crate::cluster::Cluster;
+use crate::process::Process;
+use crate::random::{draw_chance, draw_duration};
+use crate::run_state::{count_path, verify};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Exceeds the delay of a late or slow PUT, and of the check that notices it.
+const CONFLICT_FREE_DURATION: Duration = Duration::from_secs(25);
+
+/// Runs a node with a mistyped prefix or without its mount.
+pub(super) async fn use_other_bucket(cluster: Rc<Cluster>) {
+    let (machine, other_bucket) = (draw_victim(&cluster), Arc::new(InMemory::new()));
+    cluster.bucket.lock_state().other_buckets.insert(machine.id, other_bucket.clone());
+    machine.kill_process();
+    hold_fault(&cluster).await;
+    cluster.bucket.lock_state().other_buckets.remove(&machine.id);
+    machine.kill_process();
+    let object = other_bucket.list(None).next().await;
+    verify!("one bucket", object.is_none(), "node {} wrote {object:?} to another bucket", machine.id);
+}
+
+/// Starts snapshots of all disks in isolation, as in a backup drill, and deletes streams there.
+pub(super) async fn start_cluster_copy(cluster: Rc<Cluster>) {
+    let snapshots = cluster.copy_machines();
+    let mut holds = Vec::new();
+    if draw_chance(0.3) {
+        holds.extend(cluster.list_machines().iter().map(|machine| machine.hold_down()));
+        cluster.list_machines().iter().for_each(|machine| machine.kill_process());
+    } else if draw_chance(0.5) {
+        hold_fault(&cluster).await;
+    }
+    let (copy, end_time) = (cluster.start_copy(snapshots), Instant::now() + draw_duration(5000, 20_000));
+    while Instant::now() < end_time {
+        sleep(POLL_INTERVAL).await;
+        let Some(process) = copy.draw_machine().get_serving_process() else { continue };
+        match process.get_node().get_bucket_ownership() {
+            Some(Ownership::Superseded) => count_path("copy of the cluster is superseded"),
+            Some(_) => count_path("copy of the cluster may upload"),
+            None => {}
+        }
+        if !cluster.streams.borrow().is_empty() {
+            let router = process.routers.get().expect("the process is serving")[0].clone();
+            let name = cluster.draw_stream().name.clone();
+            process.spawn(async move { drop(router.submit_write(name, Operation::Delete).await) });
+        }
+    }
+    for machine in copy.list_machines() {
+        machine.is_retired.set(true);
+        machine.kill_process();
+    }
+    drop(holds);
+    claim_bucket_after_conflicts(&cluster).await;
+}
+
+/// A removed node, which leads nothing, keeps its last announcement.
+fn has_conflict(process: &Process) -> bool {
+    matches!(process.get_node().get_bucket_ownership(), Some(Ownership::Contested | Ownership::Superseded))
+        && process.get_sample().is_some_and(|sample| sample.groups.iter().any(|group| group.is_available))
+}
+
+async fn claim_bucket_after_conflicts(cluster: &Cluster) {
+    let mut conflict_time = Instant::now();
+    while conflict_time.elapsed() < CONFLICT_FREE_DURATION {
+        sleep(POLL_INTERVAL).await;
+        for process in cluster.list_serving_processes().iter().filter(|process| has_conflict(process)) {
+            count_path("operator claims the bucket");
+            process.get_node().claim_bucket();
+            conflict_time = Instant::now();
+        }
+        if cluster.are_faults_active() {
+            conflict_time = Instant::now();
+        }
+    }
+}
