@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use tailwater_testkit::{BucketCensus, ClusterOptions, TestCluster, wait_until};
 
@@ -233,4 +234,27 @@ fn move_leaders_off_a_node_whose_large_puts_fail() {
     append_to_streams(&mut create_stream_per_group(&cluster), 0, 5000);
     wait_until_tiered(&cluster, ALL_NODES);
     assert!(cluster.get_metric(0, "tailwater_tiering_upload_failures_total") > 0.0);
+}
+
+#[test]
+fn delete_objects_after_all_directories_have_moved_only_once_the_bucket_is_claimed() {
+    let mut cluster = start_cluster(ClusterOptions { group_count: 1, ..build_lifecycle_options() });
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    stream.append_generated_bytes(0, 1000);
+    wait_until_tiered(&cluster, ALL_NODES);
+    cluster.kill_all_nodes();
+    for &index in ALL_NODES {
+        let directory = cluster.get_data_directory(index).to_owned();
+        let old_directory = directory.with_extension("old");
+        fs::rename(&directory, &old_directory).unwrap();
+        assert!(Command::new("cp").arg("-r").args([old_directory, directory]).status().unwrap().success());
+        cluster.restart_node(index);
+    }
+    cluster.wait_until_ready();
+    assert_eq!(send_with_retries("DELETE", stream.get_url(0), &[], &[]).status, 204);
+    wait_until_tiered(&cluster, ALL_NODES);
+    wait_until("the cluster waits", || cluster.get_cluster_status(0)["bucket_ownership"] == "waiting");
+    assert!(contains_bytes(&cluster.get_directory().join("object-store"), &stream.get_content()[400..464]));
+    run_tailwater(&["cluster", "claim-bucket", "--endpoint", cluster.get_node_url(1)], &[]).expect_success();
+    wait_until_object_count(&cluster, 0);
 }

@@ -10,7 +10,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use tailwater_testkit::{ClusterOptions, TestCluster};
+use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
 use tempfile::TempDir;
 
 use self::transcript::Transcript;
@@ -57,6 +57,9 @@ fn open_the_data_of_every_release() {
         wait_until_tiered(&cluster, &[0, 1, 2]);
         transcript.assert_same_responses(&cluster, 0);
         stream.assert_reads_back(2);
+        wait_until("the extracted copy has written a heartbeat, and deletes nothing", || {
+            cluster.get_cluster_status(0)["bucket_ownership"] == "waiting"
+        });
     }
 }
 

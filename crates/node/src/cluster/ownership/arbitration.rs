@@ -20,6 +20,8 @@ const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 1, corruption_
 const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a new coordinator waits for a peer that is part of the session. Also the pause after a failed check.
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
+/// An older claim is ignored, because its command is about to fail.
+const MAX_CLAIM_AGE: Duration = Duration::from_secs(15);
 /// Of the time between two listings, at most this counts, so that an outage shortens no delay.
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -51,7 +53,6 @@ impl Node {
         loop {
             sleep(LEADERSHIP_POLL_INTERVAL).await;
             let Some(term) = get_term() else { continue };
-            self.cluster.ownership.knowledge.lock().is_claim_requested = false;
             let session_id = OwnerSessionId(self.generate_random_number());
             let arbitration = Arbitration {
                 node: self,
@@ -140,7 +141,8 @@ impl Arbitration<'_> {
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
-        if std::mem::take(&mut node.cluster.ownership.knowledge.lock().is_claim_requested) {
+        let claim_time = node.cluster.ownership.knowledge.lock().claim_time.take();
+        if claim_time.is_some_and(|time| time.elapsed() < MAX_CLAIM_AGE) {
             self.arbiter.start_claim(&listing);
         }
         let has_new_progress = self.heartbeat_time.elapsed() >= node.config.flush_interval / 2

@@ -41,7 +41,8 @@ struct OwnershipKnowledge {
     running_sessions: BTreeSet<OwnerSessionId>,
     /// The last session that the data directory has been part of in its present location.
     local_session: Option<OwnerSessionId>,
-    is_claim_requested: bool,
+    /// When the claim arrived that the next check handles.
+    claim_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -99,7 +100,7 @@ impl Node {
                 }
             }
             OwnershipMessage::Running(session_id) => self.join_session(session_id),
-            OwnershipMessage::Claim => knowledge.lock().is_claim_requested = true,
+            OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
         }
     }
 
