@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tailwater_router::ClientClass;
 use tailwater_types::MediaType;
 
-use super::retry::wait_out_overload;
+use super::retry::retry_after_overload;
 use super::write::CompleteAppend;
 use super::{Response, SMALL_BODY_BYTES, StreamService};
 use crate::protocol::json;
@@ -51,15 +51,30 @@ impl StreamService {
         head: AppendHead,
         body: Bytes,
     ) -> Result<Response, Problem> {
-        let first_admission = Cell::new(self.admit_bytes(body.len()).await);
+        let admission = self.admit_bytes(body.len()).await;
         let (byte_count, (head, body)) = (body.len(), convert_append(head, body).await?);
         let append = CompleteAppend::new(head, body)?;
-        wait_out_overload(async || {
+        let submit = async || self.submit_append(append.clone(), ClientClass::Busy).await;
+        self.run_admitted_write(admission, byte_count, submit).await.map(Response::from)
+    }
+
+    /// Calls `submit`. A bulk write, which has an `admission`, queues again while its leader defers it.
+    pub(super) async fn run_admitted_write<T>(
+        &self,
+        admission: Option<BulkWrite>,
+        byte_count: usize,
+        submit: impl AsyncFn() -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        if admission.is_none() {
+            return submit().await;
+        }
+        let first_admission = Cell::new(admission);
+        retry_after_overload(async || {
             let _admission = match first_admission.take() {
                 None => self.admit_bytes(byte_count).await,
                 admission => admission,
             };
-            self.submit_append(append.clone(), ClientClass::Busy).await.map(Response::from)
+            submit().await
         })
         .await
     }

@@ -18,7 +18,7 @@ use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tokio::time::{Instant, timeout};
 
 use super::read_ahead::{PageSource, ReadAhead};
-use super::retry::wait_out_overload;
+use super::retry::retry_after_overload;
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
 use crate::budgets::FIRST_READ_BYTES;
@@ -49,7 +49,7 @@ async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
     byte_count: usize,
     submit_read: impl Fn() -> Reply,
 ) -> Result<T, Problem> {
-    wait_out_overload(async || {
+    retry_after_overload(async || {
         let client_share =
             OptionFuture::from(client_budget.map(|budget| budget.reserve_bytes(byte_count))).await;
         let reservation = budget.reserve_bytes(byte_count).await;

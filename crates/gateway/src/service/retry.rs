@@ -10,7 +10,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Calls `submit` again while it is refused as overloaded, which means that it had no effect.
-pub async fn wait_out_overload<T>(submit: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
+pub async fn retry_after_overload<T>(submit: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
     let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         match submit().await {

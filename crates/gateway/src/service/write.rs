@@ -91,15 +91,13 @@ impl StreamService {
         body: Bytes,
         class: ClientClass,
     ) -> Result<Response, Problem> {
-        let _admission = self.admit_bytes(body.len()).await;
+        let admission = self.admit_bytes(body.len()).await;
         create.data = convert_body(MediaType::parse(&create.content_type), body).await?;
-        respond_to_creation(
-            self.router
-                .submit_client_write(name, Mutation::Create(create).into_operation(precondition), class)
-                .await
-                .0?,
-            location,
-        )
+        let (byte_count, operation) =
+            (create.data.len(), Mutation::Create(create).into_operation(precondition));
+        let submit =
+            async || Ok(self.router.submit_client_write(name.clone(), operation.clone(), class).await.0?);
+        respond_to_creation(self.run_admitted_write(admission, byte_count, submit).await?, location)
     }
 
     pub(super) async fn delete_stream(

@@ -152,7 +152,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             && !was_input_paused
             && !self.is_input_closed
             && self.receive_input(context, buffers)?;
-        if has_input_turn {
+        if has_input_turn && !was_input_paused {
             let is_busy =
                 buffers.read_bytes >= BUSY_READ_BYTES || metrics.shed_writes.get_value() > shed_count;
             let has_new_request = metrics.requests.get_value() > request_count;
@@ -203,7 +203,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let can_parse = has_unparsed_input && has_input_turn && !self.is_input_paused();
         let has_capacity = self.unsent_bytes < output_limit_bytes;
         let needs_ticket = has_capacity && self.exchanges.has_bulk_work() && !self.bulk_ticket.is_queued();
-        if has_more_input || can_parse || needs_ticket || self.exchanges.has_work(has_capacity) {
+        // New requests are input, so they wait for the same turns.
+        let awaits_input_turn = !has_input_turn && self.exchanges.has_unpolled_requests();
+        if has_more_input
+            || can_parse
+            || needs_ticket
+            || (!awaits_input_turn && self.exchanges.has_work(has_capacity))
+        {
             context.waker().wake_by_ref();
         }
         Poll::Pending

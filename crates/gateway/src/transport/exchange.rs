@@ -45,8 +45,8 @@ impl Responder<'_> {
 pub enum Progress {
     /// The request's waker, or the session, reports when it can continue.
     Pending,
-    /// It continues when the connection's output has room.
-    NeedsRoom,
+    /// It continues when the connection's output has capacity.
+    NeedsCapacity,
     /// It continues in a turn that allows bulk work.
     NeedsBulkTurn,
     Finished,
@@ -197,7 +197,7 @@ impl Exchange {
     }
 
     /// Requests are executed also while the client does not read, so that they release the router's
-    /// budget. Only bodies wait for room.
+    /// budget. Only bodies wait for capacity.
     pub fn advance_response(
         &mut self,
         key: RequestKey,
@@ -271,7 +271,7 @@ impl OutgoingBody {
                         _ if !responder.allows_bulk && self.body.needs_bulk_turn() => {
                             break Progress::NeedsBulkTurn;
                         }
-                        _ if !responder.has_capacity() => break Progress::NeedsRoom,
+                        _ if !responder.has_capacity() => break Progress::NeedsCapacity,
                         _ => {}
                     }
                     match self.body.poll_next(window_bytes.min(responder.output_limit_bytes), context) {
@@ -318,7 +318,7 @@ impl OutgoingBody {
             Some(remainder) => remainder.consume_prefix(sent_length),
             None => self.remainder = Some(responder.backlog.hold_bytes(part, sent_length, context.waker())),
         }
-        Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsRoom })
+        Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsCapacity })
     }
 }
 

@@ -19,8 +19,8 @@ const MIN_READ_RUN_LENGTH: u8 = 64;
 struct Slot {
     exchange: Exchange,
     waker: Arc<RequestWaker>,
-    /// Whether the key is in `room_keys`.
-    needs_room: bool,
+    /// Whether the key is in `capacity_keys`.
+    needs_capacity: bool,
     /// Whether the key is in `bulk_keys`.
     needs_bulk_turn: bool,
 }
@@ -32,8 +32,8 @@ pub struct ExchangeTable {
     wake_queue: WakeQueue,
     /// New requests stay in their order of arrival, which pipelined producers rely on for speed.
     ready_keys: VecDeque<u32>,
-    /// Responses that wait for room in the output, in round-robin order.
-    room_keys: VecDeque<u32>,
+    /// Responses that wait for capacity in the output, in round-robin order.
+    capacity_keys: VecDeque<u32>,
     /// Responses that wait for a bulk turn, in round-robin order.
     bulk_keys: VecDeque<u32>,
     active_count: u32,
@@ -48,13 +48,13 @@ pub struct ExchangeTable {
 
 impl ExchangeTable {
     pub fn new(shared: RequestContext, is_tls: bool) -> Self {
-        let (slots, wake_queue, ready_keys, room_keys, bulk_keys) = Default::default();
+        let (slots, wake_queue, ready_keys, capacity_keys, bulk_keys) = Default::default();
         Self {
             shared,
             slots,
             wake_queue,
             ready_keys,
-            room_keys,
+            capacity_keys,
             bulk_keys,
             active_count: 0,
             unpolled_count: 0,
@@ -89,7 +89,7 @@ impl ExchangeTable {
     pub fn has_work(&self, has_capacity: bool) -> bool {
         self.has_unpolled_requests()
             || !self.ready_keys.is_empty()
-            || (has_capacity && !self.room_keys.is_empty())
+            || (has_capacity && !self.capacity_keys.is_empty())
     }
 
     /// Polls one time slice of the requests that can advance.
@@ -98,9 +98,9 @@ impl ExchangeTable {
         self.wake_queue.take_keys(&mut self.ready_keys, task);
         for _ in 0..MAX_TURN_POLL_COUNT {
             if responder.has_capacity()
-                && let Some(key) = self.room_keys.pop_front()
+                && let Some(key) = self.capacity_keys.pop_front()
             {
-                self.slots[key as usize].needs_room = false;
+                self.slots[key as usize].needs_capacity = false;
                 self.advance_exchange(key as usize, responder);
             } else if let Some(key) = self.ready_keys.pop_front() {
                 self.slots[key as usize].waker.mark_dequeued();
@@ -121,20 +121,20 @@ impl ExchangeTable {
     }
 
     fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
-        let Slot { exchange, waker, needs_room, needs_bulk_turn } = &mut self.slots[key];
+        let Slot { exchange, waker, needs_capacity, needs_bulk_turn } = &mut self.slots[key];
         match exchange.advance_response(
             key,
             &self.shared,
             &mut Context::from_waker(&waker_ref(waker)),
             responder,
         ) {
-            Progress::NeedsRoom if !std::mem::replace(needs_room, true) => {
-                self.room_keys.push_back(key as u32)
+            Progress::NeedsCapacity if !std::mem::replace(needs_capacity, true) => {
+                self.capacity_keys.push_back(key as u32)
             }
             Progress::NeedsBulkTurn if !std::mem::replace(needs_bulk_turn, true) => {
                 self.bulk_keys.push_back(key as u32)
             }
-            Progress::Pending | Progress::NeedsRoom | Progress::NeedsBulkTurn => {}
+            Progress::Pending | Progress::NeedsCapacity | Progress::NeedsBulkTurn => {}
             Progress::Finished => self.cancel_request(key),
         }
     }
@@ -180,7 +180,7 @@ impl RequestSink for ExchangeTable {
             self.slots.push(Slot {
                 exchange: Exchange::Vacant,
                 waker,
-                needs_room: false,
+                needs_capacity: false,
                 needs_bulk_turn: false,
             });
         }
