@@ -40,6 +40,22 @@ The stopping node writes its last WAL position to a file, and the next process c
 
 The cost: a node that stops cleanly and then cannot reach the bucket is unverified, even on the same machine.
 
+## Model checks
+
+`cargo run --release -p tailwater-model-check identity` starts from three voters with a leader. A *duplicate* is a second process on an empty
+disk, a copy, a backup or a cleanly moved disk, and a *switch* changes which of the two runs. All bounds hold.
+
+| Bounds | Beyond 1 campaign, 1 duplicate and 1 switch | States |
+|---|---|---|
+| two-processes | 1 campaign, 1 switch, 1 proposal | 15,037,609 |
+| delayed | 1 proposal, 1 delay | 4,189,100 |
+| reads | 1 switch, 1 proposal, 1 read | 11,389,241 |
+| power-loss | 1 campaign, power loss | 1,313,874 |
+| clean-stop | 1 proposal, 1 clean stop. With 2 proposals the search did not end in 7 minutes on 3 cores | 4,788,084 |
+| snapshots | 2 proposals, 1 checkpoint | 18,602,526 |
+| replace-follower | A membership change | 9,781,785 |
+| trust-disk | No duplicate; 1 state loss, power loss, 1 proposal, 2 trusted disks | 1,797,616 |
+
 ## The model can fail
 
 | Without the rule | Steps of the shortest counterexample |
