@@ -1,5 +1,6 @@
 """The asyncio API."""
 
+import asyncio
 import ssl
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Any, Self
@@ -28,6 +29,7 @@ from ._protocol import (
     parse_stream_info,
 )
 from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, read_chunks
+from ._renewal import renew_while_idle
 from ._retry import RetryPolicy
 from ._routing import RouteTable
 from ._transport import AiohttpTransport, HttpxTransport, Request
@@ -45,6 +47,7 @@ class AsyncStream:
         self._path = build_stream_path(connection.name)
         self._connection = connection
         self._batcher = batcher
+        self._created_info: StreamInfo | None = None
 
     @property
     def connection_state(self) -> ConnectionState:
@@ -86,18 +89,36 @@ class AsyncStream:
     ) -> str:
         headers = {**headers, "stream-ttl": ttl_seconds, "stream-writer-timeout": writer_timeout_seconds}
         request = Request("PUT", self._path, build_optional_headers(headers))
-        return await self._connection.send_request(request, lambda headers, _: parse_offset(headers))
+        self._created_info = await self._request_info(request)
+        return self._created_info.next_offset
+
+    async def _request_info(self, request: Request) -> StreamInfo:
+        return await self._connection.send_request(
+            request, lambda headers, _: parse_stream_info(self.name, headers)
+        )
 
     async def get_info(self) -> StreamInfo | None:
         """Sends `HEAD`. Returns `None` if the stream does not exist or is soft-deleted."""
         try:
-            return await self._connection.send_request(
-                Request("HEAD", self._path, {}), lambda headers, _: parse_stream_info(self.name, headers)
-            )
+            return await self._request_info(Request("HEAD", self._path, {}))
         except ResponseError as error:
             if error.status not in (404, 410):
                 raise
             return None
+
+    async def renew_writer_timeout(self) -> None:
+        """Restarts the writer timeout without an append. A producer's `with` block calls this as needed."""
+        request = Request("POST", self._path, {"stream-keep-alive": "true"})
+        await self._connection.send_request(request, lambda headers, _: parse_offset(headers))
+
+    def _start_renewals(self, get_acknowledged_offset: Callable[[], str | None]) -> asyncio.Task[None]:
+        return self._connection.cluster.start_task(
+            renew_while_idle(self._fetch_writer_timeout, self.renew_writer_timeout, get_acknowledged_offset)
+        )
+
+    async def _fetch_writer_timeout(self) -> int | None:
+        info = self._created_info or await self.get_info()
+        return info.writer_timeout_seconds if info else None
 
     async def trim(self, offset: str | int) -> str:
         """Discards the bytes before `offset`. Returns the first retained offset."""
@@ -134,11 +155,20 @@ class AsyncStream:
         """Returns a producer of text or bytes. `content_type` must be the stream's."""
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
-        return AsyncProducer(self._connection, self._batcher, content_type, TextEncoder(), identity)
+        return AsyncProducer(
+            self._connection, self._batcher, content_type, TextEncoder(), identity, self._start_renewals
+        )
 
     def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> AsyncProducer[object]:
         """Returns a producer for an `application/json` stream. Each value, a list too, is one message."""
-        return AsyncProducer(self._connection, self._batcher, JSON_CONTENT_TYPE, MessageEncoder(), identity)
+        return AsyncProducer(
+            self._connection,
+            self._batcher,
+            JSON_CONTENT_TYPE,
+            MessageEncoder(),
+            identity,
+            self._start_renewals,
+        )
 
     def read_bytes(
         self, offset: str | int = "-1", *, live: bool = True

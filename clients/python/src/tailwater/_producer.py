@@ -9,7 +9,7 @@ import asyncio
 import time
 import uuid
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from types import TracebackType
@@ -43,8 +43,8 @@ class ProducerIdentity:
 class AsyncProducer(Generic[T]):
     """Appends values in the order of the calls, each atomically and exactly once.
 
-    As a context manager, it closes the stream: as `completed`, as `failed` after an exception, or as
-    `cancelled` after a cancellation or `KeyboardInterrupt`.
+    As a context manager, it renews the stream's writer timeout, and then closes the stream: as `completed`,
+    as `failed` after an exception, or as `cancelled` after a cancellation or `KeyboardInterrupt`.
     """
 
     def __init__(
@@ -54,6 +54,7 @@ class AsyncProducer(Generic[T]):
         content_type: str,
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
+        start_renewals: Callable[[Callable[[], str | None]], asyncio.Task[None]],
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
@@ -71,6 +72,8 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
+        self._start_renewals = start_renewals
+        self._renewal_task: asyncio.Task[None] | None = None
         # A bound method for each append would be one more object for the garbage collector.
         self._outcome_callback = self._apply_outcomes
         self._submitted_count = 0
@@ -108,6 +111,7 @@ class AsyncProducer(Generic[T]):
         """Flushes, and then closes the stream."""
         if not self._is_closing:
             self._is_closing = True
+            self._stop_renewals()
             self._enqueue_bytes(self._encoder.get_remainder())
         await self.flush()
         head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
@@ -120,6 +124,8 @@ class AsyncProducer(Generic[T]):
         return self._parse_own_closure(append.response_headers)
 
     async def __aenter__(self) -> Self:
+        if not (self._renewal_task or self._error or self._is_closing):
+            self._renewal_task = self._start_renewals(lambda: self.acknowledged_offset)
         return self
 
     async def __aexit__(
@@ -199,9 +205,14 @@ class AsyncProducer(Generic[T]):
 
     def _record_failure(self, error: Exception) -> None:
         self._error = error
+        self._stop_renewals()
         for append in self._appends:
             append.is_abandoned = True
         self._wake_waiters()
+
+    def _stop_renewals(self) -> None:
+        if self._renewal_task:
+            self._renewal_task.cancel()
 
     def _wake_waiters(self) -> None:
         waiters, self._waiters = self._waiters, []

@@ -70,8 +70,8 @@ def parse_stream_info(name: str, headers: Mapping[str, str]) -> StreamInfo:
     ttl, writer_timeout = headers.get("stream-ttl"), headers.get("stream-writer-timeout")
     return StreamInfo(
         name=name,
-        content_type=headers["content-type"],
-        start_offset=headers["stream-start-offset"],
+        content_type=headers.get("content-type", ""),
+        start_offset=headers.get("stream-start-offset", "-1"),
         next_offset=closure.offset,
         close_reason=closure.close_reason if "stream-closed" in headers else None,
         ttl_seconds=int(ttl) if ttl else None,

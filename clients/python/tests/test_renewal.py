@@ -1,0 +1,48 @@
+import asyncio
+
+import pytest
+from support import HttpProxy
+
+from tailwater import AsyncClient, StreamClosedError, TailwaterError
+
+pytestmark = pytest.mark.anyio
+
+
+async def test_keep_stream_open_only_inside_with_block(endpoints):
+    async with AsyncClient(endpoints) as client:
+        streams = [client.get_stream(name) for name in ("created", "opened", "abandoned")]
+        for stream in streams[:2]:
+            await stream.create(writer_timeout_seconds=8)
+        # The second handle has to fetch the timeout.
+        async with (
+            streams[0].create_producer() as first,
+            client.get_stream("opened").create_producer() as second,
+        ):
+            await first.append("before")
+            await streams[2].create(writer_timeout_seconds=15)
+            await streams[2].create_producer().append("before")
+            assert [chunk.close_reason async for chunk in streams[2].read_text()][-1] == "failed"
+            await first.append("after")
+            await second.append("after")
+        with pytest.raises(StreamClosedError):
+            await streams[2].renew_writer_timeout()
+
+
+async def test_stop_renewals_when_producer_fails(endpoints):
+    has_renewed = asyncio.Event()
+
+    async def record_renewal(request, forward_request):
+        if "Stream-Keep-Alive" in request.headers:
+            has_renewed.set()
+        return await forward_request()
+
+    async with HttpProxy(endpoints[0], record_renewal) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream("mismatch")
+        await stream.create(writer_timeout_seconds=8)
+        with pytest.raises(TailwaterError, match="content_type_mismatch"):
+            async with stream.create_producer("text/html") as producer:
+                await has_renewed.wait()
+                await producer.submit("refused")
+                while (info := await stream.get_info()).close_reason is None:  # noqa: ASYNC110
+                    await asyncio.sleep(0.2)
+        assert info.close_reason == "failed"
