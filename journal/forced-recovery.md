@@ -120,3 +120,7 @@ the price of syncs on an otherwise idle node, which would delay its next append.
 
 A simulator log showed one more hole. Repeated within 250 ms of an interruption, the command found every group able to elect a leader,
 but no leader yet to record. It succeeded without fencing the old voters. It now waits for those leaders.
+
+A review ran the command on one disk's snapshot, beside the running cluster and on its bucket. It succeeded, and its record fenced the
+real nodes at their next start. The command now challenges the bucket's owner first. A drill while the real cluster is stopped
+cannot be told from a real recovery.

@@ -50,7 +50,7 @@ pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::Dispatcher;
 pub use error::NodeError;
-pub use forced_recovery::{GroupRecovery, RecoveryError, RecoveryPlan};
+pub use forced_recovery::{GroupRecovery, RECOVERY_CHALLENGE_DURATION, RecoveryError, RecoveryPlan};
 pub use health::Impairment;
 pub use identity::read_replica_count;
 pub use latency_stats::LatencyStats;

@@ -4,6 +4,7 @@
 //! survivor for each group, wait for its leadership, and record the groups in the bucket. Another run
 //! plans from whatever an interrupted one has left. The placement coordinator then adds voters again.
 
+mod challenge;
 mod plan;
 mod record;
 mod unconfirmed;
@@ -19,6 +20,7 @@ use tailwater_streams::MAX_EPOCH;
 use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
 use tokio::time::{Instant, sleep};
 
+pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
@@ -44,6 +46,11 @@ pub enum RecoveryError {
     /// The bucket cannot be read or written. Retry.
     #[error("cannot use `recoveries/` or `unconfirmed/` in the object store: {0}")]
     ObjectStore(String),
+    /// The missing voters, or the cluster that these disks were copied from, still run. Nothing was done.
+    #[error(
+        "the bucket is in use by the unreachable nodes or by another copy of this cluster; stop them, or give this copy its own bucket"
+    )]
+    BucketInUse,
     /// Some groups were not recovered. Retry.
     #[error("{0} groups still have no leader; run the recovery again")]
     Incomplete(usize),
@@ -103,6 +110,7 @@ impl Node {
         }
         let mut record = self.load_recovery_record().await?;
         if !plan.groups.is_empty() {
+            self.challenge_running_cluster(&plan).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
             record.last_epoch =

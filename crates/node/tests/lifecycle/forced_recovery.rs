@@ -1,14 +1,11 @@
 //! `cluster recover` after the loss of a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::future::poll_fn;
 use std::ops::Range;
-use std::pin::pin;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use futures::FutureExt;
-use tailwater_node::RecoveryError;
+use tailwater_node::{RECOVERY_CHALLENGE_DURATION, RecoveryError};
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -188,12 +185,14 @@ fn use_new_epoch_after_each_rollback_of_survivor() {
 
 #[test]
 fn finish_recovery_after_power_loss_at_any_step() {
-    for delay_ms in [0, 1, 2, 3, 5, 100, 260, 280, 300, 400] {
+    for delay_ms in [0, 1, 2, 3, 4, 5, 6, 100, 260, 280, 300, 400] {
         run_in_both_modes(async |mut launcher| {
             let (machines, survivor) = lose_majority(&mut launcher).await;
             let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
             let recovery = survivor.node.force_recovery(&plan_id, launcher.keeps_uncommitted);
-            tokio::time::timeout(Duration::from_millis(delay_ms), recovery).await.ok();
+            tokio::time::timeout(RECOVERY_CHALLENGE_DURATION + Duration::from_millis(delay_ms), recovery)
+                .await
+                .ok();
             drop(survivor);
             machines[2].disk.lose_power(delay_ms);
             machines[2].marker.clear_position();
@@ -213,9 +212,12 @@ fn fence_old_majority_after_interrupted_recovery_is_repeated_at_once() {
     run_test(async |mut launcher| {
         let (machines, survivor) = lose_majority(&mut launcher).await;
         // The groups are forced by then, but have not elected the survivor.
-        tokio::time::timeout(Duration::from_millis(100), recover_groups(&launcher, &survivor))
-            .await
-            .unwrap_err();
+        tokio::time::timeout(
+            RECOVERY_CHALLENGE_DURATION + Duration::from_millis(100),
+            recover_groups(&launcher, &survivor),
+        )
+        .await
+        .unwrap_err();
         let plan = survivor.node.plan_recovery().await.unwrap();
         assert!(plan.groups.is_empty());
         survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
@@ -344,20 +346,32 @@ fn export_large_log_of_remote_survivor_that_grows_during_recovery() {
 
         let plan = empty_node.node.plan_recovery().await.unwrap();
         assert_eq!(plan.count_unconfirmed().operation_count, 1);
-        let mut recovery = pin!(empty_node.node.force_recovery(&plan.plan_id, false));
-        let mut is_append_pending = true;
-        // The append starts once the log is saved, while the request to force it is in flight.
-        let recover_with_append = poll_fn(|context| {
-            let result = recovery.poll_unpin(context);
-            let names = empty_node.node.list_unconfirmed_objects().now_or_never().unwrap().unwrap();
-            if !names.is_empty() && std::mem::take(&mut is_append_pending) {
-                start_append("late");
-            }
-            result
-        });
-        recover_with_append.await.unwrap();
+        let append_after_reports = async {
+            sleep(Duration::from_millis(5)).await;
+            start_append("late");
+        };
+        futures::join!(empty_node.node.force_recovery(&plan.plan_id, false), append_after_reports).0.unwrap();
         let exported = export_appends(&empty_node).await;
         assert_eq!(exported[name.as_str()].iter().map(Vec::len).collect::<Vec<_>>(), [large_data.len(), 4]);
+    });
+}
+
+#[test]
+fn refuse_recovery_of_copied_disk_while_original_runs() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(15)).await;
+        launcher.switch_to_new_network();
+        let copy = launcher
+            .start_node(3, &Machine { marker: Default::default(), ..machines[2].copy_disk() })
+            .unwrap();
+        copy.wait_for_router().await;
+        let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
+        assert!(matches!(copy.node.force_recovery(&plan_id, false).await, Err(RecoveryError::BucketInUse)));
+
+        drop((copy, originals));
+        check_streams(&launcher.start_nodes(&machines)[0], STREAM_COUNT).await;
     });
 }
 
