@@ -29,7 +29,10 @@ pub use error::{RouteError, UnavailableCause};
 pub use handle::RouterHandle;
 pub use hints::{RouteHint, format_route_key};
 pub use page_queue::PageQueue;
-pub use procedures::{ForkRequest, Listing, MAX_LISTING_COUNT, PendingTaskRunner, ProcedureError};
+pub use procedures::{
+    AppendResult, CreateResult, DeleteResult, ForkRequest, FromOutcome, Listing, MAX_LISTING_COUNT,
+    PendingTaskRunner, ProcedureError,
+};
 pub use requests::{ClientClass, RequestTiming};
 pub use router::RouterStats;
 pub use tail::{Tail, TailPolicy};

@@ -4,10 +4,8 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tailwater_router::ClientClass;
-use tailwater_types::{
-    Create, ForkOutcome, MediaType, Mutation, Operation, Outcome, Precondition, StreamName,
-};
+use tailwater_router::{AppendResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError};
+use tailwater_types::{Create, MediaType, Mutation, Operation, Outcome, Precondition, StreamName};
 
 use super::bulk_write::convert_body;
 use super::timing::TraceOptions;
@@ -58,19 +56,21 @@ impl StreamService {
         sequence: Option<u64>,
         server_timing: Option<Box<str>>,
     ) -> Result<ResponseHead, Problem> {
-        let (status, acknowledgement) = match outcome {
-            Outcome::Appended(acknowledgement) => {
+        let (status, acknowledgement) = match AppendResult::from_outcome(outcome) {
+            Ok(AppendResult::Stored(acknowledgement)) => {
                 self.metrics.appends.add(1);
                 self.metrics.appended_bytes.add(byte_count);
                 // For a producer, 200 distinguishes new bytes from a duplicate.
                 (if sequence.is_some() && byte_count > 0 { 200 } else { 204 }, acknowledgement)
             }
-            Outcome::Duplicate(acknowledgement) => {
+            Ok(AppendResult::Duplicate(acknowledgement)) => {
                 self.metrics.duplicate_appends.add(1);
                 (204, acknowledgement)
             }
-            Outcome::Rejected(rejection) => return Err(Problem::from_append_rejection(rejection, sequence)),
-            outcome => unreachable!("an append had outcome {outcome:?}"),
+            Err(ProcedureError::Rejected(rejection)) => {
+                return Err(Problem::from_append_rejection(rejection, sequence));
+            }
+            Err(error) => return Err(error.into()),
         };
         Ok(ResponseHead {
             server_timing,
@@ -105,24 +105,20 @@ impl StreamService {
         name: StreamName,
         precondition: Option<Box<Precondition>>,
     ) -> Result<Response, Problem> {
-        match self.router.submit_write(name, Mutation::Delete.into_operation(precondition)).await? {
-            Outcome::Fork(ForkOutcome::Removed(release)) => {
-                // The fork's group has queued the release too, and performs it if this does not finish.
-                Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();
-                Ok(ResponseHead::new(204).into())
-            }
-            Outcome::Deleted => Ok(ResponseHead::new(204).into()),
-            Outcome::Rejected(rejection) => Err(rejection.into()),
-            outcome => unreachable!("a delete had outcome {outcome:?}"),
+        let outcome = self.router.submit_write(name, Mutation::Delete.into_operation(precondition)).await?;
+        if let Some(release) = DeleteResult::from_outcome(outcome)?.release {
+            // The fork's group has queued the release too, and performs it if this does not finish.
+            Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();
         }
+        Ok(ResponseHead::new(204).into())
     }
 }
 
 pub(super) fn respond_to_creation(outcome: Outcome, location: Option<String>) -> Result<Response, Problem> {
-    match outcome {
-        Outcome::Created(info) => Ok(ResponseHead { location, ..ResponseHead::from_info(201, info) }.into()),
-        Outcome::Exists(info) => Ok(ResponseHead::from_info(200, info).into()),
-        Outcome::Rejected(rejection) => Err(rejection.into()),
-        outcome => unreachable!("a create had outcome {outcome:?}"),
+    match CreateResult::from_outcome(outcome)? {
+        CreateResult::Created(info) => {
+            Ok(ResponseHead { location, ..ResponseHead::from_info(201, info) }.into())
+        }
+        CreateResult::Exists(info) => Ok(ResponseHead::from_info(200, info).into()),
     }
 }

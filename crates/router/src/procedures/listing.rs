@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tailwater_types::{Answer, ByteString, GroupId, MAX_QUERY_ENTRY_COUNT, Query, StreamInfo, StreamName};
+use tailwater_types::{ByteString, GroupId, MAX_QUERY_ENTRY_COUNT, Query, StreamInfo, StreamName};
 
+use super::results::{FromAnswer, GroupListing};
 use crate::{RouteError, RouterHandle, UnavailableCause};
 
 /// Most streams in a page.
@@ -34,7 +35,7 @@ struct Merge {
 }
 
 impl Merge {
-    fn add_group(&mut self, streams: Vec<(StreamName, StreamInfo)>, last_visited: Option<StreamName>) {
+    fn add_group(&mut self, GroupListing { streams, last_visited }: GroupListing) {
         self.streams.extend(streams);
         self.lower_bound(last_visited);
         if self.streams.len() > self.limit {
@@ -92,8 +93,7 @@ impl RouterHandle {
             }
             let Some((group, is_alone, answer)) = queries.next().await else { break };
             match answer {
-                Ok(Answer::Streams { streams, last_visited }) => merge.add_group(streams, last_visited),
-                Ok(other) => unreachable!("a listing had the answer {other:?}"),
+                Ok(answer) => merge.add_group(GroupListing::from_answer(answer)?),
                 // The page's own queries may have filled the budget.
                 Err(RouteError::Unavailable(UnavailableCause::Overloaded)) if !is_alone => {
                     max_query_count = max_query_count.div_ceil(2);

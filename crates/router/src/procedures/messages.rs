@@ -2,11 +2,12 @@
 
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    Bytes, JSON_SEPARATOR, MediaType, OffsetToken, Operation, Outcome, ReadRequest, ReadStart, StreamError,
-    StreamId, StreamInfo, StreamName, StreamOffset,
+    Bytes, JSON_SEPARATOR, MediaType, OffsetToken, Operation, ReadRequest, ReadStart, StreamError, StreamId,
+    StreamInfo, StreamName, StreamOffset,
 };
 
 use super::Result;
+use super::results::{FromOutcome, TrimResult};
 use crate::RouterHandle;
 
 /// Page size of a search for the end of a message.
@@ -33,10 +34,7 @@ impl RouterHandle {
             }
         }
         let token = OffsetToken { stream_id: info.stream_id, offset };
-        match self.execute_operation(name, Operation::Trim(token)).await? {
-            Outcome::Trimmed(info) => Ok(info),
-            other => unreachable!("a trim had the outcome {other:?}"),
-        }
+        Ok(TrimResult::from_outcome(self.execute_operation(name, Operation::Trim(token)).await?)?.0)
     }
 
     /// Returns the position `unit_count` messages after `start` in a JSON stream, and that many bytes

@@ -6,14 +6,17 @@ mod messages;
 mod overload;
 mod pending_tasks;
 mod removal;
+mod results;
 
 use tailwater_types::{
-    Answer, ForkStep, Operation, Outcome, Query, SourceState, StreamError, StreamName, StreamReport,
+    ForkStep, Operation, Outcome, Query, SourceState, StreamError, StreamName, StreamReport,
 };
 
 pub use self::fork::ForkRequest;
 pub use self::listing::{Listing, MAX_LISTING_COUNT};
 pub use self::pending_tasks::PendingTaskRunner;
+use self::results::FromAnswer;
+pub use self::results::{AppendResult, CreateResult, DeleteResult, FromOutcome};
 use crate::{RouteError, RouterHandle};
 
 /// Why a procedure did not finish.
@@ -38,22 +41,19 @@ type Result<T> = std::result::Result<T, ProcedureError>;
 impl RouterHandle {
     /// Describes the row of `name`, also if it is a soft-deleted stream or an incomplete fork.
     pub async fn inspect_stream(&self, name: &StreamName) -> Result<StreamReport> {
-        match self.query_stream(name, Query::Inspect(name.clone())).await? {
-            Answer::Report(report) => Ok(report.ok_or(StreamError::NotFound)?),
-            other => unreachable!("an inspection had the answer {other:?}"),
-        }
+        let report: Option<StreamReport> = self.query_stream(name, Query::Inspect(name.clone())).await?;
+        Ok(report.ok_or(StreamError::NotFound)?)
     }
 
     async fn describe_source(&self, name: &StreamName) -> Result<SourceState> {
-        match self.query_stream(name, Query::DescribeSource(name.clone())).await? {
-            Answer::Source(source) => Ok(source.ok_or(StreamError::NotFound)?),
-            other => unreachable!("a source query had the answer {other:?}"),
-        }
+        let source: Option<SourceState> =
+            self.query_stream(name, Query::DescribeSource(name.clone())).await?;
+        Ok(source.ok_or(StreamError::NotFound)?)
     }
 
-    async fn query_stream(&self, name: &StreamName, query: Query) -> Result<Answer> {
+    async fn query_stream<T: FromAnswer>(&self, name: &StreamName, query: Query) -> Result<T> {
         let group = self.inspect_router(|router| router.tails.requests.get_group(name))?;
-        Ok(self.submit_query(group, query).await?)
+        Ok(T::from_answer(self.submit_query(group, query).await?)?)
     }
 
     /// Like [`Self::submit_write`], but a rejection is an error, and overload delays the operation.

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tailwater_types::{
-    Answer, ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamName,
+    ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamName,
 };
 
 use super::{ProcedureError, Result};
@@ -46,9 +46,7 @@ impl RouterHandle {
         let mut path = vec![root];
         while let Some(source) = path.last() {
             let query = Query::ListPins { source_id: source.stream_id, limit: PURGE_BATCH_COUNT };
-            let Answer::Pins(forks) = self.query_stream(&source.name, query).await? else {
-                unreachable!("a pin query had another kind of answer")
-            };
+            let forks: Vec<Incarnation> = self.query_stream(&source.name, query).await?;
             if forks.is_empty() {
                 path.pop();
                 continue;
