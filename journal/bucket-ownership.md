@@ -52,10 +52,21 @@ A disk cannot show that it is a copy. What a copy lacks is the memory of running
 The coordinator lists `owners/` every 2 s, for a calculated $6.50 a month. The model in `tools/model-check/src/ownership.rs` runs the
 real decision code. It holds in 2.6 million states with 6 listings and 2 restarts, and fails when any of three rules is switched off.
 
+An independent review on real processes broke the first version twice:
+
+- After a documented move of the prefix, one node kept the old URL and merged into the old copy, while the others deleted the inputs:
+  22 of 24 streams were unreadable. HEADs protect only bytes that are still local. Each node now also looks for the announced heartbeat.
+- A session lasted as long as any node ran. Copies that could reach production learned its ID, split off, and took the other half's
+  heartbeats for their own. Each term of a coordinator now has its own session.
+
 ## What remains
 
+- Release 0.1 writes no heartbeats, so a rehearsal of the upgrade on its bucket takes over after the delay.
+- An outdated copy takes writes until its first listing, which is for ever without a bucket. It also serves stale reads and stays ready.
+- A whole cluster that moves to an outdated copy of its bucket is not noticed.
 - A copy that is as new as the last heartbeat becomes the owner if the original is silent for `tiering.takeover_delay`.
 - A snapshot with memory continues the original's session.
 - `cluster recover` on a copy writes a record that fences the original's replicas at their next start.
-- Between a copy's uploads and the sweep after a claim, a restore may use the copy's objects.
+- Between a copy's uploads and the sweep after a claim, a restore may use the copy's objects. The simulator showed this in 10 of 452
+  seeds when the next sweep was 10 minutes away. A claim now starts a sweep, but a change of leader can interrupt it.
 - Objects in a wrong bucket are not uploaded again. The followers keep the bytes until an operator copies the objects.

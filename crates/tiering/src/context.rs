@@ -8,6 +8,7 @@ use object_store::ObjectStore;
 use parking_lot::Mutex;
 use tailwater_replica_store::ReplicaStore;
 use tailwater_types::{BlockingExecutor, ClusterId, GroupId, LatencyHistogram, RestoreSource};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
@@ -92,6 +93,7 @@ pub struct TieringContext {
     /// Delays the retries of background requests.
     pub(crate) backoff: Backoff,
     pub(crate) restore_errors: Mutex<BTreeMap<GroupId, String>>,
+    pub(crate) sweep_requested: Notify,
     pub(crate) next_warning: Mutex<Option<Instant>>,
 }
 
@@ -106,8 +108,18 @@ impl TieringContext {
     ) -> Arc<Self> {
         let bucket = Bucket::new(object_store, cluster_id, config.seed);
         let backoff = Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed);
-        let (metrics, restore_errors, next_warning) = Default::default();
-        Arc::new(Self { config, bucket, replicas, executor, metrics, backoff, restore_errors, next_warning })
+        let (metrics, restore_errors, sweep_requested, next_warning) = Default::default();
+        Arc::new(Self {
+            config,
+            bucket,
+            replicas,
+            executor,
+            metrics,
+            backoff,
+            restore_errors,
+            sweep_requested,
+            next_warning,
+        })
     }
 
     /// Returns the size of the largest PUT that has failed since one of that size succeeded, or zero.
@@ -130,6 +142,11 @@ impl TieringContext {
     pub fn list_request_durations(&self) -> [(&'static str, &LatencyHistogram); 5] {
         let RequestDurations { put, get, head, list, delete } = &self.bucket.durations;
         [("put", put), ("get", get), ("head", head), ("list", list), ("delete", delete)]
+    }
+
+    /// Makes the idle led groups sweep their whole prefix now.
+    pub fn request_sweep(&self) {
+        self.sweep_requested.notify_waiters();
     }
 
     /// Returns the counters.

@@ -152,7 +152,7 @@ impl Model for OwnershipModel {
                     .then_some(OwnershipStep::List(index)),
             );
             if state.restart_count < self.restart_count {
-                let continuities = [cluster.continuity, Continuity::SameLocation, Continuity::Unknown];
+                let continuities = [Continuity::Running, Continuity::SameLocation, Continuity::Unknown];
                 steps.extend(continuities.map(|continuity| OwnershipStep::Restart(index, continuity)));
             }
         }
@@ -180,14 +180,10 @@ impl Model for OwnershipModel {
                     ClusterState { has_written, ..state.start_cluster(lineage, continuity) };
             }
             OwnershipStep::Copy => {
-                let continuity = if self.weakness == Some(Weakness::ContinueSession) {
-                    Continuity::Running
-                } else {
-                    Continuity::Unknown
-                };
+                state.session_count -= u64::from(self.weakness == Some(Weakness::ContinueSession));
                 let lineage = state.clusters[ORIGINAL].lineage.clone();
                 state.copied_heartbeat = Some(lineage.get_last_heartbeat());
-                let copy = state.start_cluster(lineage, continuity);
+                let copy = state.start_cluster(lineage, Continuity::Unknown);
                 state.clusters.push(copy);
             }
         }

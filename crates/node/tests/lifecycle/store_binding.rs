@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use object_store::ObjectStore;
 use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::InitError;
-use tailwater_tiering::CatalogError;
+use tailwater_tiering::{CatalogError, Ownership};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::faulty_store::FaultyStore;
+use crate::restore::enable_frequent_erasure;
 use crate::{check_streams, create_streams};
 
 const STREAM_COUNT: usize = 40;
@@ -130,20 +131,50 @@ fn refuse_forced_recovery_with_other_store() {
 }
 
 #[test]
-fn keep_segments_that_leader_uploaded_to_copy_of_bucket() {
+fn keep_segments_that_leader_uploaded_to_replica_of_bucket() {
     run_test(async |mut launcher| {
-        let (machines, mut processes) = launcher.create_cluster().await;
-        processes.pop();
-        let objects = launcher.object_store.fork();
-        let bucket_copy = connect_store(&mut launcher, 3, objects);
-        let process = launcher.start_node(3, &machines[2]).unwrap();
-        wait_until(async || count_led_groups(&process).await > 0).await;
-        create_streams(&process, 0..STREAM_COUNT).await;
+        let replica = connect_store(&mut launcher, 3, InMemory::new());
+        let (source, target) = (launcher.object_store.clone(), replica.objects.clone());
+        tokio::task::spawn_local(async move {
+            loop {
+                for object in source.list(None).map(Result::unwrap).collect::<Vec<_>>().await {
+                    let bytes = source.get(&object.location).await.unwrap().bytes().await.unwrap();
+                    target.put(&object.location, bytes.into()).await.unwrap();
+                }
+                sleep(Duration::from_millis(100)).await;
+            }
+        });
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        wait_until(async || count_led_groups(&processes[2]).await > 0).await;
+        create_streams(&processes[2], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(20)).await;
-        assert!(!bucket_copy.state.lock().puts.is_empty());
-        drop(process);
+        assert!(!replica.state.lock().puts.is_empty());
+        processes.pop();
         check_streams(&processes[0], STREAM_COUNT).await;
     });
+}
+
+#[test]
+fn merge_nothing_while_one_node_keeps_the_old_url_of_a_moved_bucket() {
+    for id in 1..=3 {
+        run_test(async |mut launcher| {
+            let (machines, processes) = launcher.create_cluster().await;
+            for indexes in [0..STREAM_COUNT, STREAM_COUNT..2 * STREAM_COUNT] {
+                create_streams(&processes[0], indexes).await;
+                wait_until_trimmed(&processes).await;
+            }
+            drop(processes);
+            enable_frequent_erasure(&mut launcher);
+            let old_objects = launcher.object_store.fork();
+            connect_store(&mut launcher, id, old_objects);
+            let processes = launcher.start_nodes(&machines);
+            sleep(Duration::from_secs(40)).await;
+            assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Contested));
+            drop(processes);
+            launcher.node_stores.clear();
+            check_streams(&launcher.start_nodes(&machines)[0], 2 * STREAM_COUNT).await;
+        });
+    }
 }
 
 #[test]

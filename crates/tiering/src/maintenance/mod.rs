@@ -155,7 +155,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let (mut next_queue_index, mut gap_cursor, mut cursor) =
             (0, GapCursor::default(), SweepCursor::default());
         loop {
-            timer.tick().await;
+            tokio::select! {
+                biased;
+                () = self.context.sweep_requested.notified() => {
+                    self.report_result("sweep", Box::pin(self.sweep_all_pages(self.led_group.status.epoch)).await);
+                }
+                _ = timer.tick() => {}
+            }
             self.report_result(
                 "deletion",
                 Box::pin(self.delete_queued_objects(&mut next_queue_index, &mut gap_cursor)).await,

@@ -38,6 +38,11 @@ impl Lineage {
             .filter(|heartbeat| self.contains_heartbeat(heartbeat) && *heartbeat != self.get_last_heartbeat())
     }
 
+    /// Returns whether `session_id` is a recent session, or the default before the first heartbeat.
+    pub fn contains_session(&self, session_id: OwnerSessionId) -> bool {
+        self.sessions.iter().chain([&self.get_last_heartbeat()]).any(|last| last.session_id == session_id)
+    }
+
     fn contains_heartbeat(&self, heartbeat: &Heartbeat) -> bool {
         self.sessions
             .iter()
@@ -65,12 +70,12 @@ impl Lineage {
     }
 }
 
-/// What the coordinator knows about the last session of its [`Lineage`].
+/// What the coordinator knows about the sessions of its [`Lineage`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Continuity {
-    /// A running node has been part of it. Memory is not copied with a disk.
+    /// A running node has been part of one. Memory is not copied with a disk.
     Running,
-    /// This data directory has been part of it since the machine's last boot.
+    /// This data directory has been part of one since the machine's last boot.
     SameLocation,
     /// The cluster may be a copy.
     Unknown,
@@ -95,8 +100,8 @@ pub enum OwnershipAction {
 pub struct Arbiter {
     epoch: u32,
     takeover_delay: Duration,
-    /// Used if this term starts a session.
-    next_session_id: OwnerSessionId,
+    /// Each term has its own session, so the two halves of a split cluster never share one.
+    session_id: OwnerSessionId,
     /// The time since the challenge was written.
     challenge_age: Option<Duration>,
     heartbeat_age: Duration,
@@ -108,12 +113,12 @@ impl Arbiter {
     /// The pause between two listings.
     pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
-    /// `epoch` is the metadata group's. `next_session_id` must be random.
-    pub fn new(epoch: u32, takeover_delay: Duration, next_session_id: OwnerSessionId) -> Self {
+    /// `epoch` is the metadata group's. `session_id` must be random.
+    pub fn new(epoch: u32, takeover_delay: Duration, session_id: OwnerSessionId) -> Self {
         Self {
             epoch,
             takeover_delay,
-            next_session_id,
+            session_id,
             challenge_age: None,
             heartbeat_age: Duration::ZERO,
             claimed_heartbeats: None,
@@ -163,7 +168,7 @@ impl Arbiter {
         }
         if is_claimed || continuity == Continuity::Unknown {
             match self.challenge_age {
-                None => return OwnershipAction::Challenge(self.next_session_id),
+                None => return OwnershipAction::Challenge(self.session_id),
                 Some(age) if age < CHALLENGE_DURATION => return OwnershipAction::Wait,
                 Some(_) => {}
             }
@@ -185,7 +190,7 @@ impl Arbiter {
             (false, false) => Ownership::Waiting,
             (false, true) => Ownership::Owner,
         };
-        let has_changed = !is_running
+        let has_changed = last.session_id != self.session_id
             || is_claimed
             || !discarded.is_empty()
             || remaining_delay.is_zero() != lineage.remaining_delay.is_zero();
@@ -195,12 +200,7 @@ impl Arbiter {
             return OwnershipAction::Announce(ownership);
         }
         lineage.remaining_delay = remaining_delay;
-        lineage.add_heartbeat(
-            self.epoch,
-            if is_running { last.session_id } else { self.next_session_id },
-            discarded,
-            listing,
-        );
+        lineage.add_heartbeat(self.epoch, self.session_id, discarded, listing);
         (self.heartbeat_age, self.challenge_age, self.claimed_heartbeats) = (Duration::ZERO, None, None);
         OwnershipAction::Heartbeat(lineage, ownership)
     }

@@ -4,7 +4,7 @@
 //! objects. So the coordinator writes *heartbeats* to `<cluster ID>/owners/`, each after the metadata group has
 //! committed it. A heartbeat that is not in the committed [`Lineage`] is therefore another copy's.
 //!
-//! A cluster whose nodes have all stopped may be a copy. It starts a new *session*, unless the bucket has a
+//! A cluster whose nodes have all stopped may be a copy. It continues, unless the bucket has a
 //! foreign heartbeat. If its data directories have moved, it first *challenges* any running original to write
 //! one, and then deletes nothing for the takeover delay. See journal/bucket-ownership.md.
 
@@ -17,7 +17,7 @@ pub use self::arbiter::{Arbiter, Continuity, Lineage, OwnershipAction};
 pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, UploadProgress};
 use crate::WriteAccess;
 
-/// Identifies one period in which some node of a cluster was always running. Zero precedes the first one.
+/// Identifies the heartbeats of one term as coordinator. Zero precedes the first one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct OwnerSessionId(pub u64);
 
@@ -29,7 +29,7 @@ pub enum Ownership {
     Owner,
     /// No other copy is known, but the takeover delay has not passed.
     Waiting,
-    /// Another copy has started while this one was running.
+    /// Another copy has started while this one was running, or the nodes use different copies of the bucket.
     Contested,
     /// Another copy had run since this one's state was saved.
     Superseded,
@@ -54,8 +54,9 @@ impl Ownership {
                  passed; if this cluster is not a copy, `tailwater cluster claim-bucket` ends the delay",
             ),
             Self::Contested => Some(
-                "another copy of this cluster has written to its bucket, so no object is deleted; stop the \
-                 unwanted copy, and run `tailwater cluster claim-bucket` on the other one",
+                "no object is deleted, because the nodes use different copies of the bucket, or another copy \
+                 of this cluster has written to it; correct object_store.url, or stop the unwanted copy and \
+                 run `tailwater cluster claim-bucket` on the other one",
             ),
             Self::Superseded => Some(
                 "another copy of this cluster has used its bucket since these disks were written, so writes \

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
-use crate::faults::inject_random_faults;
+use crate::faults::{inject_matching_faults, inject_random_faults};
 use crate::model::{DURABILITY, Stream};
 use crate::random::draw_duration;
 use crate::run_state::{count_path, verify};
@@ -45,7 +45,12 @@ pub(super) async fn run_retention() {
 pub(super) async fn run_restore() {
     let source = Cluster::bootstrap(Settings::draw_swarm()).await;
     start_random_workloads(&source);
-    source.spawn_fault(inject_random_faults(source.clone()));
+    // Only the periodic sweep is certain to remove a discarded copy's objects, which a restore would use.
+    let is_allowed: fn(&str) -> bool = match source.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
+        true => |_| true,
+        false => |name| !name.contains("cluster_copy"),
+    };
+    source.spawn_fault(inject_matching_faults(source.clone(), is_allowed));
     sleep(source.settings.fault_duration).await;
     source.verify_recovery().await;
     // Only uploaded changes can be restored, and the samples of that check may predate its last appends.

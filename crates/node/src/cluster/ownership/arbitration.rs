@@ -22,6 +22,8 @@ const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_millis(200);
 const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 /// An older claim is ignored, because its command is about to fail.
 const MAX_CLAIM_AGE: Duration = Duration::from_secs(15);
+/// A node repeats its report after each announcement.
+const MISSING_HEARTBEAT_LIFETIME: Duration = Duration::from_secs(15);
 /// Of the time between two listings, at most this counts, so that an outage shortens no delay.
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -71,16 +73,17 @@ impl Node {
         }
     }
 
-    async fn find_continuity(&self, session_id: OwnerSessionId) -> Continuity {
+    async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
+        let session_id = lineage.get_last_heartbeat().session_id;
         let knowledge = &self.cluster.ownership.knowledge;
-        let is_running = || knowledge.lock().running_sessions.contains(&session_id);
+        let is_running = || knowledge.lock().running_sessions.iter().any(|&id| lineage.contains_session(id));
         if !is_running() && session_id != OwnerSessionId::default() {
             self.broadcast_ownership_message(OwnershipMessage::Query(session_id));
             sleep(QUERY_TIMEOUT).await;
         }
         if is_running() {
             Continuity::Running
-        } else if knowledge.lock().local_session == Some(session_id) {
+        } else if knowledge.lock().local_session.is_some_and(|id| lineage.contains_session(id)) {
             Continuity::SameLocation
         } else {
             Continuity::Unknown
@@ -130,7 +133,7 @@ impl Arbitration<'_> {
 
     async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
         let node = self.node;
-        let continuity = node.find_continuity(lineage.get_last_heartbeat().session_id).await;
+        let continuity = node.find_continuity(&lineage).await;
         let listing_time = Instant::now();
         let listing = self.records.list_records().await?;
         // A prefix without heartbeats may be an absent mount.
@@ -166,14 +169,8 @@ impl Arbitration<'_> {
                 }
             }
             OwnershipAction::Heartbeat(lineage, ownership) => {
-                // The session counts as running only if its entry commits.
-                node.cluster
-                    .ownership
-                    .knowledge
-                    .lock()
-                    .running_sessions
-                    .insert(lineage.get_last_heartbeat().session_id);
                 self.commit_lineage(&lineage).await?;
+                node.join_session(lineage.get_last_heartbeat().session_id);
                 node.broadcast_ownership_message(OwnershipMessage::Running(
                     lineage.get_last_heartbeat().session_id,
                 ));
@@ -197,6 +194,10 @@ impl Arbitration<'_> {
 
     /// An unchanged state is repeated at most once in each report interval.
     fn announce_ownership(&mut self, ownership: Ownership, lineage: &Lineage) {
+        let report_time = self.node.cluster.ownership.knowledge.lock().missing_heartbeat_time;
+        let has_other_bucket = ownership != Ownership::Superseded
+            && report_time.is_some_and(|time| time.elapsed() < MISSING_HEARTBEAT_LIFETIME);
+        let ownership = if has_other_bucket { Ownership::Contested } else { ownership };
         let interval = get_interval(&self.node.get_map());
         if self
             .announcement
@@ -205,7 +206,7 @@ impl Arbitration<'_> {
             self.announcement = Some((ownership, Instant::now()));
             self.node.broadcast_ownership_message(OwnershipMessage::Announcement(
                 ownership,
-                lineage.get_last_heartbeat().session_id,
+                lineage.get_last_heartbeat(),
             ));
         }
     }

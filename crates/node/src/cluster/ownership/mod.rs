@@ -1,14 +1,15 @@
 //! What a node knows about the ownership of the cluster's prefix, which the coordinator decides and announces.
 
 mod arbitration;
+mod heartbeat_check;
 mod session_file;
 
-use std::collections::BTreeSet;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{OwnerSessionId, Ownership, WriteAccess};
+use tailwater_tiering::{Heartbeat, OwnerSessionId, Ownership, WriteAccess};
 use tailwater_types::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -21,11 +22,16 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// A leader waits this long for the first announcement. Then it uploads, which destroys nothing, so that appends
 /// do not depend on the metadata group.
 const FIRST_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_RUNNING_SESSION_COUNT: usize = 16;
+/// A run deletes nothing this soon after its first announcement, so that other nodes can report another bucket.
+const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) enum OwnershipMessage {
     /// From the coordinator, after a listing of the bucket.
-    Announcement(Ownership, OwnerSessionId),
+    Announcement(Ownership, Heartbeat),
+    /// To the coordinator: the sender's bucket lacks the announced heartbeat.
+    HeartbeatMissing,
     /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
     Query(OwnerSessionId),
     /// The sender is part of the session. The coordinator also sends it after a commit.
@@ -37,8 +43,15 @@ pub(super) enum OwnershipMessage {
 #[derive(Default)]
 struct OwnershipKnowledge {
     announcement: Option<(Ownership, Instant)>,
+    first_announcement_time: Option<Instant>,
+    /// With the coordinator that announced it.
+    announced_heartbeat: Option<(NodeId, Heartbeat)>,
+    /// Whether the last check has found the announced heartbeat in this node's bucket.
+    has_current_bucket: Option<bool>,
+    /// When another node last reported [`OwnershipMessage::HeartbeatMissing`].
+    missing_heartbeat_time: Option<Instant>,
     /// The sessions that this run, or that of a peer, has been part of.
-    running_sessions: BTreeSet<OwnerSessionId>,
+    running_sessions: VecDeque<OwnerSessionId>,
     /// The last session that the data directory has been part of in its present location.
     local_session: Option<OwnerSessionId>,
     /// When the claim arrived that the next check handles.
@@ -49,6 +62,7 @@ struct OwnershipKnowledge {
 pub(super) struct OwnershipState {
     knowledge: Mutex<OwnershipKnowledge>,
     local_session_changed: Notify,
+    heartbeat_announced: Notify,
 }
 
 impl Node {
@@ -66,33 +80,44 @@ impl Node {
 
     /// `leadership_duration` is how long the node has led some group with a verified catalog.
     pub(crate) fn get_write_access(&self, leadership_duration: Duration) -> WriteAccess {
-        match self.cluster.ownership.knowledge.lock().announcement {
+        let knowledge = self.cluster.ownership.knowledge.lock();
+        let default_access = if leadership_duration >= FIRST_ANNOUNCEMENT_TIMEOUT {
+            WriteAccess::Upload
+        } else {
+            WriteAccess::None
+        };
+        let node_access = match knowledge.has_current_bucket {
             _ if !self.is_catalog_verified() => WriteAccess::None,
+            Some(false) => WriteAccess::None,
+            Some(true)
+                if knowledge
+                    .first_announcement_time
+                    .is_some_and(|time| time.elapsed() >= FIRST_DELETION_DELAY) =>
+            {
+                WriteAccess::Delete
+            }
+            Some(true) => WriteAccess::Upload,
+            None => default_access,
+        };
+        node_access.min(match knowledge.announcement {
             Some((ownership, time)) if time.elapsed() < ANNOUNCEMENT_LIFETIME => ownership.get_write_access(),
             Some((ownership, _)) => ownership.get_write_access().min(WriteAccess::Upload),
-            None if leadership_duration >= FIRST_ANNOUNCEMENT_TIMEOUT => WriteAccess::Upload,
-            None => WriteAccess::None,
-        }
+            None => default_access,
+        })
     }
 
     pub(super) async fn run_ownership_tasks(&self) {
-        futures::join!(self.save_local_sessions(), self.run_arbitration());
+        futures::join!(self.save_local_sessions(), self.check_announced_heartbeats(), self.run_arbitration());
     }
 
     pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
         let knowledge = &self.cluster.ownership.knowledge;
         match message {
-            OwnershipMessage::Announcement(ownership, session_id) => {
-                let previous = knowledge.lock().announcement.replace((ownership, Instant::now()));
-                if previous.is_none_or(|(previous, _)| previous != ownership) {
-                    match ownership.describe_restriction() {
-                        Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
-                        None => tracing::info!("the cluster owns its prefix in the bucket"),
-                    }
-                }
-                if ownership != Ownership::Superseded {
-                    self.join_session(session_id);
-                }
+            OwnershipMessage::Announcement(ownership, heartbeat) => {
+                self.receive_announcement(source, ownership, heartbeat)
+            }
+            OwnershipMessage::HeartbeatMissing => {
+                knowledge.lock().missing_heartbeat_time = Some(Instant::now())
             }
             OwnershipMessage::Query(session_id) => {
                 if knowledge.lock().running_sessions.contains(&session_id) {
@@ -101,6 +126,28 @@ impl Node {
             }
             OwnershipMessage::Running(session_id) => self.join_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
+        }
+    }
+
+    fn receive_announcement(&self, source: NodeId, ownership: Ownership, heartbeat: Heartbeat) {
+        let state = &self.cluster.ownership;
+        state.knowledge.lock().first_announcement_time.get_or_insert_with(Instant::now);
+        let previous = state.knowledge.lock().announcement.replace((ownership, Instant::now()));
+        if previous.is_none_or(|(previous, _)| previous != ownership) {
+            match ownership.describe_restriction() {
+                Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
+                None => tracing::info!("the cluster owns its prefix in the bucket"),
+            }
+            // A restore would use the objects of a discarded copy.
+            self.shared
+                .get()
+                .filter(|_| previous.is_some() && ownership == Ownership::Owner)
+                .inspect(|shared| shared.tiering.request_sweep());
+        }
+        if ownership != Ownership::Superseded {
+            self.join_session(heartbeat.session_id);
+            state.knowledge.lock().announced_heartbeat = Some((source, heartbeat));
+            state.heartbeat_announced.notify_one();
         }
     }
 
@@ -115,7 +162,10 @@ impl Node {
 
     fn join_session(&self, session_id: OwnerSessionId) {
         let mut knowledge = self.cluster.ownership.knowledge.lock();
-        knowledge.running_sessions.insert(session_id);
+        if !knowledge.running_sessions.contains(&session_id) {
+            knowledge.running_sessions.truncate(MAX_RUNNING_SESSION_COUNT - 1);
+            knowledge.running_sessions.push_front(session_id);
+        }
         if knowledge.local_session.replace(session_id) != Some(session_id) {
             self.cluster.ownership.local_session_changed.notify_one();
         }

@@ -1,0 +1,48 @@
+//! Looks for the announced heartbeat in this node's own bucket. A copy of the bucket has the catalog, but not that.
+
+use tailwater_tiering::{Heartbeat, OwnerRecords};
+
+use super::OwnershipMessage;
+use crate::Node;
+
+/// The first heartbeat of a run can be older than a copy of the bucket, so each session is checked twice.
+const CHECKS_PER_SESSION: usize = 2;
+
+impl Node {
+    pub(super) async fn check_announced_heartbeats(&self) {
+        let state = &self.cluster.ownership;
+        let records = OwnerRecords::new(&self.shared.get().expect("services run after recovery").tiering);
+        let mut found_heartbeats = Vec::<Heartbeat>::new();
+        loop {
+            state.heartbeat_announced.notified().await;
+            let Some((coordinator, heartbeat)) = state.knowledge.lock().announced_heartbeat else { continue };
+            found_heartbeats.retain(|found| found.session_id == heartbeat.session_id);
+            if found_heartbeats.len() == CHECKS_PER_SESSION
+                || found_heartbeats.contains(&heartbeat)
+                || !self.is_catalog_verified()
+            {
+                continue;
+            }
+            let find_heartbeat = async || {
+                Some(records.list_records().await.ok()?.heartbeats.iter().any(|listed| *listed >= heartbeat))
+            };
+            // The listing of a directory can miss both a heartbeat and its replacement.
+            let result = match find_heartbeat().await {
+                Some(false) => find_heartbeat().await,
+                result => result,
+            };
+            let Some(is_found) = result else { continue };
+            let previous = state.knowledge.lock().has_current_bucket.replace(is_found);
+            if is_found {
+                found_heartbeats.push(heartbeat);
+                continue;
+            }
+            self.send_ownership_message(coordinator, OwnershipMessage::HeartbeatMissing);
+            if previous != Some(false) {
+                tracing::error!(
+                    "not uploading: this node and node {coordinator} use different copies of the bucket"
+                );
+            }
+        }
+    }
+}
