@@ -77,6 +77,11 @@ impl Mailboxes {
         queue.first_event_time.take()
     }
 
+    /// Returns whether `worker` has input that it has not taken.
+    pub fn has_events(&self, worker: WorkerIndex) -> bool {
+        !self.0[usize::from(worker)].0.lock().events.is_empty()
+    }
+
     pub(crate) fn push_event(&self, worker: usize, event: Event) {
         self.update_queue(worker, |queue| queue.events.push(event));
     }

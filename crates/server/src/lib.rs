@@ -12,16 +12,19 @@
 
 mod admin;
 mod allocation_cache;
+mod batch_clock;
 mod blocking;
 mod client_tls;
 mod container_limit;
 mod credentials;
 mod forecast;
 mod health_checks;
+mod knobs;
 mod listeners;
 mod memory;
 mod metrics;
 mod pacing;
+mod precise_timer;
 mod process;
 mod quarantine;
 mod recover;

@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::Range;
-use std::rc::Rc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
@@ -18,8 +17,10 @@ use tokio::task::{LocalSet, spawn_local};
 
 use crate::admin::handle_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
+use crate::batch_clock::BatchClock;
 use crate::client_tls::accept_tls_client;
-use crate::pacing::{PacingConfig, TaskSets, WriteSchedule, run_cycles};
+use crate::pacing::{Pacing, TaskSets, run_cycles};
+use crate::precise_timer::PreciseTimer;
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
 use crate::transport::{InboundConnection, LinkTable, OutboundConfig, TcpPeerSender, receive_connections};
@@ -85,9 +86,11 @@ pub(crate) fn start_worker_threads(
         .unwrap_or(peer_count >= MIN_SHARING_PEER_COUNT.max(MIN_SHARING_PEERS_PER_WORKER * workers.len()));
     tracing::debug!(peer_count, shares_connections, "starting the workers");
     let shared_links = shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex));
+    crate::knobs::start();
+    let clock = Arc::new(BatchClock::new(server.settings.max_batch_delay, std::time::Instant::now()));
     workers
         .into_iter()
-        .map(|parts| start_worker_thread(server.clone(), parts, shared_links.clone()))
+        .map(|parts| start_worker_thread(server.clone(), parts, shared_links.clone(), clock.clone()))
         .collect()
 }
 
@@ -97,6 +100,7 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>) -> Arc<LinkTab
         node_id: server.settings.node_id,
         max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes * workers.len(),
         workers,
+        uses_compression: server.settings.uses_compression,
         addresses: server.node.get_addresses().clone(),
         mailboxes: server.node.get_mailboxes().clone(),
         security: server.get_peer_security(),
@@ -104,16 +108,29 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>) -> Arc<LinkTab
     })
 }
 
+fn count_operations(server: &Server) -> u64 {
+    let gateways = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
+    gateways
+        .flat_map(|metrics| [&metrics.requests, &metrics.appends, &metrics.sse_events])
+        .map(|metric| metric.get_value())
+        .sum()
+}
+
 fn start_worker_thread(
     server: Arc<Server>,
     parts: WorkerParts,
     shared_links: Option<Arc<LinkTable>>,
+    clock: Arc<BatchClock>,
 ) -> io::Result<WorkerHandle> {
     let (peer_connections, peer_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let handle = WorkerHandle { peer_connections, client_connections, counters: Arc::default() };
     let counters = handle.counters.clone();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let timer = {
+        let _runtime_guard = runtime.enter();
+        PreciseTimer::new()?
+    };
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
@@ -124,14 +141,10 @@ fn start_worker_thread(
             start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
             let mailboxes = server.node.get_mailboxes().clone();
             tasks.peers.spawn_local(receive_connections(peer_receiver, mailboxes, index));
-            let schedule = Rc::<WriteSchedule>::default();
-            let pacing = PacingConfig {
-                max_cycle: server.settings.max_batch_delay,
-                sharing_worker_count: shared_links.is_some().then_some(server.settings.worker_count),
-            };
             let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1));
-            let worker = worker.run(TcpPeerSender::new(links, schedule.clone()));
-            run_cycles(tasks, worker, pacing, schedule).await;
+            let worker = worker.run(TcpPeerSender::new(links.clone()));
+            let count_operations = || count_operations(&server);
+            run_cycles(tasks, worker, Pacing { clock, count_operations, timer, links }).await;
         });
     })?;
     Ok(handle)

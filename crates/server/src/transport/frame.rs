@@ -2,13 +2,18 @@
 
 use std::io;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use tailwater_types::codec::{self, compute_checksum};
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
+use super::compression::{Compressor, Decompressor};
+
 const HEADER_BYTES: usize = 8;
+/// Set in the length of a compressed frame, whose header has the decompressed length in place of a checksum.
+/// It holds whole frames, with their checksums.
+const COMPRESSED_FLAG: u32 = 1 << 31;
 /// Ends a connection on which no message was lost.
 pub(super) const EMPTY_FRAME: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// A frame ends after the message that takes it past this size.
@@ -79,6 +84,20 @@ impl FrameWriter {
         source.buffer.shrink_to(MAX_SOURCE_BUFFER_BYTES);
     }
 
+    /// Replaces the last `byte_count` bytes, which must be whole unsent frames, with one compressed frame.
+    pub fn compress_last_frames(&mut self, byte_count: usize, compressor: &mut Compressor) -> io::Result<()> {
+        let start_offset = self.complete_offset - byte_count;
+        assert!(self.sent_offset <= start_offset && self.complete_offset == self.buffer.len());
+        let mut payload = Vec::new();
+        compressor.compress_bytes(&self.buffer[start_offset..], &mut payload)?;
+        self.buffer.truncate(start_offset);
+        self.buffer.extend((payload.len() as u32 | COMPRESSED_FLAG).to_le_bytes());
+        self.buffer.extend((byte_count as u32).to_le_bytes());
+        self.buffer.extend(payload);
+        self.complete_offset = self.buffer.len();
+        Ok(())
+    }
+
     /// Returns the unsent bytes of complete frames.
     pub fn get_unsent_bytes(&self) -> &[u8] {
         &self.buffer[self.sent_offset..self.complete_offset]
@@ -111,11 +130,20 @@ pub(super) struct FrameReader {
     max_payload_bytes: usize,
     /// Doubles whenever a read fills it and halves after a tiny read, so that idle connections keep small buffers.
     read_size: usize,
+    /// The remaining frames of the last compressed frame.
+    decompressed_frames: BytesMut,
+    decompressor: Option<Decompressor>,
 }
 
 impl FrameReader {
     pub fn new(max_payload_bytes: usize) -> Self {
-        Self { buffer: BytesMut::new(), max_payload_bytes, read_size: MIN_READ_BYTES }
+        Self {
+            buffer: BytesMut::new(),
+            max_payload_bytes,
+            read_size: MIN_READ_BYTES,
+            decompressed_frames: BytesMut::new(),
+            decompressor: None,
+        }
     }
 
     /// Reads more bytes from `stream`. The end of the stream is an error.
@@ -139,19 +167,36 @@ impl FrameReader {
 
     /// Removes the next frame from the buffer and returns its payload, if it is complete.
     pub fn take_frame(&mut self) -> io::Result<Option<BytesMut>> {
-        let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
-        let (length, expected_checksum) = (header.get_u32_le() as usize, header.get_u32_le());
+        let is_nested = !self.decompressed_frames.is_empty();
+        let buffer = if is_nested { &mut self.decompressed_frames } else { &mut self.buffer };
+        let report_incomplete_frame = || match is_nested {
+            true => Err(build_protocol_error("a compressed frame ends inside a frame")),
+            false => Ok(None),
+        };
+        let Some(mut header) = buffer.get(..HEADER_BYTES) else { return report_incomplete_frame() };
+        let (length, expected_checksum) = (header.get_u32_le(), header.get_u32_le());
+        let is_compressed = length & COMPRESSED_FLAG != 0 && !is_nested;
+        let length = if is_compressed { length - COMPRESSED_FLAG } else { length } as usize;
         if length > self.max_payload_bytes {
             let limit = self.max_payload_bytes;
             return Err(build_protocol_error(format!("frame length {length} exceeds the limit of {limit}")));
         }
-        if self.buffer.len() < HEADER_BYTES + length {
-            return Ok(None);
+        if buffer.len() < HEADER_BYTES + length {
+            return report_incomplete_frame();
         }
-        self.buffer.advance(HEADER_BYTES);
-        let payload = self.buffer.split_to(length);
+        buffer.advance(HEADER_BYTES);
+        let payload = buffer.split_to(length);
         if length > MAX_IDLE_BUFFER_BYTES {
-            self.buffer = BytesMut::from(&self.buffer[..]);
+            *buffer = BytesMut::from(&buffer[..]);
+        }
+        if is_compressed {
+            let decompressor = match &mut self.decompressor {
+                Some(decompressor) => decompressor,
+                slot => slot.insert(Decompressor::new()?),
+            };
+            self.decompressed_frames =
+                Bytes::from(decompressor.decompress_bytes(&payload, expected_checksum as usize)?).into();
+            return self.take_frame();
         }
         if compute_checksum(&payload) != expected_checksum {
             return Err(build_protocol_error(format!("frame of {length} bytes has a wrong checksum")));
@@ -192,6 +237,35 @@ mod tests {
             }
         }
         assert!(values == expected_values);
+    }
+
+    #[test]
+    fn mix_compressed_and_plain_frames_and_detect_every_flipped_bit() {
+        let (mut writer, mut compressor) = (FrameWriter::default(), Compressor::new().unwrap());
+        let expected_values = [1, 2, 3].map(|number| format!("value {number} ").repeat(100));
+        for (value, is_compressed) in expected_values.iter().zip([true, false, true]) {
+            let previous_count = writer.get_queued_byte_count();
+            writer.push_value(value);
+            writer.finish_frame();
+            if is_compressed {
+                writer
+                    .compress_last_frames(writer.get_queued_byte_count() - previous_count, &mut compressor)
+                    .unwrap();
+            }
+        }
+        assert!(writer.get_queued_byte_count() < 1000);
+        let read_values = |flipped_bit_index: Option<usize>| -> Vec<String> {
+            let mut reader = FrameReader::new(MAX_FRAME_BYTES);
+            reader.buffer.extend_from_slice(writer.get_unsent_bytes());
+            flipped_bit_index.into_iter().for_each(|index| reader.buffer[index / 8] ^= 1 << (index % 8));
+            std::iter::from_fn(|| reader.take_frame().ok()?)
+                .map(|payload| codec::decode(&payload).unwrap())
+                .collect()
+        };
+        assert_eq!(read_values(None), expected_values);
+        for bit_index in 0..8 * writer.get_queued_byte_count() {
+            assert!(expected_values.starts_with(&read_values(Some(bit_index))), "bit {bit_index}");
+        }
     }
 
     #[test]

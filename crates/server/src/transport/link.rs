@@ -1,25 +1,24 @@
 //! The queue and the outgoing connection to one node.
 
 use std::io;
-use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::poll_fn;
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tailwater_node::{AddressBook, Mailboxes};
-use tailwater_types::{ClusterId, NodeId, WorkerIndex};
+use tailwater_types::{NodeId, WorkerIndex};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
 use super::TransportMetrics;
+use super::compression::{Compressor, INPUT_BYTES_RANGE};
 use super::frame::{EMPTY_FRAME, FrameWriter};
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
-use super::stream::{PeerSecurity, PeerStream};
+use super::link_table::{LinkTable, OutboundConfig};
+use super::stream::PeerStream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
@@ -29,55 +28,6 @@ pub(super) const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// How often a link checks for idleness and releases an empty buffer.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-/// What all links of a [`LinkTable`] share.
-pub(crate) struct OutboundConfig {
-    pub cluster_id: ClusterId,
-    pub node_id: NodeId,
-    /// The workers that send through these links.
-    pub workers: Range<WorkerIndex>,
-    /// A connection that has more unsent bytes than this when a frame is added is dropped.
-    /// So is the fullest connection when all together have more than twice this.
-    pub max_queued_bytes: usize,
-    pub addresses: AddressBook,
-    pub mailboxes: Mailboxes,
-    pub security: PeerSecurity,
-    pub metrics: Arc<TransportMetrics>,
-}
-
-/// The links of one worker, or of all workers of a node.
-pub(crate) struct LinkTable {
-    pub(super) config: OutboundConfig,
-    links: Mutex<FxHashMap<NodeId, Arc<Mutex<Link>>>>,
-}
-
-impl LinkTable {
-    pub fn new(config: OutboundConfig) -> Arc<Self> {
-        Arc::new(Self { config, links: Mutex::default() })
-    }
-
-    /// Returns the link to `destination`. The task of a new link runs on the caller's `LocalSet`.
-    pub(super) fn open_link(self: &Arc<Self>, destination: NodeId) -> Arc<Mutex<Link>> {
-        let start_link = || {
-            let link = Arc::default();
-            tokio::task::spawn_local(run_link(Arc::clone(&link), destination, self.clone()));
-            link
-        };
-        self.links.lock().entry(destination).or_insert_with(start_link).clone()
-    }
-
-    /// Keeps the memory for stalled peers independent of their number.
-    pub(super) fn limit_total_bytes(&self) {
-        let links = self.links.lock();
-        let get_queued_bytes = |link: &&Arc<Mutex<Link>>| link.lock().get_queued_byte_count();
-        let limit = 2 * self.config.max_queued_bytes;
-        while links.values().map(|link| get_queued_bytes(&link)).sum::<usize>() > limit
-            && let Some(link) = links.values().max_by_key(get_queued_bytes)
-        {
-            link.lock().discard_queue(limit);
-        }
-    }
-}
-
 /// Shared by the sending workers, which also write to the socket, and by the link's task.
 #[derive(Default)]
 pub(super) struct Link {
@@ -85,9 +35,14 @@ pub(super) struct Link {
     stream: Option<PeerStream>,
     /// Set when a write fails or the queue overflows. No frame is queued until the task resets the link.
     error: Option<io::Error>,
-    /// Whether frames were added since the last call of [`Self::start_write`].
-    pub has_new_frames: bool,
-    pub last_write_time: Option<Instant>,
+    /// Whether a call of [`Self::start_write`] is scheduled.
+    pub is_write_scheduled: bool,
+    /// The size of the frames at the end of the queue that no write has considered.
+    new_byte_count: usize,
+    /// Whether the link has carried entries. Only those few links are worth a compressor's memory.
+    pub carries_entries: bool,
+    allows_compression: bool,
+    compressor: Option<Compressor>,
     /// Idle checks since the last frame.
     idle_check_count: u32,
     task_waker: Option<Waker>,
@@ -111,13 +66,14 @@ impl Link {
         if self.error.is_some() {
             return *frames = FrameWriter::default();
         }
+        self.new_byte_count += frames.get_queued_byte_count();
         self.writer.take_frames(frames);
-        (self.has_new_frames, self.idle_check_count) = (true, 0);
+        self.idle_check_count = 0;
     }
 
     /// Writes as much as the socket accepts. The link's task connects if necessary, and writes the rest.
-    pub fn start_write(&mut self, now: Instant, metrics: &TransportMetrics) {
-        (self.has_new_frames, self.last_write_time) = (false, Some(now));
+    pub fn start_write(&mut self, metrics: &TransportMetrics) {
+        self.is_write_scheduled = false;
         let Some(waker) = self.task_waker.take() else { return };
         if self.stream.is_none() {
             waker.wake_by_ref();
@@ -128,12 +84,17 @@ impl Link {
         self.task_waker = Some(waker);
     }
 
-    fn discard_queue(&mut self, limit_bytes: usize) {
+    pub fn discard_queue(&mut self, limit_bytes: usize) {
         self.error = Some(io::Error::other(format!("send queue exceeds {limit_bytes} bytes")));
-        self.writer = FrameWriter::default();
+        (self.writer, self.new_byte_count) = Default::default();
         if let Some(waker) = &self.task_waker {
             waker.wake_by_ref();
         }
+    }
+
+    fn set_stream(&mut self, stream: PeerStream, uses_compression: bool) {
+        self.allows_compression = uses_compression;
+        (self.stream, self.compressor) = (Some(stream), None);
     }
 
     fn reset_state(&mut self) {
@@ -143,6 +104,18 @@ impl Link {
     /// Writes queued frames until the socket would block.
     fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
+        let new_byte_count = std::mem::take(&mut self.new_byte_count);
+        if self.allows_compression
+            && self.carries_entries
+            && INPUT_BYTES_RANGE.contains(&new_byte_count)
+            && crate::knobs::get(3, 1) != 0
+        {
+            let compressor = match &mut self.compressor {
+                Some(compressor) => compressor,
+                slot => slot.insert(Compressor::new()?),
+            };
+            self.writer.compress_last_frames(new_byte_count, compressor)?;
+        }
         while !self.writer.get_unsent_bytes().is_empty() {
             let byte_count =
                 ready!(Pin::new(&mut *stream).poll_write(context, self.writer.get_unsent_bytes()))?;
@@ -171,7 +144,7 @@ impl Link {
 }
 
 /// Maintains the connection to `destination`, and reports each loss of messages.
-async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table: Arc<LinkTable>) {
+pub(super) async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table: Arc<LinkTable>) {
     let task_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     link.lock().task_waker = Some(task_waker);
     let config = &table.config;
@@ -186,7 +159,7 @@ async fn run_link(link: Arc<Mutex<Link>>, destination: NodeId, table: Arc<LinkTa
             Ok(stream) => {
                 tracing::debug!(node = %destination, "connected to peer");
                 (reconnect_delay, previous_error_kind) = (MIN_RECONNECT_DELAY, None);
-                link.lock().stream = Some(stream);
+                link.lock().set_stream(stream, config.uses_compression);
                 let Err(error) = use_connection(&link, &config.metrics).await else {
                     header.follows_loss = false;
                     wait_for_demand(&link).await;
@@ -274,7 +247,7 @@ mod tests {
         let mut frames = FrameWriter::default();
         frames.push_value(&"message");
         link.add_frames(&mut frames, usize::MAX);
-        link.start_write(Instant::now(), &metrics);
+        link.start_write(&metrics);
         assert_eq!(metrics.sent_bytes.load(Ordering::Relaxed), 0);
     }
 }

@@ -3,10 +3,12 @@
 //! A message connection carries data in one direction, from one worker or from all workers of a node
 //! to another node. A control connection carries one request and its response.
 
+mod compression;
 mod frame;
 mod handshake;
 mod inbound;
 mod link;
+mod link_table;
 mod listener;
 mod outbound;
 mod resolver;
@@ -18,7 +20,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 pub(crate) use inbound::{InboundConnection, receive_connections};
-pub(crate) use link::{LinkTable, OutboundConfig};
+pub(crate) use link_table::{LinkTable, OutboundConfig};
 pub(crate) use listener::{MessageRoute, TcpControlTransport, serve_peer_connection};
 pub(crate) use outbound::TcpPeerSender;
 use socket2::{SockRef, TcpKeepalive};

@@ -1,6 +1,5 @@
 //! The transport between two nodes on loopback.
 
-use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 
@@ -14,7 +13,6 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use super::*;
-use crate::pacing::WriteSchedule;
 
 const CLUSTER: ClusterId = ClusterId(7);
 const SENDER: NodeId = NodeId(1);
@@ -49,7 +47,7 @@ async fn start_receiver() -> (String, Mailboxes) {
 
 fn create_sender(cluster_id: ClusterId, address: &str) -> (TcpPeerSender, Mailboxes) {
     let (table, mailboxes) = create_link_table(cluster_id, address, 1);
-    (TcpPeerSender::new(table, Rc::default()), mailboxes)
+    (TcpPeerSender::new(table), mailboxes)
 }
 
 fn create_link_table(
@@ -64,6 +62,7 @@ fn create_link_table(
         node_id: SENDER,
         workers: 0..worker_count,
         max_queued_bytes: 16 << 20,
+        uses_compression: false,
         addresses,
         mailboxes: mailboxes.clone(),
         security: PeerSecurity::default(),
@@ -214,7 +213,7 @@ async fn keep_order_of_each_thread_on_shared_connection() {
             let mut groups = (worker..MESSAGE_COUNT).step_by(2);
             let table = table.clone();
             std::thread::spawn(move || {
-                let mut sender = TcpPeerSender::new(table, Rc::default());
+                let mut sender = TcpPeerSender::new(table);
                 for batch_length in 0..200 {
                     groups
                         .by_ref()
@@ -239,7 +238,7 @@ async fn report_failure_of_shared_connection_to_every_sender() {
     let test = async {
         let (address, _) = start_receiver().await;
         let (table, mailboxes) = create_link_table(ClusterId(8), &address, 2);
-        let mut sender = TcpPeerSender::new(table, Rc::default());
+        let mut sender = TcpPeerSender::new(table);
         sender.send(RECEIVER, build_message(0));
         sender.flush();
         for worker in 0..2 {
@@ -250,26 +249,33 @@ async fn report_failure_of_shared_connection_to_every_sender() {
 }
 
 #[tokio::test]
-async fn defer_write_until_any_sender_finds_it_due() {
+async fn write_all_workers_messages_once_the_last_one_finishes() {
     let test = async {
         let (address, mailboxes) = start_receiver().await;
         let (table, _) = create_link_table(CLUSTER, &address, 2);
-        let schedule = Rc::<WriteSchedule>::default();
-        schedule.interval.set(Duration::from_secs(3600));
-        let mut paced_sender = TcpPeerSender::new(table.clone(), schedule.clone());
-        for (group, is_deferred) in [(0, false), (2, true)] {
-            paced_sender.send(RECEIVER, build_message(group));
-            paced_sender.flush();
-            assert_eq!(schedule.has_deferred_write.get(), is_deferred);
+        let mut senders = [(); 2].map(|()| TcpPeerSender::new(table.clone()));
+        let mut send_message = |index: usize, group| {
+            senders[index].send(RECEIVER, build_message(group));
+            senders[index].flush();
+        };
+        let get_write_count = || table.config.metrics.write_count.load(std::sync::atomic::Ordering::Relaxed);
+        send_message(0, 0);
+        wait_for_events(&mailboxes, 0, 1).await;
+
+        let max_delay = Duration::from_secs(3600);
+        for (index, group) in [(0, 2), (1, 4)] {
+            table.begin_work();
+            send_message(index, group);
         }
-        let mut other_sender = TcpPeerSender::new(table, Rc::default());
-        other_sender.send(RECEIVER, build_message(4));
-        other_sender.flush();
-        paced_sender.flush();
-        assert!(!schedule.has_deferred_write.get());
+        assert!(table.finish_work(max_delay).is_some() && get_write_count() == 1);
+        assert!(table.finish_work(max_delay).is_none() && get_write_count() == 2);
+
+        (0..2).for_each(|_| table.begin_work());
+        send_message(0, 6);
+        assert_eq!(table.finish_work(Duration::ZERO), None, "a stalled worker delays the other's write");
         assert_eq!(
             wait_for_events(&mailboxes, 0, 3).await,
-            [0, 2, 4].map(|group| Some(build_message(group)))
+            [2, 4, 6].map(|group| Some(build_message(group)))
         );
     };
     LocalSet::new().run_until(test).await;
