@@ -1,7 +1,7 @@
 //! A shard's evidence about the health of its node, which the node combines and acts on.
 
 use tailwater_raft::{has_quorum, is_voter};
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, Slowness};
 
 use crate::group::{Context, Group};
 use crate::{Shard, ZoneMap};
@@ -12,8 +12,8 @@ const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 4096;
 /// What one shard observes. The counts of replicas include only voters.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ShardHealth {
-    /// Each live peer's opinion on whether this node is slow.
-    pub slowness_votes: Vec<(NodeId, bool)>,
+    /// Each live peer's opinion of this node.
+    pub slowness_votes: Vec<(NodeId, Slowness)>,
     /// The nodes that share a group with this shard.
     pub peer_count: usize,
     /// Those with which messages pass in both directions.

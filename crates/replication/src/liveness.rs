@@ -93,7 +93,7 @@ impl Context {
             is_full: self.condition.is_full,
             fitness: self.get_fitness(),
             disk_delay_ms: self.disk.get_recent_delay().as_millis() as u32,
-            is_receiver_slow: None,
+            receiver_slowness: None,
             is_receiving: true,
             needs_clock: false,
             retention_ms: self.condition.retention_ms,
@@ -207,12 +207,12 @@ impl Shard {
         let heartbeat = context.build_heartbeat(wall_time);
         context.peer_speeds.finish_window(context.now);
         for &node in &liveness.replication_peers {
-            let is_receiver_slow = context.peer_speeds.is_slow(node, context.config.node_id);
+            let receiver_slowness = context.peer_speeds.find_slowness(node, context.config.node_id);
             let is_receiving = context.peers.is_up(node);
             let needs_clock = context.wall_clocks.needs_report(node, context.now);
             context.messages.push((
                 node,
-                Message::Heartbeat(Heartbeat { is_receiving, needs_clock, is_receiver_slow, ..heartbeat }),
+                Message::Heartbeat(Heartbeat { is_receiving, needs_clock, receiver_slowness, ..heartbeat }),
             ));
         }
     }

@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{GroupId, LogIndex, NodeId};
+use tailwater_types::{GroupId, LogIndex, NodeId, Slowness};
 
 use crate::ack_delay::AckDelayMeter;
 
-/// A slow node's delay exceeds that of comparable nodes by this factor, and by [`MIN_EXCESS_DELAY`].
-const SLOW_DELAY_FACTOR: u32 = 3;
-const MIN_EXCESS_DELAY: Duration = Duration::from_millis(10);
+/// A slow node's delay exceeds that of comparable nodes by these factors.
+const MODERATE_DELAY_FACTOR: u32 = 2;
+const SEVERE_DELAY_FACTOR: u32 = 4;
+/// With fewer followers, a comparison is too noisy and one node too valuable for moderate slowness to count.
+const MIN_FOLLOWER_COUNT_FOR_MODERATE: usize = 4;
+/// Differences among shorter delays do not matter to a client.
+const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(4);
 
 /// The zone of each node.
 pub type ZoneMap = Arc<BTreeMap<NodeId, String>>;
@@ -88,7 +92,7 @@ impl PeerSpeeds {
     ///
     /// A distant zone is not slow. So a node is compared with the others of its zone, and if there is
     /// none, also with its own best time.
-    pub(crate) fn is_slow(&self, node: NodeId, own_node: NodeId) -> Option<bool> {
+    pub(crate) fn find_slowness(&self, node: NodeId, own_node: NodeId) -> Option<Slowness> {
         let Follower { meter, min_delay } = self.followers.get(&node)?;
         let is_in_zone = |other| self.zones.get(&other) == self.zones.get(&node);
         let other_delay = self.find_median_delay(|other| other != node)?;
@@ -98,7 +102,16 @@ impl PeerSpeeds {
             None => (*min_delay)?,
         };
         let reference = other_delay.max(zone_delay);
-        Some(meter.get_delay()? > (reference * SLOW_DELAY_FACTOR).max(reference + MIN_EXCESS_DELAY))
+        let (delay, reference) = (meter.get_delay()?, reference.max(MIN_REFERENCE_DELAY));
+        Some(if delay > reference * SEVERE_DELAY_FACTOR {
+            Slowness::Severe
+        } else if delay > reference * MODERATE_DELAY_FACTOR
+            && self.followers.len() >= MIN_FOLLOWER_COUNT_FOR_MODERATE
+        {
+            Slowness::Moderate
+        } else {
+            Slowness::None
+        })
     }
 }
 
@@ -118,7 +131,9 @@ mod tests {
             }
             speeds.finish_window(Duration::ZERO);
         }
-        (1..zones.len() as u32).filter(|&id| speeds.is_slow(NodeId(id), NodeId(0)) == Some(true)).collect()
+        (1..zones.len() as u32)
+            .filter(|&id| speeds.find_slowness(NodeId(id), NodeId(0)) > Some(Slowness::None))
+            .collect()
     }
 
     #[test]
@@ -126,6 +141,7 @@ mod tests {
         assert_eq!(list_slow_nodes("aaa", &[&[4, 100]]), [2]);
         assert_eq!(list_slow_nodes("aaa", &[&[1, 9]]), []);
         assert_eq!(list_slow_nodes("aaa", &[&[500, 900]]), []);
+        assert_eq!(list_slow_nodes("aaaaa", &[&[1, 9, 7, 4]]), [2]);
         assert_eq!(list_slow_nodes("aa", &[&[900]]), []);
         assert_eq!(list_slow_nodes("abbcc", &[&[4, 4, 4, 100]]), [4]);
     }

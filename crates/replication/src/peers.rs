@@ -121,8 +121,8 @@ impl PeerTable {
         self.get_fitness(node) == Fitness::Fit && up_since.is_some_and(|time| time + duration <= now)
     }
 
-    pub(crate) fn list_slowness_votes(&self) -> Vec<(NodeId, bool)> {
-        let find_vote = |&node| Some((node, self.find_live_heartbeat(node)?.is_receiver_slow?));
+    pub(crate) fn list_slowness_votes(&self) -> Vec<(NodeId, tailwater_types::Slowness)> {
+        let find_vote = |&node| Some((node, self.find_live_heartbeat(node)?.receiver_slowness?));
         self.peers.keys().filter_map(find_vote).collect()
     }
 

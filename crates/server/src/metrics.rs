@@ -298,11 +298,10 @@ async fn add_latency_metrics(output: &mut Exposition, server: &Server) {
 
     let impairment = server.node.get_impairment();
     let causes = [
-        ("cut_off", Impairment::CutOff),
-        ("catching_up", Impairment::CatchingUp),
-        ("slow", Impairment::Slow),
+        ("cut_off", u8::from(impairment == Some(Impairment::CutOff))),
+        ("catching_up", u8::from(impairment == Some(Impairment::CatchingUp))),
+        ("slow", u8::from(matches!(impairment, Some(Impairment::Slow(_))))),
     ];
-    let causes = causes.map(|(label, cause)| (label, u8::from(impairment == Some(cause))));
     output.add_labelled_metric("impaired", "1 while the node cannot serve at normal speed.", "cause", causes);
     let mut refusals = BTreeMap::from([("overloaded", 0)]);
     for (code, count) in gateways.iter().flat_map(|metrics| metrics.refusals.lock().clone()) {

@@ -108,6 +108,18 @@ pub enum Fitness {
     Fit,
 }
 
+/// How late a node acknowledges entries, relative to comparable nodes.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Slowness {
+    /// Not much later.
+    #[default]
+    None,
+    /// So late that the others would serve its clients better.
+    Moderate,
+    /// Many times later.
+    Severe,
+}
+
 /// A shard's periodic report to each node that it shares a group with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -127,8 +139,8 @@ pub struct Heartbeat {
     pub fitness: Fitness,
     /// The sender's recent wait for its disk.
     pub disk_delay_ms: u32,
-    /// Whether the receiver acknowledges entries much later than the sender's other followers, if known.
-    pub is_receiver_slow: Option<bool>,
+    /// How the receiver compares with the sender's other followers, if known.
+    pub receiver_slowness: Option<Slowness>,
     /// Whether the sender gets the receiver's messages. It does not during a one-way partition.
     pub is_receiving: bool,
     /// Whether the sender knows no other clock, so that a receiver that shares no group with it must reply.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, MemberState};
-use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Term};
+use tailwater_types::{ByteString, GroupId, NodeId, NodeRoute, RouteMap, Slowness, Term};
 
 /// At most one in this many nodes is ejected, but always one.
 const EJECTION_DIVISOR: usize = 4;
@@ -23,7 +23,7 @@ pub(super) struct RouteVersion {
 pub(super) enum Readiness {
     Ready,
     /// Not ready because it is slow.
-    Ejected,
+    Ejected(Slowness),
     Unready,
 }
 
@@ -125,13 +125,15 @@ impl RouteTable {
     }
 
     /// Returns whether the cluster can spare `own_node`. Unready nodes go first, and then those ejected
-    /// ones that have lower IDs.
-    pub fn may_eject(&self, own_node: NodeId, map: &ClusterMap) -> bool {
+    /// ones that are slower, or equally slow with lower IDs.
+    pub fn may_eject(&self, own_node: NodeId, own_slowness: Slowness, map: &ClusterMap) -> bool {
         let iter_active_nodes =
             || map.iter_members().filter(|(_, member)| member.state == MemberState::Active);
         let ranks_first = |node| match self.endpoints.get(&node).map(|entry| entry.value.readiness) {
             Some(Readiness::Unready) => node != own_node,
-            Some(Readiness::Ejected) => node < own_node,
+            Some(Readiness::Ejected(slowness)) => {
+                node != own_node && (own_slowness, node) < (slowness, own_node)
+            }
             Some(Readiness::Ready) | None => false,
         };
         let rank = iter_active_nodes().filter(|(node, _)| ranks_first(*node)).count();
@@ -189,13 +191,17 @@ mod tests {
         let list_ejectable_nodes = |table: &RouteTable, node_count| {
             let members = (1..=node_count).map(|id| (NodeId(id), member.clone())).collect();
             let map = ClusterMap { members, ..ClusterMap::default() };
-            (1..=node_count).filter(|&id| table.may_eject(NodeId(id), &map)).collect::<Vec<_>>()
+            (1..=node_count)
+                .filter(|&id| table.may_eject(NodeId(id), Slowness::Moderate, &map))
+                .collect::<Vec<_>>()
         };
         let mut table = RouteTable::default();
-        (1..=12).for_each(|id| set_readiness(&mut table, id, Readiness::Ejected));
+        (1..=12).for_each(|id| set_readiness(&mut table, id, Readiness::Ejected(Slowness::Moderate)));
         assert_eq!(list_ejectable_nodes(&table, 3), [1]);
         assert_eq!(list_ejectable_nodes(&table, 12), [1, 2, 3]);
         set_readiness(&mut table, 12, Readiness::Unready);
         assert_eq!(list_ejectable_nodes(&table, 12), [1, 2]);
+        set_readiness(&mut table, 11, Readiness::Ejected(Slowness::Severe));
+        assert_eq!(list_ejectable_nodes(&table, 12), [1]);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tailwater_placement::NodeReport;
-use tailwater_types::{NodeId, RouteMap, Term};
+use tailwater_types::{NodeId, RouteMap, Slowness, Term};
 use tokio::time::Instant;
 
 use super::ClusterMessage;
@@ -30,16 +30,16 @@ pub(super) struct RouteState {
 }
 
 impl Node {
-    pub(crate) fn may_eject_itself(&self) -> bool {
+    pub(crate) fn may_eject_itself(&self, slowness: Slowness) -> bool {
         let map = self.get_map();
-        self.cluster.routes.lock().table.may_eject(self.config.node_id, &map)
+        self.cluster.routes.lock().table.may_eject(self.config.node_id, slowness, &map)
     }
 
     /// Returns this node's endpoint and the version of its table, for a report.
     pub(super) fn update_own_endpoint(&self, is_ready: bool) -> (Endpoint, RouteVersion) {
         let readiness = match self.get_impairment() {
             _ if is_ready => Readiness::Ready,
-            Some(Impairment::Slow) => Readiness::Ejected,
+            Some(Impairment::Slow(slowness)) => Readiness::Ejected(slowness),
             _ => Readiness::Unready,
         };
         let endpoint = Endpoint { url: self.config.client_url.as_str().into(), readiness };

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tailwater_replication::ShardHealth;
-use tailwater_types::NodeId;
+use tailwater_types::{NodeId, Slowness};
 
 /// A condition counts once it has held for this much longer than it has not. Shorter stalls pass by
 /// themselves, sooner than leaders and clients could move.
@@ -15,11 +15,12 @@ const MAX_STEP: Duration = Duration::from_millis(200);
 const LEADER_SEARCH_TIME: Duration = Duration::from_secs(2);
 /// A node has caught up once at most one in this many replicas is lagging.
 const CAUGHT_UP_DIVISOR: usize = 50;
-/// An ejected node returns after it has been fast for a time in this range. The time doubles with each
+/// An ejected node returns after it has been fast for a time in this range. The time grows with each
 /// ejection, because a node that is slow only under load is fast as soon as it is ejected.
 const PROBATION_RANGE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(320));
-/// The probation halves after each such time without an ejection.
-const PROBATION_HALF_LIFE: Duration = Duration::from_secs(300);
+const PROBATION_FACTOR: u32 = 4;
+/// The probation shrinks again after each such time without an ejection.
+const PROBATION_DECAY_TIME: Duration = Duration::from_secs(300);
 
 /// Why a node cannot serve at normal speed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -32,7 +33,7 @@ pub enum Impairment {
     CatchingUp,
     /// Most of its leaders find it several times slower than their other followers.
     #[error("the node is several times slower than its peers")]
-    Slow,
+    Slow(Slowness),
 }
 
 /// Filters short episodes out of a condition.
@@ -51,9 +52,11 @@ pub(super) struct Assessor {
     cut_off: Debouncer,
     lagging: Debouncer,
     slow: Debouncer,
+    severely_slow: Debouncer,
     /// For how long the node has been catching up.
     catch_up_time: Option<Duration>,
-    is_ejected: bool,
+    /// The worst slowness since the node was ejected.
+    ejection: Option<Slowness>,
     /// While ejected, for how long the node has been fast. Otherwise the time since `probation` changed.
     stable_time: Duration,
     /// The probation of the current or last ejection.
@@ -62,27 +65,31 @@ pub(super) struct Assessor {
 
 impl Default for Assessor {
     fn default() -> Self {
-        let (cut_off, lagging, slow, stable_time, probation) = Default::default();
+        let (cut_off, lagging, slow, severely_slow, stable_time, probation) = Default::default();
         Self {
             cut_off,
             lagging,
             slow,
             catch_up_time: Some(Duration::ZERO),
-            is_ejected: false,
+            severely_slow,
+            ejection: None,
             stable_time,
             probation,
         }
     }
 }
 
-/// One peer's opinion could be due to that peer or to one link.
-fn is_voted_slow(shards: &[ShardHealth]) -> bool {
-    let mut balances = BTreeMap::<NodeId, i32>::new();
-    for &(node, is_slow) in shards.iter().flat_map(|shard| &shard.slowness_votes) {
-        *balances.entry(node).or_default() += if is_slow { 1 } else { -1 };
-    }
-    let slow_count = balances.values().filter(|&&balance| balance >= 0).count();
-    slow_count >= 2 && 2 * slow_count > balances.len()
+/// Returns the slowness that most peers see. One peer's opinion could be due to that peer or to one link.
+fn count_votes(shards: &[ShardHealth]) -> Slowness {
+    let has_majority = |level: &Slowness| {
+        let mut balances = BTreeMap::<NodeId, i32>::new();
+        for (node, slowness) in shards.iter().flat_map(|shard| &shard.slowness_votes) {
+            *balances.entry(*node).or_default() += if slowness >= level { 1 } else { -1 };
+        }
+        let slow_count = balances.values().filter(|&&balance| balance >= 0).count();
+        slow_count >= 2 && 2 * slow_count > balances.len()
+    };
+    [Slowness::Severe, Slowness::Moderate].into_iter().find(has_majority).unwrap_or_default()
 }
 
 impl Assessor {
@@ -90,7 +97,7 @@ impl Assessor {
     pub fn assess_health(
         &mut self,
         shards: &[ShardHealth],
-        may_eject: bool,
+        may_eject: impl Fn(Slowness) -> bool,
         elapsed: Duration,
     ) -> Option<Impairment> {
         let step = elapsed.min(MAX_STEP);
@@ -98,7 +105,7 @@ impl Assessor {
         let (replica_count, lagging_count) = (sum(|s| s.replica_count), sum(|s| s.lagging_replica_count));
         let seems_cut_off = 3 * sum(|s| s.reachable_peer_count) < sum(|s| s.peer_count)
             && 2 * sum(|s| s.isolated_replica_count) > replica_count;
-        self.update_ejection(is_voted_slow(shards), may_eject, step);
+        self.update_ejection(count_votes(shards), may_eject, step);
         if self.cut_off.confirm_condition(seems_cut_off, step) {
             self.catch_up_time = Some(Duration::ZERO);
             return Some(Impairment::CutOff);
@@ -111,20 +118,27 @@ impl Assessor {
                 if time < LEADER_SEARCH_TIME { sum(|s| s.leaderless_replica_count) } else { 0 };
             seems_cut_off || lagging_count + unknown_count > replica_count / CAUGHT_UP_DIVISOR
         });
-        self.catch_up_time.map(|_| Impairment::CatchingUp).or(self.is_ejected.then_some(Impairment::Slow))
+        self.catch_up_time.map(|_| Impairment::CatchingUp).or(self.ejection.map(Impairment::Slow))
     }
 
-    fn update_ejection(&mut self, seems_slow: bool, may_eject: bool, step: Duration) {
+    fn update_ejection(&mut self, vote: Slowness, may_eject: impl Fn(Slowness) -> bool, step: Duration) {
+        let is_severe = self.severely_slow.confirm_condition(vote == Slowness::Severe, step);
+        let slowness = if is_severe { Slowness::Severe } else { Slowness::Moderate };
         self.stable_time += step;
-        if self.slow.confirm_condition(seems_slow, step) && may_eject {
-            if !self.is_ejected {
-                self.probation = (2 * self.probation).clamp(PROBATION_RANGE.0, PROBATION_RANGE.1);
+        if self.slow.confirm_condition(vote > Slowness::None, step) && may_eject(slowness) {
+            if self.ejection.is_none() {
+                self.probation =
+                    (PROBATION_FACTOR * self.probation).clamp(PROBATION_RANGE.0, PROBATION_RANGE.1);
             }
-            (self.is_ejected, self.stable_time) = (true, Duration::ZERO);
-        } else if self.is_ejected && (!may_eject || self.stable_time >= self.probation) {
-            (self.is_ejected, self.stable_time) = (false, Duration::ZERO);
-        } else if !self.is_ejected && self.stable_time >= PROBATION_HALF_LIFE {
-            (self.probation, self.stable_time) = (self.probation / 2, Duration::ZERO);
+            (self.ejection, self.stable_time) = (self.ejection.max(Some(slowness)), Duration::ZERO);
+        } else if self
+            .ejection
+            .take_if(|slowness| !may_eject(*slowness) || self.stable_time >= self.probation)
+            .is_some()
+        {
+            self.stable_time = Duration::ZERO;
+        } else if self.ejection.is_none() && self.stable_time >= PROBATION_DECAY_TIME {
+            (self.probation, self.stable_time) = (self.probation / PROBATION_FACTOR, Duration::ZERO);
         }
     }
 }
@@ -136,7 +150,10 @@ mod tests {
     const STEP: Duration = Duration::from_millis(100);
 
     fn build_health(votes: &[bool]) -> ShardHealth {
-        let slowness_votes = (1..).map(NodeId).zip(votes.iter().copied()).collect();
+        let slowness_votes = (1..)
+            .map(NodeId)
+            .zip(votes.iter().map(|&is_slow| if is_slow { Slowness::Severe } else { Slowness::None }))
+            .collect();
         ShardHealth {
             slowness_votes,
             peer_count: 4,
@@ -147,7 +164,7 @@ mod tests {
     }
 
     fn run_steps(assessor: &mut Assessor, health: &ShardHealth, step_count: usize) -> Option<Impairment> {
-        let assess = |_, _| assessor.assess_health(std::slice::from_ref(health), true, STEP);
+        let assess = |_, _| assessor.assess_health(std::slice::from_ref(health), |_| true, STEP);
         (0..step_count).fold(None, assess)
     }
 
@@ -158,10 +175,13 @@ mod tests {
             assert_eq!(run_steps(&mut assessor, &build_health(votes), 50), None, "{votes:?}");
         }
         let slow = build_health(&[true, true, false]);
-        assert_eq!(assessor.assess_health(std::slice::from_ref(&slow), true, Duration::from_secs(60)), None);
-        assert_eq!(run_steps(&mut assessor, &slow, 5), Some(Impairment::Slow));
-        assert_eq!(run_steps(&mut assessor, &slow, 10_000), Some(Impairment::Slow));
-        assert_eq!(assessor.assess_health(&[slow], false, STEP), None);
+        assert_eq!(
+            assessor.assess_health(std::slice::from_ref(&slow), |_| true, Duration::from_secs(60)),
+            None
+        );
+        assert_eq!(run_steps(&mut assessor, &slow, 5), Some(Impairment::Slow(Slowness::Severe)));
+        assert_eq!(run_steps(&mut assessor, &slow, 10_000), Some(Impairment::Slow(Slowness::Severe)));
+        assert_eq!(assessor.assess_health(&[slow], |_| false, STEP), None);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_router::TailPolicy;
+use tailwater_types::Slowness;
 use tokio::time::{Instant, sleep};
 
 use self::assessment::Assessor;
@@ -47,7 +48,7 @@ impl Node {
     pub(crate) fn get_tail_policy(&self) -> TailPolicy {
         match self.get_impairment() {
             Some(Impairment::CutOff) => TailPolicy::EndNow,
-            Some(Impairment::Slow) => TailPolicy::EndGradually,
+            Some(Impairment::Slow(_)) => TailPolicy::EndGradually,
             _ if self.is_stopping() => TailPolicy::EndGradually,
             Some(Impairment::CatchingUp) | None => TailPolicy::Keep,
         }
@@ -57,7 +58,10 @@ impl Node {
     pub(crate) async fn assess_health(&self) {
         let shards = self.call_workers(|context| context.shard.get_health()).await;
         let leader_count = shards.iter().map(|shard| shard.leader_count).sum();
-        let (may_eject, now) = (self.may_eject_itself(), Instant::now());
+        let levels = [Slowness::Moderate, Slowness::Severe];
+        let ejectable_level = levels.into_iter().find(|&level| self.may_eject_itself(level));
+        let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level);
+        let now = Instant::now();
         let health = &mut *self.health.lock();
         let elapsed = health.assessed_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
