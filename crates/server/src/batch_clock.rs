@@ -30,14 +30,20 @@ impl BatchClock {
     }
 
     pub fn get_interval(&self) -> Duration {
-        Duration::from_micros(crate::knobs::get(0, self.max_interval.as_micros() as i64) as u64)
-            * self.step_index.load(Ordering::Relaxed)
-            / STEP_COUNT
+        self.max_interval * self.step_index.load(Ordering::Relaxed) / STEP_COUNT
     }
 
     /// Returns the first tick after `now`, or `now` while the interval is zero.
     pub fn get_next_tick(&self, now: Instant) -> Instant {
-        let interval = self.get_interval();
+        self.align_time(now, self.get_interval())
+    }
+
+    /// Returns when the cycle that began at `start` ends: at the next tick, or halfway to it.
+    pub fn get_cycle_end(&self, start: Instant) -> Instant {
+        self.align_time(start, self.get_interval() / 2)
+    }
+
+    fn align_time(&self, now: Instant, interval: Duration) -> Instant {
         let phase = ((now - self.origin).as_nanos() as u64).checked_rem(interval.as_nanos() as u64);
         now + interval - Duration::from_nanos(phase.unwrap_or(0))
     }

@@ -19,7 +19,6 @@ mod container_limit;
 mod credentials;
 mod forecast;
 mod health_checks;
-mod knobs;
 mod listeners;
 mod memory;
 mod metrics;

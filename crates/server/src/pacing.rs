@@ -1,7 +1,10 @@
 //! A worker thread's cycle.
 //!
-//! Client connections are served at the ticks of the [`BatchClock`]. Everything else runs to completion: a
-//! peer's message, another worker's hand-off or a finished WAL sync is handled as soon as it arrives.
+//! Client connections are served at the ticks of the [`BatchClock`]. Peers' messages, other workers' hand-offs
+//! and finished WAL syncs are handled at least twice as often. Under light load nothing waits.
+//!
+//! Waking for each event instead has a median that is 2 ms lower on loopback, but needs a quarter more CPU,
+//! and gains nothing on virtual machines. See `journal/admission-tick.md`.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -91,7 +94,8 @@ pub(crate) struct Pacing<F> {
     pub links: Arc<LinkTable>,
 }
 
-/// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete.
+/// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete. They must be
+/// all that the thread runs, because it sleeps for up to half a tick at a time.
 pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pacing<impl Fn() -> u64>) {
     let Pacing { clock, count_operations, mut timer, links } = pacing;
     let _spawn_guard = tasks.peers.enter();
@@ -102,37 +106,28 @@ pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pac
     let mut worker = Phase::new(worker, runtime_waker);
     let mut next_tick = Instant::now();
     poll_fn(|context| {
-        let start = Instant::now();
-        let max_write_delay = clock.get_interval() * crate::knobs::get(1, 50) as u32 / 100;
+        let (start, interval) = (Instant::now(), clock.get_interval());
         links.begin_work();
-        let mut more = peers.poll_until_idle();
+        let mut has_more_work = peers.poll_until_idle();
         // Results that have just arrived leave with this tick.
         worker.poll_if_woken();
         let now = Instant::now();
         if now >= next_tick {
-            links.write_overdue_frames(max_write_delay);
+            links.write_overdue_frames(interval / 2);
             clock.update_interval(now, &count_operations);
-            next_tick = if clients.poll_until_idle() {
-                more = true;
-                now
-            } else {
-                clock.get_next_tick(now)
-            };
+            let has_more_requests = clients.poll_until_idle();
+            next_tick = if has_more_requests { now } else { clock.get_next_tick(now) };
+            has_more_work |= has_more_requests;
             worker.poll_if_woken();
         }
-        let write_deadline = links.finish_work(max_write_delay);
+        let write_deadline = links.finish_work(interval / 2);
         if let Some(deadline) =
             write_deadline.into_iter().chain(clients.is_woken().then_some(next_tick)).min()
         {
             timer.schedule_wakeup(deadline, context);
         }
-        let min_cycle = clock.get_interval() * crate::knobs::get(2, 0) as u32 / 100;
-        if !more && !min_cycle.is_zero() {
-            let mut until = clock.get_next_tick(start);
-            while until > start + min_cycle {
-                until -= min_cycle;
-            }
-            std::thread::sleep(until.saturating_duration_since(Instant::now()));
+        if !has_more_work && !interval.is_zero() {
+            std::thread::sleep(clock.get_cycle_end(start).saturating_duration_since(Instant::now()));
         }
         Poll::Pending
     })

@@ -18,7 +18,7 @@ use tailwater_types::limits::MAX_WORKER_COUNT;
 use self::raw_values::RawValues;
 pub(crate) use self::security::SecuritySettings;
 
-/// An append crosses about seven worker cycles, so this adds about 5 ms to its latency under load.
+/// A request and its response each wait for a tick, and each hop between them for up to half of one.
 const DEFAULT_BATCH_DELAY: Duration = Duration::from_micros(1500);
 /// A worker must still tick every 20 ms.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
@@ -195,7 +195,7 @@ impl Settings {
             long_poll_timeout: values.take_duration("http.long_poll_timeout", 20)?,
             max_batch_delay: (values.take_value::<humantime::Duration>("node.max_batch_delay")?)
                 .map_or(DEFAULT_BATCH_DELAY, Into::into),
-            sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 60)?,
+            sse_rotation_interval: values.take_duration("http.sse_rotation_interval", 900)?,
             peer_listen: values.take_value("peer.listen")?.unwrap_or(loopback_address(4537)),
             shares_connections: values.take_value("peer.share_connections")?,
             uses_compression: values.take_value("peer.compression")?.unwrap_or(false),

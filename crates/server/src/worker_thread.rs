@@ -86,7 +86,6 @@ pub(crate) fn start_worker_threads(
         .unwrap_or(peer_count >= MIN_SHARING_PEER_COUNT.max(MIN_SHARING_PEERS_PER_WORKER * workers.len()));
     tracing::debug!(peer_count, shares_connections, "starting the workers");
     let shared_links = shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex));
-    crate::knobs::start();
     let clock = Arc::new(BatchClock::new(server.settings.max_batch_delay, std::time::Instant::now()));
     workers
         .into_iter()

@@ -14,24 +14,18 @@ pub(super) const INPUT_BYTES_RANGE: std::ops::RangeInclusive<usize> = 600..=256 
 const LEVEL: i32 = -1;
 const WINDOW_LOG: u32 = 16;
 
-pub(super) struct Compressor(Encoder<'static>, i64);
+pub(super) struct Compressor(Encoder<'static>);
 
 impl Compressor {
     pub fn new() -> io::Result<Self> {
-        let level = crate::knobs::get(3, LEVEL.into());
-        let mut encoder = Encoder::new(level as i32)?;
+        let mut encoder = Encoder::new(LEVEL)?;
         encoder.set_parameter(CParameter::WindowLog(WINDOW_LOG))?;
-        Ok(Self(encoder, level))
+        Ok(Self(encoder))
     }
 
     /// Appends to `output` the bytes from which a [`Decompressor`] yields all of `input`.
     pub fn compress_bytes(&mut self, input: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
         let mut input = InBuffer::around(input);
-        if self.1 != crate::knobs::get(3, LEVEL.into()) {
-            output.reserve(100);
-            self.0.finish(&mut OutBuffer::around_pos(output, output.len()), true)?;
-            *self = Self::new()?;
-        }
         loop {
             output.reserve(input.src.len());
             let mut output = OutBuffer::around_pos(output, output.len());

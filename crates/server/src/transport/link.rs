@@ -105,11 +105,7 @@ impl Link {
     fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let new_byte_count = std::mem::take(&mut self.new_byte_count);
-        if self.allows_compression
-            && self.carries_entries
-            && INPUT_BYTES_RANGE.contains(&new_byte_count)
-            && crate::knobs::get(3, 1) != 0
-        {
+        if self.allows_compression && self.carries_entries && INPUT_BYTES_RANGE.contains(&new_byte_count) {
             let compressor = match &mut self.compressor {
                 Some(compressor) => compressor,
                 slot => slot.insert(Compressor::new()?),
