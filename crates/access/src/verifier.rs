@@ -31,6 +31,11 @@ impl SharedKeys {
         *self.keys.write() = keys;
         self.version.fetch_add(1, Ordering::Release);
     }
+
+    /// Returns the number of replacements so far.
+    pub fn get_version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
 }
 
 impl std::fmt::Debug for SharedKeys {
@@ -68,7 +73,7 @@ impl TokenVerifier {
 
     /// Returns what `token` allows at the Unix time `now_ms`.
     pub fn verify_token(&mut self, token: &[u8], now_ms: u64) -> Result<Rc<Grant>, Denial> {
-        let keys_version = self.keys.version.load(Ordering::Acquire);
+        let keys_version = self.keys.get_version();
         if keys_version != self.keys_version {
             *self = Self { keys_version, ..Self::new(self.keys.clone(), self.capacity_bytes) };
         }

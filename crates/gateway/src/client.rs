@@ -3,9 +3,11 @@
 use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tailwater_budget::Budget;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tokio::time::Instant;
 
 use crate::backlog::Backlog;
 use crate::budgets::FIRST_READ_BYTES;
@@ -24,6 +26,7 @@ pub struct WorkerResources {
 /// One connection, which is the unit of fairness.
 pub struct Client {
     pub worker: Rc<WorkerResources>,
+    start_time: Instant,
     page_budget: OnceCell<Budget>,
     first_read_budget: OnceCell<Budget>,
     upload_token: OnceCell<Rc<()>>,
@@ -33,6 +36,7 @@ impl Client {
     pub fn new(worker: Rc<WorkerResources>) -> Self {
         Self {
             worker,
+            start_time: Instant::now(),
             page_budget: OnceCell::new(),
             first_read_budget: OnceCell::new(),
             upload_token: OnceCell::new(),
@@ -41,6 +45,12 @@ impl Client {
 
     pub fn get_budgets(&self) -> &ClientBudgets {
         &self.worker.metrics.budgets
+    }
+
+    /// Rounds `time` down to a multiple of `period` since the connection began, so that its responses share writes.
+    pub fn align_time(&self, time: Instant, period: Duration) -> Instant {
+        let phase = (time - self.start_time).as_nanos().checked_rem(period.as_nanos());
+        time - Duration::from_nanos(phase.unwrap_or(0) as u64)
     }
 
     /// Returns the limit on the pages that this connection has requested but not sent. It bounds the connection's

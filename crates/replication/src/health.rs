@@ -1,5 +1,8 @@
 //! A shard's evidence about the health of its node, which the node combines and acts on.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use tailwater_raft::{has_quorum, is_voter};
 use tailwater_types::{NodeId, Slowness};
 
@@ -45,9 +48,12 @@ impl Shard {
         self.context.peer_speeds.set_zones(zones);
     }
 
-    /// Returns how long each follower node has recently taken to acknowledge entries.
-    pub fn list_peer_delays(&self) -> Vec<(NodeId, std::time::Duration)> {
-        self.context.peer_speeds.iter_delays().collect()
+    /// Returns how long each peer has recently taken to acknowledge entries, or zero if it received none.
+    pub fn list_peer_delays(&self) -> Vec<(NodeId, Duration)> {
+        let peers = self.liveness.get_replication_peers();
+        let idle_delays = peers.iter().map(|&node| (node, Duration::ZERO));
+        let delays: BTreeMap<_, _> = idle_delays.chain(self.context.peer_speeds.iter_delays()).collect();
+        delays.into_iter().collect()
     }
 
     /// Visits every replica.

@@ -19,7 +19,7 @@ use self::raw_values::RawValues;
 pub(crate) use self::security::SecuritySettings;
 
 /// A request and its response each wait for a tick, and each hop between them for up to half of one.
-const DEFAULT_BATCH_DELAY: Duration = Duration::from_micros(1500);
+const DEFAULT_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// A worker must still tick every 20 ms.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
 const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);

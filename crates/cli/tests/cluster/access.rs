@@ -215,6 +215,23 @@ fn rotate_keys_without_a_restart() {
 }
 
 #[test]
+fn end_tails_after_key_change() {
+    let cluster = TokenCluster::start();
+    let request = "GET /v1/stream/chat/1?offset=-1&live=sse&heartbeat=1";
+    let key_path = cluster.keys.get_path("token-keys.json");
+    std::thread::scope(|scope| {
+        let tail = scope.spawn(|| cluster.send_with_token(&cluster.full_token, request, &[], "").get_text());
+        let mut key_file = std::fs::read_to_string(&key_path).unwrap();
+        wait_until("the response ends", || {
+            key_file.push(' ');
+            std::fs::write(&key_path, &key_file).unwrap();
+            tail.is_finished()
+        });
+        assert!(tail.join().unwrap().contains("data:first\n"));
+    });
+}
+
+#[test]
 fn require_admin_token_before_a_node_has_a_cluster() {
     let TokenCluster { mut cluster, keys: _keys, full_token } = TokenCluster::start();
     cluster.kill_all_nodes();

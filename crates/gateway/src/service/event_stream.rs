@@ -2,10 +2,12 @@
 
 use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tailwater_access::SharedKeys;
 use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tokio::time::{Instant, Sleep};
@@ -22,6 +24,10 @@ use crate::protocol::sse::{EventEncoder, HEARTBEAT};
 const MIN_RESPONSE_DURATION: Duration = Duration::from_millis(1100);
 /// Rotation is delayed by up to this fraction, so that readers do not reconnect at the same time.
 const ROTATION_JITTER: f64 = 0.2;
+/// A connection sends the heartbeats of all its responses in this many batches for each interval.
+const HEARTBEAT_BATCH_COUNT: u32 = 16;
+/// After the token keys change, responses end at random times within this many heartbeat intervals.
+const KEY_CHANGE_HEARTBEAT_COUNT: f64 = 3.0;
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -46,6 +52,8 @@ pub struct EventStream {
     heartbeat_interval: Duration,
     earliest_end: Instant,
     rotation_time: Option<Instant>,
+    /// The token keys, and their version when the response began.
+    token_keys: Option<(Arc<SharedKeys>, u64)>,
     _reservation: Reservation,
 }
 
@@ -73,6 +81,7 @@ impl EventStream {
                 .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
             earliest_end: now + MIN_RESPONSE_DURATION,
             rotation_time: rotation_time.into_iter().chain(query.token_deadline).min(),
+            token_keys: config.access.keys.as_ref().map(|keys| (keys.clone(), keys.get_version())),
             _reservation: reservation,
         };
         stream.schedule_timer(now);
@@ -155,6 +164,10 @@ impl EventStream {
 
     fn handle_timer(&mut self) -> Option<Bytes> {
         let now = Instant::now();
+        if self.token_keys.take_if(|(keys, version)| keys.get_version() != *version).is_some() {
+            let delay = self.heartbeat_interval.mul_f64(rand::random_range(0.0..KEY_CHANGE_HEARTBEAT_COUNT));
+            self.rotation_time = self.rotation_time.into_iter().chain([now + delay]).min();
+        }
         if self.rotation_time.is_some_and(|time| now >= time) {
             self.encoder.end_after_event();
             self.phase = Phase::FinishingEvent;
@@ -165,7 +178,8 @@ impl EventStream {
     }
 
     fn schedule_timer(&mut self, now: Instant) {
-        let heartbeat_time = now + self.heartbeat_interval;
+        let period = self.heartbeat_interval / HEARTBEAT_BATCH_COUNT;
+        let heartbeat_time = self.reader.get_client().align_time(now + self.heartbeat_interval, period);
         self.timer.as_mut().reset(self.rotation_time.map_or(heartbeat_time, |time| time.min(heartbeat_time)));
     }
 

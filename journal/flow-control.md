@@ -1,0 +1,29 @@
+# Flow control
+
+## Problem
+
+Release 0.1 [shed writes](overload.md) once a router's queue had stood for 1 s, and told the producer to wait for a second
+or more. With one append in flight for each producer, every refusal became seconds of backlog. The window for each peer was
+fixed, and a quarter as large from 12 nodes on, so a longer round trip alone filled the queues of an otherwise idle cluster.
+
+## Design
+
+| Option | Verdict |
+|---|---|
+| A larger fixed window | Not built. A saturated leader would queue client writes ahead of Raft messages |
+| A window that follows the round trip | Not built. A slow link or disk would lower the throughput, which is the defect |
+| Credit from the leader, which follows its worker's queue delay | Built in `2d8b5fc`. It replaces the window and the shedding by stream name |
+
+- Writes wait in the router, where groups take turns, and so do quiet and busy connections.
+- A write is refused after 2 s of waiting, or when the router's memory is nearly full. The wait counts only while the leader
+  answers, so a failover refuses nothing. `Retry-After-Ms` is then 100-300 ms.
+- Large writes have a limit of their own, so they cannot take the credit of small ones.
+- An attempt returns its credit after 500 ms, so a group without a quorum does not block its node's other groups.
+- A leader whose budget is exhausted holds writes in their order for up to 2 s. A refusal of one pipelined append would
+  turn the later ones into sequence gaps.
+
+## Result
+
+The credit was not measured by itself, because it arrived with routing and [ejection](health.md). In the run with five
+faults that is described there, no write failed. It does not create capacity: unrouted chat at 400,000 appends/s on
+12 machines still has a p50 of 61-67 ms and a p99 of 7-8 s, because the machines' network saturates.

@@ -1,0 +1,40 @@
+# Node health and ejection
+
+## Problem
+
+In release 0.1, `/readyz` passed as soon as a node served, and leaders were balanced by request counts. A slow node
+kept its twelfth of the leaders and clients, so it set the cluster's p99: 6.9 s with 100 ms of delay, and 8.1 s with a
+quarter of its CPU ([the latency benchmark](latency-benchmark.md)).
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What is measured | The node's own fsync and queue times; probes; acknowledgements of entries | Acknowledgements. They cover network, CPU and disk at once, and cost no message. A node cannot measure its own network |
+| Against what | A fixed limit; other nodes | Other nodes. With a fixed limit, a disk that was slow everywhere made every node of 0.1 decline to lead: p99 10.9 s |
+| Who decides | The coordinator; the node | The node, from votes in its peers' heartbeats. It works without the metadata group, and one slow leader has one vote |
+
+One assessment feeds `/readyz`, the route map, leader transfers and the end of SSE responses. Only the chosen options were built.
+
+## Thresholds
+
+The first version (`cb3910a`) ejected at 4 times the delay of comparable nodes. On 12 virtual machines at 400,000 appends/s,
+a machine that lost 2.6 of 6 cores to its host was ejected, looked healthy without its clients, returned and was ejected again:
+p50 27 ms, p99 1.5 s. The factor became 2 where a node has four peers or more, each repeat now quadruples the probation, and the
+slowest node leaves first. The three changes were not measured separately.
+
+## Result
+
+12 machines of 6 cores, 260,000 routed appends/s, one run of 230 s with all faults in turn. Calm seconds had a p99 of 30-60 ms,
+and the whole run a p50 of 19.8 ms, a p99 of 276 ms and a p99.9 of 1.6 s. Every byte was verified, and no write failed.
+
+| Fault on one node | Ejected | Delivery p99 of each second |
+|---|---|---|
+| 100 ms of delay | After about 1 s | 1.3 s at worst; normal after 4 s |
+| 3% packet loss | **No** | 76-655 ms |
+| Disk capped at 12 IOPS | After about 1 s | 46-266 ms |
+| A quarter of the CPU | Yes | 659 ms at worst; 52 ms after 4 s |
+| `kill -9` and restart | Ready 10 s after the restart | 209-346 ms at first, then **0.4-1.9 s for 35 s** |
+
+During the last fault, other nodes were ejected too. The cause was not found. An ejection adds load to the remaining nodes, so it
+can make matters worse when they have no spare capacity.
