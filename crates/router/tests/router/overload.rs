@@ -193,12 +193,16 @@ fn refuse_only_lasting_excess_and_keep_leader_busy() {
     assert!(refused_writes.len() > 800 * 100, "the queue grows");
     assert!(refused_writes.iter().all(|write| (2000..2300).contains(&write.delay_ms)));
     let mut stored_counts = std::collections::BTreeMap::<_, usize>::new();
+    let mut stream_counts = std::collections::BTreeMap::<_, usize>::new();
     for write in stored_writes {
+        assert!(write.delay_ms < 2300, "a stored write waited {} ms", write.delay_ms);
+        *stream_counts.entry(write.name.clone()).or_default() += 1;
         *stored_counts.entry(build_name(&write.name).get_group(GROUP_COUNT)).or_default() += 1;
     }
     for name in list_names(200) {
         let stored_count = stored_counts[&build_name(&name).get_group(GROUP_COUNT)];
         assert!((810..1640).contains(&stored_count), "the group of {name} stored {stored_count} writes");
+        assert!(stream_counts[&name] >= 150, "{name} stored {} writes", stream_counts[&name]);
     }
 
     overload.run_ticks(120, list_names(0));
