@@ -57,10 +57,15 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
 | [CPU per append](cpu-per-append.md) | Cache misses, compression and allocation on the append path; one hot stream |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
+| [Admission tick](admission-tick.md) | One batching tick for a node, and what limits the peak |
+| [Flow control](flow-control.md) | Credit from leaders in place of shedding |
+| [Node health](health.md) | Detecting and ejecting a slow node |
+| [Peer compression](peer-compression.md) | Why traffic between nodes is not compressed by default |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
 | [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
+| [Python client](python-client.md) | The HTTP library, and batching under chat load |
 
 ## Testing and measurement
 
