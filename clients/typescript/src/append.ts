@@ -71,7 +71,8 @@ export class Append {
 
   constructor(
     readonly source: AppendSource,
-    readonly sequence: number,
+    /** Absent in a renewal of the writer timeout, which has no content. */
+    readonly sequence: number | undefined,
     readonly content: Content,
     /** An upper bound of the size of `content`. */
     readonly maxByteCount: number,
@@ -92,7 +93,10 @@ export class Append {
 
 export function buildSingleRequest({ source, sequence, content, closeReason }: Append): HttpRequest {
   const closeHeaders = closeReason && buildCloseHeaders(closeReason);
-  const headers = { ...source.headers, "Producer-Seq": `${sequence}`, ...closeHeaders };
+  const headers: Record<string, string> =
+    sequence === undefined
+      ? { "Stream-Keep-Alive": "true" }
+      : { ...source.headers, "Producer-Seq": `${sequence}`, ...closeHeaders };
   return { method: "POST", path: buildStreamPath(source.name), headers, body: encodeContents([content]) };
 }
 
@@ -117,7 +121,11 @@ export function buildBatchRequest(appends: Append[]): HttpRequest {
   if (batchBuffer.length < maxByteCount) batchBuffer = new Uint8Array(2 * maxByteCount);
   let position = 0;
   for (const { source, sequence, content, closeReason } of appends) {
-    position = writeInteger(writeContent(position, source.linePrefix ?? ""), sequence);
+    if (sequence === undefined) {
+      position = writeContent(position, `{"stream":${JSON.stringify(source.name)},"stream-keep-alive":true`);
+    } else {
+      position = writeInteger(writeContent(position, source.linePrefix ?? ""), sequence);
+    }
     if (closeReason)
       position = writeContent(position, `,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
     const contentStart = writeContent(position, LENGTH_FIELD);

@@ -61,6 +61,8 @@ export class Batcher {
   readonly #queues = new WeakMap<Endpoint, QueuesByToken>();
   /** A batch occupies its connection until its last result, so appends that may be slow share fewer. */
   readonly #delayedQueues = new WeakMap<Endpoint, QueuesByToken>();
+  /** A server that does not support renewals refuses their whole batch. */
+  readonly #renewalQueues = new WeakMap<Endpoint, QueuesByToken>();
   #pendingCount = 0;
   #suspensionEndTime = 0;
 
@@ -118,7 +120,8 @@ export class Batcher {
 
   #enqueueAppend(append: Append, endpoint: Endpoint, token: string | undefined): void {
     let queues = this.#queues;
-    if (append.retryState || append.sequence === UNREACHABLE_SEQUENCE) queues = this.#delayedQueues;
+    if (append.sequence === undefined) queues = this.#renewalQueues;
+    else if (append.retryState || append.sequence === UNREACHABLE_SEQUENCE) queues = this.#delayedQueues;
     let owner = queues.get(endpoint);
     if (!owner) {
       owner = new Map();
@@ -209,6 +212,7 @@ export class Batcher {
     } catch (error) {
       if (!(error instanceof ResponseError) || isRetryable(error) || error.code.startsWith("token_"))
         throw error;
+      if (error.status === 400 && appends[0]?.sequence === undefined) throw error;
       this.#suspensionEndTime = performance.now() + BATCH_SUSPENSION_MS;
       for (const append of appends) this.#dispatchAppend(append);
     } finally {

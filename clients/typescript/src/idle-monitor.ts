@@ -1,11 +1,12 @@
 /** The requests of a producer that has nothing to append, as during a tool call. */
 
 import type { AppendSource } from "./append.js";
+import type { Batcher } from "./batcher.js";
 import { ResponseError, StreamClosedError } from "./errors.js";
 import { buildStreamPath } from "./protocol.js";
 
 const PROBE_INTERVAL_MS = 1000;
-/** Probes end after this many in a row, so that an abandoned producer is freed. */
+/** Without renewals, probes end after this many in a row, so that an abandoned producer is freed. */
 const MAX_PROBE_COUNT = 600;
 
 function rejectClosure(headers: Headers): void {
@@ -14,16 +15,19 @@ function rejectClosure(headers: Headers): void {
   }
 }
 
-/** A probe is a `HEAD` request. It reveals the stream's closure, which goes to `onFailure`. */
+/** A probe is a renewal or a `HEAD` request. Both reveal the stream's closure, which goes to `onFailure`. */
 export class IdleMonitor {
   #activityTime = performance.now();
   #probeCount = 0;
+  #renewerCount = 0;
+  #supportsRenewals = true;
   #isClosureWatched = false;
   #isScheduled = false;
   readonly #stop = new AbortController();
 
   constructor(
     private readonly source: AppendSource,
+    private readonly batcher: Batcher,
     private readonly onFailure: (error: unknown) => void,
   ) {}
 
@@ -39,13 +43,24 @@ export class IdleMonitor {
     this.#scheduleProbe();
   }
 
+  /** Probes with renewals until the returned function is called. */
+  startRenewals(): () => void {
+    this.#renewerCount++;
+    this.#scheduleProbe();
+    return () => {
+      this.#renewerCount--;
+    };
+  }
+
   stopProbes(): void {
     this.#stop.abort(null);
   }
 
   #needsProbes(): boolean {
     const isWatching = this.#isClosureWatched && this.#probeCount < MAX_PROBE_COUNT;
-    return isWatching && !this.#stop.signal.aborted && !this.source.signal.aborted;
+    return (
+      (this.#renewerCount > 0 || isWatching) && !this.#stop.signal.aborted && !this.source.signal.aborted
+    );
   }
 
   #scheduleProbe(): void {
@@ -70,11 +85,16 @@ export class IdleMonitor {
     const { source } = this;
     this.#probeCount++;
     try {
-      const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
-      await source.connection.sendRequest(request, rejectClosure);
+      if (this.#renewerCount > 0 && this.#supportsRenewals) {
+        await this.batcher.sendAppend(source, undefined, "", undefined);
+      } else {
+        const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
+        await source.connection.sendRequest(request, rejectClosure);
+      }
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.
       if (!(error instanceof ResponseError) || this.#stop.signal.aborted) return;
+      if (error.status === 400) this.#supportsRenewals = false;
       if ([404, 409, 410].includes(error.status)) this.onFailure(error);
     }
   }

@@ -100,7 +100,7 @@ export class Producer<T> {
     this.#needsEpochCheck = identity !== undefined;
     const failureSignal = signal ? AbortSignal.any([signal, this.#failure.signal]) : this.#failure.signal;
     this.#source = new AppendSource(connection, failureSignal, encoding.contentType, this.#identity);
-    this.#idleMonitor = new IdleMonitor(this.#source, (error) => this.#failProducer(error));
+    this.#idleMonitor = new IdleMonitor(this.#source, batcher, (error) => this.#failProducer(error));
   }
 
   /**
@@ -144,8 +144,16 @@ export class Producer<T> {
   }
 
   /**
+   * Renews the stream's writer timeout until `operation`, such as a tool call, settles. Rejects as soon as the
+   * producer fails.
+   */
+  keepAlive<R>(operation: Promise<R>): Promise<R> {
+    return raceWithSignal(operation, this.#source.signal).finally(this.#idleMonitor.startRenewals());
+  }
+
+  /**
    * Appends all values of `source` and closes the stream: as `failed` if `source` throws, and otherwise as
-   * `completed`. If the producer fails, for example
+   * `completed`. It renews the writer timeout while it waits for `source`. If the producer fails, for example
    * after a reader has closed the stream, it rejects at once, and ends `source` at its next value.
    */
   async pipeFrom(source: AsyncIterable<T> | Iterable<T>): Promise<Closure> {
@@ -156,7 +164,7 @@ export class Producer<T> {
       }
     };
     try {
-      await raceWithSignal(submitValues(), this.signal);
+      await this.keepAlive(submitValues());
     } catch (error) {
       this.#source.signal.throwIfAborted();
       // The source's error is the cause, so it takes precedence over an error of `close`.

@@ -23,7 +23,7 @@ export interface CreateOptions {
   contentType?: string;
   /** Deletes the stream after this time without a read or a write. */
   ttlSeconds?: number;
-  /** Closes the stream as `failed` after this time without an append. */
+  /** Closes the stream as `failed` after this time without an append or a renewal. */
   writerTimeoutSeconds?: number;
 }
 

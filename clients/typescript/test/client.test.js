@@ -209,6 +209,22 @@ test("client", TEST_OPTIONS, async (context) => {
     assert.equal(signal.reason.closure.closeReason, "cancelled");
   });
 
+  await context.test("only pipeFrom and keepAlive renew the writer timeout", async () => {
+    const streams = await Promise.all(
+      [0, 1, 2].map((index) => createStream(`renewal/${index}`, { writerTimeoutSeconds: 10 })),
+    );
+    const idleStream = await createStream("renewal/idle", { writerTimeoutSeconds: 17 });
+    const { signal } = idleStream.createProducer();
+    const toolCall = waitUntil("the idle stream is closed", () => signal.aborted).then(() => "result");
+    const producers = streams.map((stream) => stream.createProducer());
+    await Promise.all([
+      producers[0].keepAlive(toolCall).then((result) => producers[0].pipeFrom([result])),
+      ...producers.slice(1).map((producer) => producer.pipeFrom([toolCall])),
+    ]);
+    assert.equal(signal.reason.closure.closeReason, "failed");
+    for (const stream of streams) assert.equal(await collectText(stream.readText()), "result");
+  });
+
   await context.test("forks, trims, and returns equal metadata from HEAD and from a listing", async () => {
     const source = await createStream("tree/ü %", { ttlSeconds: 600, writerTimeoutSeconds: 500 });
     await source.createProducer().pipeFrom(["Hello world"]);
