@@ -65,6 +65,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
 | [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
+| [TypeScript batching](typescript-batching.md) | Thousands of conversations in one Node.js process |
 | [Python client](python-client.md) | The HTTP library, and batching under chat load |
 
 ## Testing and measurement

@@ -1,0 +1,37 @@
+# TypeScript batching
+
+**Problem.** With one `fetch` for each append, one process kept up with about 100 conversations of 20 tokens/s. The goal is 5,000,
+which leaves 10 µs of one thread for each token, the application's own work included.
+
+All runs used `clients/typescript/bench` and Node.js 20 on a shared 32-core virtual machine, at load averages of 18-115. They are single
+runs of 6-30 s, so they show only large effects. The [package's README](../clients/typescript/README.md#throughput) has the final figures.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| When to batch | Always; when another producer has a pending append | The latter. A lone producer keeps its pipelining: 410-449 awaited appends/s, against 354-468 before |
+| Appends in flight | Four for each producer; one beside other producers | One. Unsent values merge behind it, so a backlog needs fewer appends |
+| Interval | Fixed; 3 ms for each unfinished batch | The latter. One leaderless group holds a whole response open, so a fixed interval would use up the 32 requests in 0.1 s. Retries, epoch checks and renewals have slower queues of their own |
+| Leader | The hint of each response; the route map and XXH3 | The map, which also says which nodes are ready. `hash-wasm` is imported on demand, so pages still load the package without a bundler |
+| Failed node | Retry it after a delay; poll it for routes | Poll. An append would wait 2.5 s at a silent node each time |
+
+## Steps
+
+| Step | Evidence | Result |
+|---|---|---|
+| Batches over `fetch` (`05d1dc2`) | | 3,000 conversations with awaited appends: p50 12 s |
+| Encode items in place, bound byte counts instead of counting, match results with a pattern, avoid `AbortSignal` accesses | With a mock `fetch`, 12.5-12.9 µs of CPU for each append | 3.9-4.6 µs; p50 495 ms |
+| `node:https` for a busy client | A POST of 100 kB costs 584 µs with `fetch`, 147 µs with `node:http` and 89 µs with `node:http2`. `fetch` also reset its connection after a fifth of the batches | p50 40 ms, p99 567 ms |
+| Creations go to leaders, 64 at a time for each | 32 for each iteration of the event loop were too few, so responses started 20 s late | Not measured alone |
+| One HTTP/2 session for each origin | The agent closes idle sockets after 5 s. A short delay then caused up to 190 TLS handshakes, and a stall of 3 s | 3,000 with `pipeFrom`: p99 from 3.0 s to 0.54 s; from 291 sockets to 31 descriptors |
+
+## What failed
+
+- Sharing one empty array among the producers' lists halved one function in the profile, but no gain was visible in the noise. Nor was one
+  from the larger HTTP/2 window.
+- The benchmark first awaited a timer's promise for each token. With a client that did nothing, that alone used 41% of the event loop.
+  An application's own cost for each token therefore lowers the number of conversations.
+- The benchmark's readers first used this client, and took four cores at 2,000 conversations. They now share HTTP/2 sessions.
+- `nice -n -10` did not shield the benchmark: its main thread still waited for a CPU for up to 60% of the time.
+- The `signal` option of `http.request` raised an uncaught `AbortError` when a reader ended together with its response.
