@@ -25,8 +25,10 @@ A voter is a node ID and a generation (`crates/raft/src/generation.rs`). The opt
 
 Generations keep two processes safe, but each would supersede the other forever. A permanent fence on the superseded one
 fails in two ways: a process that peers no longer send to never learns of it, and two unverified processes can each win some groups, so both
-are fenced. Instead each process asks the same peer which run it has heard without a gap (`crates/node/src/duplicates.rs`). Nothing is saved, so
-a waiting process takes over if the other one stops.
+are fenced. Instead each process asks the same peer which run it has heard without a gap (`crates/node/src/duplicates.rs`). The other saves its refusal.
+
+The first version (0a75129) saved nothing, and let a waiting process take over. A review on real processes started copies of all three disks
+beside a cluster: in 8 of 8 runs, a rolling restart then let the copies in, and 3 runs ended with two writable clusters.
 
 ## Clean stops
 
@@ -38,7 +40,8 @@ The stopping node writes its last WAL position to a file, and the next process c
 | Removing the marker | A rollback after SIGTERM, which 0.1 detects, would go undetected |
 | `Lost` for a process that loses the claim | Cold snapshots that start first in a drill would make the original cluster unrecoverable, and so would a crash between the claim and the first sync |
 
-The cost: a node that stops cleanly and then cannot reach the bucket is unverified, even on the same machine.
+The cost: a node that stops cleanly and then cannot reach the bucket is unverified, even on the same machine. Giving up the claim after 5 s
+stopped the groups beside a dead node for good, so the node keeps trying while any other voter is unreachable.
 
 ## Model checks
 

@@ -11,18 +11,20 @@ use futures::channel::oneshot;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
+use tailwater_placement::ClusterDescriptor;
 use tailwater_replication::encode_empty_batch;
 use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalRecovery, WalWriter};
 use tailwater_types::{Priority, Trust};
 use tokio::time::{sleep, timeout};
 
+use crate::control::ControlRequest;
 use crate::{Node, NodeError};
 
 const PATH: &str = "clean-stop";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 1, corruption_message: "it is damaged" };
 /// Limit on the check of the object store, and again on the disk writes, of a stopping node.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// Startup waits this long for the object store, and then continues unverified.
+/// Startup waits this long for the object store, and then continues unverified if it can rejoin.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -41,7 +43,9 @@ pub enum StopClaim {
     Absent,
     /// This process is the only successor of the process that stopped at this position.
     Won(WalPosition),
-    /// Another process has claimed the stop, or may still claim it.
+    /// Another process has claimed the stop.
+    Lost,
+    /// Another process may still claim the stop.
     Failed,
 }
 
@@ -51,9 +55,34 @@ impl StopClaim {
         match self {
             Self::Absent => outcome.trust,
             Self::Won(position) if position == outcome.tip && outcome.trust != Trust::Lost => Trust::Verified,
-            Self::Won(_) | Self::Failed => outcome.trust.max(Trust::Unverified),
+            Self::Won(_) | Self::Lost | Self::Failed => outcome.trust.max(Trust::Unverified),
         }
     }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum ClaimError {
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the object store does not enforce create-only PUTs")]
+    NotEnforced,
+    #[error("another process has created {0}")]
+    Taken(Path),
+}
+
+fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option<String>) {
+    let normalize = |text: &str| text.trim_end_matches('/').to_owned();
+    (normalize(url), endpoint.map(normalize))
+}
+
+fn decode_stop_position(content: &[u8], url: &str, endpoint: Option<&str>) -> Result<WalPosition, String> {
+    let record: Option<StopRecord> =
+        FORMAT.decode(content).map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?;
+    let StopRecord { position, store_address } = record.ok_or("the stop was interrupted")?;
+    if store_address != normalize_store_address(url, endpoint) {
+        return Err(format!("object_store.url and object_store.endpoint were {store_address:?} at the stop"));
+    }
+    Ok(position)
 }
 
 /// Call it once a WAL frame of this run has recorded the trust.
@@ -87,12 +116,12 @@ impl Node {
         let Some(shared) = self.shared.get().filter(|_| has_peers) else { return };
         if let Err(cause) = self.create_claim("probe", "", STOP_TIMEOUT).await {
             return tracing::warn!(
-                cause,
+                %cause,
                 "recording no clean stop; only the freshness marker can verify this disk"
             );
         }
         let (disk, queue) = (self.environment.disk.clone(), shared.wal.queue.clone());
-        let store_address = (url.to_owned(), endpoint.map(str::to_owned));
+        let store_address = normalize_store_address(url, endpoint);
         let (sender, receiver) = oneshot::channel();
         shared.wal.close_writer(move |writer| {
             match save_stop_record(&*disk, &queue, writer, store_address) {
@@ -113,35 +142,43 @@ impl Node {
         let Some(content) = content.map_err(NodeError::wrap_io_error("read the file `clean-stop`"))? else {
             return Ok(StopClaim::Absent);
         };
-        let result = self.claim_stop_record(&content, url, endpoint).await;
-        Ok(result
-            .inspect_err(|cause| tracing::warn!(cause, "cannot claim the clean stop; replicas must rejoin"))
-            .map_or(StopClaim::Failed, StopClaim::Won))
+        let position = match decode_stop_position(&content, url, endpoint) {
+            Ok(position) => position,
+            Err(cause) => {
+                tracing::warn!(cause, "cannot claim the clean stop; replicas must rejoin");
+                return Ok(StopClaim::Failed);
+            }
+        };
+        let name = format!("{}-{}", self.config.node_id, position.run_id);
+        while let Err(cause) =
+            self.create_claim(&name, &self.environment.run_id.to_string(), CLAIM_TIMEOUT).await
+        {
+            if matches!(cause, ClaimError::Unavailable(_)) && !self.can_reach_all_voters().await {
+                tracing::warn!(%cause, "not starting until the object store or every other voter answers");
+                continue;
+            }
+            tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
+            return Ok(if matches!(cause, ClaimError::Taken(_)) {
+                StopClaim::Lost
+            } else {
+                StopClaim::Failed
+            });
+        }
+        Ok(StopClaim::Won(position))
     }
 
-    async fn claim_stop_record(
-        &self,
-        content: &[u8],
-        url: &str,
-        endpoint: Option<&str>,
-    ) -> Result<WalPosition, String> {
-        let record: Option<StopRecord> =
-            FORMAT.decode(content).map_err(|cause| format!("cannot use the file `clean-stop`: {cause}"))?;
-        let StopRecord { position, store_address } = record.ok_or("the stop was interrupted")?;
-        if (store_address.0.as_str(), store_address.1.as_deref()) != (url, endpoint) {
-            return Err(format!(
-                "object_store.url and object_store.endpoint were {store_address:?} at the stop"
-            ));
-        }
-        let name = format!("{}-{}", self.config.node_id, position.run_id);
-        self.create_claim(&name, &self.environment.run_id.to_string(), CLAIM_TIMEOUT).await?;
-        Ok(position)
+    /// Giving up a claim is final, and a rejoin may need every other voter.
+    async fn can_reach_all_voters(&self) -> bool {
+        let addresses = self.list_replication_peers();
+        let results =
+            self.call_nodes::<Option<ClusterDescriptor>>(&addresses, &ControlRequest::GetDescriptor).await;
+        results.iter().all(Result::is_ok)
     }
 
     /// Succeeds once the store has refused to replace the claim `name`, and the claim holds `token`.
     ///
     /// That resolves an ambiguous PUT, and proves that the store enforces create-only PUTs.
-    async fn create_claim(&self, name: &str, token: &str, max_duration: Duration) -> Result<(), String> {
+    async fn create_claim(&self, name: &str, token: &str, max_duration: Duration) -> Result<(), ClaimError> {
         let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
         let (store, path) =
             (&self.environment.object_store, Path::from(format!("{cluster_id}/claims/{name}")));
@@ -155,7 +192,7 @@ impl Node {
                 let result =
                     match store.put_opts(&path, token.to_owned().into(), PutMode::Create.into()).await {
                         Ok(_) if std::mem::replace(&mut is_created, true) => {
-                            return Err("the object store does not enforce create-only PUTs".to_owned());
+                            return Err(ClaimError::NotEnforced);
                         }
                         Ok(_) => continue,
                         Err(object_store::Error::AlreadyExists { .. }) => {
@@ -165,12 +202,12 @@ impl Node {
                     };
                 match result {
                     Ok(content) if content == token => return Ok(()),
-                    Ok(_) => return Err(format!("another process has created {path}")),
+                    Ok(_) => return Err(ClaimError::Taken(path)),
                     Err(error) => cause = error.to_string(),
                 }
                 sleep(RETRY_INTERVAL).await;
             }
         };
-        timeout(max_duration, create_and_read).await.unwrap_or(Err(cause))
+        timeout(max_duration, create_and_read).await.unwrap_or(Err(ClaimError::Unavailable(cause)))
     }
 }

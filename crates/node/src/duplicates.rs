@@ -2,8 +2,9 @@
 //!
 //! Generations already keep such processes from losing data, but they would supersede each other endlessly.
 //! So each node tracks the *incumbent* run of each peer: the one whose heartbeats it has received without a
-//! gap. A starting process waits while a peer hears another incumbent. If a partition has hidden the two
-//! processes from each other, both later ask the same peer, and the one that is not its incumbent exits.
+//! gap. A starting process is refused if a peer keeps hearing another incumbent. If a partition has hidden the
+//! two processes from each other, both later ask the same peer, and the one that is not its incumbent is refused.
+//! A refused data directory stays refused, or a supervisor would start it when the other process restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,12 +12,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_types::{NodeId, RunId};
+use tailwater_types::{NodeId, Priority, RunId};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::control::ControlRequest;
 use crate::{Node, NodeError};
 
+/// The file that keeps a refused data directory from starting, until an operator removes it.
+pub const DUPLICATE_PATH: &str = "DUPLICATE";
 /// A run stops being the incumbent after this long without a heartbeat.
 const INCUMBENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A starting process replaces an incumbent that has been silent for this long, as after a power loss.
@@ -25,8 +28,8 @@ const ASKED_PEER_COUNT: usize = 3;
 /// The longest delay that an unreachable peer adds to a start.
 const STARTUP_CALL_TIMEOUT: Duration = Duration::from_millis(300);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A waiting process logs an error once in this many polls.
-const POLLS_PER_ERROR: u64 = 25;
+/// A starting process is refused once another has been the incumbent for this long.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(4);
 const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// A serving process exits after this many consecutive checks have found the same other incumbent.
 const MAX_CONFLICT_COUNT: u32 = 3;
@@ -75,10 +78,17 @@ impl Incumbents {
 }
 
 impl Node {
-    /// Waits while a peer receives heartbeats from another process with this node's ID.
-    pub async fn wait_for_exclusive_id(&self) {
+    /// Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
+    pub async fn wait_for_exclusive_id(&self) -> Result<(), NodeError> {
+        let disk = self.environment.disk.clone();
+        let refusal =
+            self.environment.executor.run(Priority::Checkpoint, move || disk.read_file(DUPLICATE_PATH)).await;
+        if refusal.map_err(NodeError::wrap_io_error("read the file `DUPLICATE`"))?.is_some() {
+            return Err(NodeError::DuplicateId(self.config.node_id));
+        }
         let start_time = Instant::now();
-        for poll_count in 1u64.. {
+        let mut conflict_count = 0;
+        while STARTUP_POLL_INTERVAL * conflict_count < STARTUP_TIMEOUT {
             let addresses = self.list_asked_peers();
             let calls = addresses
                 .iter()
@@ -87,13 +97,23 @@ impl Node {
             // An incumbent that has outlasted the timeout is running, so its link reset does not end the wait.
             if !incumbents.any(|incumbent| incumbent.is_connected || start_time.elapsed() > INCUMBENT_TIMEOUT)
             {
-                return;
+                return Ok(());
             }
-            if poll_count.is_multiple_of(POLLS_PER_ERROR) {
-                tracing::error!("not starting: {}", NodeError::DuplicateId(self.config.node_id));
-            }
+            conflict_count += 1;
             sleep(STARTUP_POLL_INTERVAL).await;
         }
+        self.refuse_data_directory().await
+    }
+
+    async fn refuse_data_directory(&self) -> Result<(), NodeError> {
+        let disk = self.environment.disk.clone();
+        let result = self
+            .environment
+            .executor
+            .run(Priority::Checkpoint, move || disk.replace_file(DUPLICATE_PATH, &[]))
+            .await;
+        result.map_err(NodeError::wrap_io_error("write the file `DUPLICATE`"))?;
+        Err(NodeError::DuplicateId(self.config.node_id))
     }
 
     /// Fails once the first peer that knows an incumbent keeps naming another process.
@@ -107,7 +127,7 @@ impl Node {
             }
             conflict_count += u32::from(run_id.is_some());
         }
-        Err(NodeError::DuplicateId(self.config.node_id))
+        self.refuse_data_directory().await
     }
 
     async fn find_incumbent_run(&self) -> Option<RunId> {
@@ -124,17 +144,17 @@ impl Node {
         self.call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, is_starting }).await.ok()?
     }
 
-    /// Returns the addresses of the replication peers with the lowest IDs.
     fn list_asked_peers(&self) -> Vec<String> {
+        self.list_replication_peers().into_iter().take(ASKED_PEER_COUNT).collect()
+    }
+
+    /// Returns the addresses of the other voters of this node's groups, in ascending order of ID.
+    pub(crate) fn list_replication_peers(&self) -> Vec<String> {
         let (map, own_id) = (self.get_map(), self.config.node_id);
         let voter_sets = map.groups.iter().map(|placement| &placement.voters);
         let mut peers = BTreeSet::new();
         peers.extend(voter_sets.filter(|voters| voters.contains(&own_id)).flatten().copied());
         peers.remove(&own_id);
-        peers
-            .into_iter()
-            .filter_map(|node| self.addresses.find_address(node))
-            .take(ASKED_PEER_COUNT)
-            .collect()
+        peers.into_iter().filter_map(|node| self.addresses.find_address(node)).collect()
     }
 }

@@ -28,7 +28,10 @@ pub enum NodeError {
         seed_cluster_id: ClusterId,
     },
     /// Another process uses this node's ID.
-    #[error("the peers receive heartbeats from another process with node.id {0}; stop one of the two")]
+    #[error(
+        "the peers received heartbeats from another process with node.id {0}; \
+         to use this data directory instead, stop that process and remove the file `DUPLICATE` here"
+    )]
     DuplicateId(NodeId),
     /// The seeds' cluster does not accept this empty node.
     #[error("cannot join cluster {cluster_id}: {cause}")]

@@ -49,6 +49,7 @@ pub use cluster::{ClusterStatus, NodeState, NodeStatus};
 pub use config::{Budgets, Environment, NodeConfig, Tuning};
 pub use control::{AddressBook, ControlTransport};
 pub use dispatch::Dispatcher;
+pub use duplicates::DUPLICATE_PATH;
 pub use error::NodeError;
 pub use forced_recovery::{GroupRecovery, RECOVERY_CHALLENGE_DURATION, RecoveryError, RecoveryPlan};
 pub use health::Impairment;

@@ -1,6 +1,7 @@
 //! Startup: loads the last checkpoint, replays the WAL, and decides whether the disk is trusted.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use tailwater_placement::ClusterMap;
 use tailwater_replica_store::{
@@ -62,6 +63,7 @@ impl Node {
         let wal_committer =
             WalCommitter { writer: Some(writer), shared: wal.clone(), mailboxes: self.mailboxes.clone() };
         let (shared, services) = Shared::create_with_services(self, store, wal);
+        shared.has_lost_claim.store(claim == StopClaim::Lost, Ordering::Relaxed);
         assert!(self.shared.set(shared.clone()).is_ok(), "a node recovers only once");
         let mut workers: Vec<_> = (0..self.config.worker_count)
             .map(|index| WorkerParts::new(self.clone(), shared.clone(), index))

@@ -51,16 +51,19 @@ pub(crate) fn list_remedies(nodes: &[NodeStatus]) -> Vec<String> {
     for NodeStatus { id, unverified_replica_count, lost_replica_count, .. } in
         nodes.iter().filter(|_| !unreachable_ids.is_empty())
     {
-        if *unverified_replica_count > 0 {
+        // An old directory has mostly superseded replicas. A current one has a few empty ones, from moves.
+        if unverified_replica_count > lost_replica_count {
             remedies.push(format!(
                 "Node {id} cannot prove that its disk is current, as after a reboot without a clean stop, so \
                  {unverified_replica_count} of its replicas do not vote. Start the unreachable nodes {unreachable_ids:?}. \
-                 If that is impossible and node {id} runs on its latest data, run `tailwater cluster trust-disk {id}`."
+                 If that is impossible and node {id} runs on its latest data, run `tailwater cluster trust-disk {id}`. \
+                 That loses data if node {id} has run on another directory since."
             ));
         }
         if *lost_replica_count > 0 {
             remedies.push(format!(
-                "Node {id} has an empty, damaged or outdated disk, so {lost_replica_count} of its replicas do not vote. \
+                "Node {id} has an empty or damaged disk, or has run on another directory since, so \
+                 {lost_replica_count} of its replicas do not vote. \
                  Start the unreachable nodes {unreachable_ids:?}, or node {id} on its latest data. \
                  If both are impossible, run `tailwater cluster recover`."
             ));

@@ -16,6 +16,11 @@ use crate::replica::Role;
 use crate::{Environment, Replica, get_members, is_member};
 
 impl Replica {
+    /// Returns whether the replica is unverified because, in this run, another disk of its node has superseded it.
+    pub fn is_superseded(&self) -> bool {
+        self.is_superseded && !self.is_verified()
+    }
+
     /// Returns whether a response from `node` states its trust correctly. If not, tells the sender.
     pub(crate) fn check_generation(
         &self,
@@ -42,6 +47,7 @@ impl Replica {
         if (generation, run_id) != (self.hard_state.generation, own_run_id) {
             return;
         }
+        self.is_superseded |= self.is_verified();
         let trust = if is_lost { Trust::Lost } else { Trust::Unverified };
         self.update_hard_state(|hard_state| hard_state.trust = hard_state.trust.max(trust));
         self.role = Role::Follower { leader: self.get_leader().filter(|leader| *leader != self.node) };

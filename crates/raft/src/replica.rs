@@ -71,6 +71,7 @@ pub struct Replica {
     pub(crate) is_blocking_election: bool,
     /// Whether [`Replica::trust_disk`] was called since the replica was last verified. It is never saved.
     pub(crate) is_trusted: bool,
+    pub(crate) is_superseded: bool,
     pub(crate) is_hard_state_unsaved: bool,
     pub(crate) first_unsaved_index: Option<LogIndex>,
 }
@@ -90,6 +91,7 @@ impl Replica {
             role: Role::Follower { leader: None },
             is_blocking_election: false,
             is_trusted: false,
+            is_superseded: false,
             is_hard_state_unsaved: false,
             first_unsaved_index: None,
         }

@@ -61,6 +61,8 @@ pub struct GroupStatus {
     pub has_live_leader: bool,
     /// The replica's trust.
     pub trust: Trust,
+    /// See [`tailwater_raft::Replica::is_superseded`].
+    pub is_superseded: bool,
     /// The membership in effect.
     pub membership: Membership,
     /// Whether the entry of `membership` is committed.
@@ -113,6 +115,7 @@ impl Shard {
             is_available: group.replica.is_established_leader() && !self.context.is_restoring(group.id),
             has_live_leader: !group.replica.is_leader() && group.is_leader_alive(self.context.now),
             trust: group.replica.get_hard_state().trust,
+            is_superseded: group.replica.is_superseded(),
             membership: group.replica.get_log().get_membership().clone(),
             is_membership_committed: group.replica.get_log().get_membership_index()
                 <= group.replica.get_commit_index(),

@@ -207,7 +207,7 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let cluster_id = node.wait_for_cluster().await?.cluster_id;
     let store_settings = &server.settings.object_store;
     let (store_url, store_endpoint) = (&store_settings.url, store_settings.endpoint.as_deref());
-    node.wait_for_exclusive_id().await;
+    node.wait_for_exclusive_id().await?;
     node.wait_for_cluster_store(store_url, store_endpoint).await?;
     let claim = node.claim_clean_stop(store_url, store_endpoint).await?;
     let parts = tokio::task::spawn_blocking(move || node.recover(claim)).await??;

@@ -123,7 +123,11 @@ impl Host {
         let node = Node::open(self.build_config(), self.build_environment())?;
         process.node.get_or_init(|| node.clone());
         node.wait_for_cluster().await?;
-        node.wait_for_exclusive_id().await;
+        if machine.move_count.get() > 0 {
+            // The operator lets a refused directory start again.
+            tailwater_storage::Disk::remove_file(&*process.drive.files, tailwater_node::DUPLICATE_PATH).ok();
+        }
+        node.wait_for_exclusive_id().await?;
         let claim = node.claim_clean_stop(STORE_URL, None).await?;
         self.inherit_trust(claim);
         machine.wait_for_disk().await;
@@ -224,7 +228,7 @@ impl Host {
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
         // A replica that was verified only in memory would be lost again after a crash.
         if self.machine.is_corrupt.get()
-            && self.machine.move_count.get() == 0
+            && !self.process.replaced.is_raised()
             && is_verified(&sample.stats)
             && !self.process.drive.has_corrupt_hot_file()
         {

@@ -22,6 +22,8 @@ const CRASH_POINT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// What a node has left behind on its previous server.
 pub(crate) struct OldServer {
     number: u32,
+    is_corrupt: bool,
+    has_recovered: bool,
     drive: Arc<Drive>,
     marker: Arc<MemoryMarker>,
     distrust_count: u32,
@@ -104,6 +106,11 @@ impl Machine {
         self.drive.borrow().clone()
     }
 
+    /// Returns whether the machine counts toward the minority that may have lost data.
+    pub fn may_lack_data(&self) -> bool {
+        self.is_corrupt.get() || self.move_count.get() > 0
+    }
+
     pub fn get_marker(&self) -> Arc<MemoryMarker> {
         self.marker.borrow().clone()
     }
@@ -113,8 +120,9 @@ impl Machine {
         tracing::info!(node = %self.id, "moving to a new server");
         self.process.take().inspect(|process| process.replaced.raise());
         self.move_count.set(self.move_count.get() + 1);
-        self.is_corrupt.set(true);
         OldServer {
+            is_corrupt: self.is_corrupt.replace(true),
+            has_recovered: self.has_recovered.get(),
             number: self.server_number.replace(self.move_count.get()),
             drive: self.drive.replace(Arc::new(drive)),
             marker: self.marker.take(),
@@ -127,6 +135,8 @@ impl Machine {
         tracing::info!(node = %self.id, "returning to an old server");
         self.kill_process();
         self.server_number.set(server.number);
+        self.is_corrupt.set(server.is_corrupt);
+        self.has_recovered.set(server.has_recovered);
         self.drive.replace(server.drive);
         self.marker.replace(server.marker);
         self.distrust_count.set(server.distrust_count);

@@ -20,6 +20,20 @@ fn resume_after_clean_container_restart_beside_dead_node() {
 }
 
 #[test]
+fn resume_beside_dead_node_after_clean_restart_during_store_outage() {
+    let mut cluster = start_cluster(ClusterOptions::default());
+    let mut streams = create_stream_per_group(&cluster);
+    cluster.kill_node(2);
+    cluster.terminate_node(1);
+    cluster.kill_store();
+    cluster.restart_node(1);
+    wait_until("the first claim has timed out", || cluster.read_node_log(1).contains("not starting until"));
+    cluster.restart_store();
+    append_to_streams(&mut streams, 0, 300);
+    assert_streams_read_back(&streams, &[0, 1]);
+}
+
+#[test]
 fn name_remedy_and_resume_with_trust_disk_after_unclean_reboot_beside_dead_node() {
     let mut cluster = start_cluster(ClusterOptions::default());
     let mut streams = create_stream_per_group(&cluster);

@@ -70,8 +70,9 @@ fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
     for status in context.shard.iter_group_statuses() {
         summary.verified_groups.extend((status.trust == Trust::Verified).then_some(status.group));
-        summary.unverified_replica_count += usize::from(status.trust == Trust::Unverified);
-        summary.lost_replica_count += usize::from(status.trust == Trust::Lost);
+        summary.unverified_replica_count +=
+            usize::from(status.trust == Trust::Unverified && !status.is_superseded);
+        summary.lost_replica_count += usize::from(status.trust == Trust::Lost || status.is_superseded);
         summary
             .groups_with_leader
             .extend((status.is_available || status.has_live_leader).then_some(status.group));
@@ -180,12 +181,18 @@ impl Node {
         // Every worker has received this map before it handles the call.
         let map = self.get_map();
         let summaries = self.call_workers(summarize_shard).await;
+        let mut unverified_replica_count: usize =
+            summaries.iter().map(|summary| summary.unverified_replica_count).sum();
+        let mut lost_replica_count: usize = summaries.iter().map(|summary| summary.lost_replica_count).sum();
+        if shared.has_lost_claim.load(std::sync::atomic::Ordering::Relaxed) {
+            lost_replica_count += std::mem::take(&mut unverified_replica_count);
+        }
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
             worker_count: summaries.len(),
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
-            unverified_replica_count: summaries.iter().map(|summary| summary.unverified_replica_count).sum(),
-            lost_replica_count: summaries.iter().map(|summary| summary.lost_replica_count).sum(),
+            unverified_replica_count,
+            lost_replica_count,
             untiered_bytes: shared.store.get_stats().untiered_bytes,
             hot_budget_bytes: self.config.hot_budget_bytes,
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),

@@ -246,7 +246,7 @@ async fn run_node(
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     node.wait_for_cluster().await?;
-    node.wait_for_exclusive_id().await;
+    node.wait_for_exclusive_id().await?;
     node.wait_for_cluster_store(store_url, None).await?;
     let claim = node.claim_clean_stop(store_url, None).await?;
     let NodeParts { workers, services, mut wal_committer, .. } = node.recover(claim)?;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tailwater_node::NodeError;
+use tailwater_node::{DUPLICATE_PATH, NodeError};
+use tailwater_storage::Disk;
 use tailwater_types::Trust;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::{check_streams, create_streams};
@@ -37,6 +38,8 @@ fn keep_old_directory_of_moved_node_out_of_quorum() {
         let old_process = launcher.start_node(2, &machines[1]).unwrap();
         let third_process = launcher.start_node(3, &machines[2]).unwrap();
         assert_no_quorum(&[&old_process, &third_process]).await;
+        let remedies = old_process.node.get_cluster_status().await.remedies.concat();
+        assert!(remedies.contains("another directory") && !remedies.contains("trust-disk"), "{remedies}");
 
         let first_process = launcher.start_node(1, &machines[0]).unwrap();
         wait_until(async || old_process.is_ready().await).await;
@@ -70,15 +73,22 @@ fn keep_replaced_process_out_of_quorum() {
 }
 
 #[test]
-fn start_second_process_only_after_first_has_stopped() {
+fn refuse_second_process_until_operator_removes_refusal() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = launcher.create_cluster().await;
         create_streams(&processes[0], 0..20).await;
-        let second_process = launcher.start_node_at(2, "copy", &copy_to_new_machine(&machines[1])).unwrap();
-        assert!(timeout(Duration::from_secs(20), second_process.wait_for_router()).await.is_err());
+        let copy = copy_to_new_machine(&machines[1]);
+        let mut assert_copy_is_refused = async || {
+            let mut process = launcher.start_node_at(2, "copy", &copy).unwrap();
+            assert!(matches!((&mut process.task).await.unwrap(), Err(NodeError::DuplicateId(_))));
+        };
+        assert_copy_is_refused().await;
         assert!(processes[1].is_ready().await);
-
         drop(processes.remove(1));
+        assert_copy_is_refused().await;
+
+        copy.disk.remove_file(DUPLICATE_PATH).unwrap();
+        let second_process = launcher.start_node_at(2, "copy", &copy).unwrap();
         wait_until(async || second_process.is_ready().await).await;
         check_streams(&second_process, 20).await;
     });
@@ -132,6 +142,16 @@ fn detect_rollback_after_clean_stop() {
         processes[1].node.record_clean_stop(launcher.store_url, None).await;
         drop(processes);
         assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
+    });
+}
+
+#[test]
+fn claim_clean_stop_despite_trailing_slash() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        processes[1].node.record_clean_stop(&format!("{}/", launcher.store_url), None).await;
+        drop(processes);
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Verified);
     });
 }
 

@@ -71,6 +71,7 @@ impl Cluster {
         ensure!(exit_count < 2, "both processes of node {node} have exited");
         drop(duplicate.process);
         self.kill_node(node);
+        fs::remove_file(self.get_data_directory(node).join("DUPLICATE")).ok();
         fs::remove_file(Self::get_marker_path(&duplicate.directory)?).ok();
         Ok(fs::remove_dir_all(duplicate.directory)?)
     }

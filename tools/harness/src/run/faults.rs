@@ -323,7 +323,7 @@ impl<'a> FaultInjector<'a> {
 
     fn run_duplicate(&mut self, node: usize) -> anyhow::Result<()> {
         let copy = self.copy_disk(node)?;
-        // Otherwise the peers make the duplicate wait.
+        // Otherwise the peers refuse the duplicate.
         if self.rng.random_bool(0.7) {
             self.set_node_links(node, LinkFault::Reset);
         }

@@ -14,8 +14,7 @@ use crate::run_state::count_path;
 /// Returns whether the fault model allows `machine` to lose synced data now.
 pub(super) fn can_corrupt(cluster: &Cluster, machine: &Machine) -> bool {
     let machines = cluster.list_machines();
-    let other_count =
-        machines.iter().filter(|other| other.is_corrupt.get() && other.id != machine.id).count();
+    let other_count = machines.iter().filter(|other| other.may_lack_data() && other.id != machine.id).count();
     cluster.are_faults_active() && other_count < cluster.settings.get_minority_size()
 }
 

@@ -40,7 +40,7 @@ pub(super) async fn duplicate_process(cluster: Rc<Cluster>) {
     let Some(old_process) = machine.get_serving_process().filter(|_| can_corrupt(&cluster, &machine)) else {
         return;
     };
-    // Otherwise the peers make the new process wait.
+    // Otherwise the peers refuse the new process.
     let isolation = draw_chance(0.7).then(|| cluster.isolate_node(machine.id));
     let drive = if draw_chance(0.7) { machine.get_drive().copy_contents() } else { Drive::default() };
     let old_server = machine.move_to_new_server(drive);

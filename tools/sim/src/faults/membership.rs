@@ -90,7 +90,7 @@ async fn remove_node(cluster: Rc<Cluster>) {
     {
         count_path("node removed");
         // A wiped machine would join again under its ID, so only an intact one is retired.
-        if draw_chance(0.5) && !machine.is_corrupt.get() {
+        if draw_chance(0.5) && !machine.may_lack_data() {
             machine.is_retired.set(true);
             machine.kill_process();
         }

@@ -40,7 +40,7 @@ async fn verify_availability(cluster: &Rc<Cluster>) {
     let mut outages = Vec::new();
     for _ in 0..cluster.settings.get_minority_size() {
         // A node with undetected corruption is already part of the faulty minority.
-        let corrupt_index = healthy_machines.iter().position(|machine| machine.is_corrupt.get());
+        let corrupt_index = healthy_machines.iter().position(|machine| machine.may_lack_data());
         let index = corrupt_index.unwrap_or_else(|| draw_range(0..healthy_machines.len()));
         outages.push(start_outage(cluster, healthy_machines.swap_remove(index)));
     }
