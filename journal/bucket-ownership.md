@@ -66,7 +66,8 @@ An independent review on real processes broke the first version twice:
 - A whole cluster that moves to an outdated copy of its bucket is not noticed.
 - A copy that is as new as the last heartbeat becomes the owner if the original is silent for `tiering.takeover_delay`.
 - A snapshot with memory continues the original's session.
-- `cluster recover` on a copy writes a record that fences the original's replicas at their next start.
+- Copies that reach the original's nodes can split off under its last announcement, and delete until the next check.
+- `cluster recover` on a copy of a stopped cluster writes a record that fences the original's replicas at their next start.
 - Between a copy's uploads and the sweep after a claim, a restore may use the copy's objects. The simulator showed this in 10 of 452
   seeds when the next sweep was 10 minutes away. A claim now starts a sweep, but a change of leader can interrupt it.
 - Objects in a wrong bucket are not uploaded again. The followers keep the bytes until an operator copies the objects.
