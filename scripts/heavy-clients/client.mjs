@@ -5,6 +5,8 @@ import net from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 import tls from "node:tls";
 
+const BROWSER_GROUPS = "X25519:P-256:P-384";
+
 export class HeavyClient {
   isRunning = true;
   #outcomes = {};
@@ -15,7 +17,7 @@ export class HeavyClient {
 
   constructor(url, authority) {
     this.#url = new URL(url);
-    this.#secureContext = authority && tls.createSecureContext({ ca: authority });
+    this.#secureContext = authority && tls.createSecureContext({ ca: authority, ecdhCurve: BROWSER_GROUPS });
   }
 
   countOutcome(name) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use parking_lot::RwLock;
 use tailwater_access::{KeySet, SharedKeys};
-use tailwater_tls::rustls::ServerConfig;
+use tailwater_tls::HttpServerConfig;
 use tailwater_tls::{PeerConfig, build_http_server_config};
 
 use crate::settings::SecuritySettings;
@@ -21,7 +21,7 @@ pub(crate) type Reloadable<T> = Arc<RwLock<T>>;
 /// A node's current keys and certificates. Each is `None` if it is not configured.
 pub(crate) struct Credentials {
     pub token_keys: Option<Arc<SharedKeys>>,
-    pub http_tls: Option<Reloadable<Arc<ServerConfig>>>,
+    pub http_tls: Option<Reloadable<HttpServerConfig>>,
     pub peer_tls: Option<Reloadable<PeerConfig>>,
     /// File sets whose current content was refused.
     pub invalid_file_count: Arc<AtomicUsize>,

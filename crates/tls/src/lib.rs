@@ -6,7 +6,7 @@ pub use rustls;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
-use rustls::server::WebPkiClientVerifier;
+use rustls::server::{ClientHello, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{ClientConfig, NamedGroup, RootCertStore, ServerConfig};
 
@@ -35,8 +35,8 @@ pub fn build_provider() -> Arc<CryptoProvider> {
 }
 
 /// A rustls server selects P-384 whenever both ends support it, even if the client's key share is for another
-/// group. That costs a second ClientHello and twice the CPU time. Every TLS 1.3 client supports P-256.
-fn build_server_provider() -> Arc<CryptoProvider> {
+/// group. That costs a second ClientHello and twice the CPU time.
+fn build_provider_without_p384() -> Arc<CryptoProvider> {
     let mut provider = build_provider();
     Arc::make_mut(&mut provider).kx_groups.retain(|group| group.name() != NamedGroup::secp384r1);
     provider
@@ -76,14 +76,39 @@ pub fn build_client_config(authorities: Vec<CertificateDer<'static>>) -> Result<
         .with_no_client_auth())
 }
 
+/// The client port's configurations, which differ only in their key exchange groups.
+#[derive(Debug, Clone)]
+pub struct HttpServerConfig {
+    with_p384: Arc<ServerConfig>,
+    without_p384: Arc<ServerConfig>,
+}
+
+impl HttpServerConfig {
+    /// Returns the configuration that accepts the client's first supported group, for which it has sent a key share.
+    pub fn select_config(&self, hello: &ClientHello<'_>) -> Arc<ServerConfig> {
+        let supported_groups = &self.with_p384.crypto_provider().kx_groups;
+        let is_supported = |name: &&NamedGroup| supported_groups.iter().any(|group| group.name() == **name);
+        match hello.named_groups().unwrap_or_default().iter().find(is_supported) {
+            Some(NamedGroup::secp384r1) => self.with_p384.clone(),
+            _ => self.without_p384.clone(),
+        }
+    }
+}
+
 /// Configures the client port, for TLS 1.2 and 1.3.
-pub fn build_http_server_config(certificate_chain: &[u8], key: &[u8]) -> Result<Arc<ServerConfig>, TlsError> {
-    let mut config = ServerConfig::builder_with_provider(build_server_provider())
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(parse_certificates(certificate_chain)?, parse_key(key)?)?;
-    config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(config))
+pub fn build_http_server_config(certificate_chain: &[u8], key: &[u8]) -> Result<HttpServerConfig, TlsError> {
+    let build_config = |provider| -> Result<_, TlsError> {
+        let mut config = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_single_cert(parse_certificates(certificate_chain)?, parse_key(key)?)?;
+        config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
+        Ok(Arc::new(config))
+    };
+    Ok(HttpServerConfig {
+        with_p384: build_config(build_provider())?,
+        without_p384: build_config(build_provider_without_p384())?,
+    })
 }
 
 /// Both ends of mutual TLS 1.3 between nodes.
@@ -106,7 +131,7 @@ impl PeerConfig {
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
         rustls::client::verify_server_name(&(&chain[0]).try_into()?, &get_peer_name())?;
 
-        let mut server = ServerConfig::builder_with_provider(build_server_provider())
+        let mut server = ServerConfig::builder_with_provider(build_provider_without_p384())
             .with_protocol_versions(&[&TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain.clone(), key.clone_key())?;
@@ -130,17 +155,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn accept_first_key_share_of_client_that_also_supports_p384() {
+    fn accept_first_key_share_of_any_group() {
         let identity = rcgen::generate_simple_self_signed([PEER_NAME.into()]).unwrap();
         let (certificate, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
         let server_config = build_http_server_config(certificate.as_bytes(), key.as_bytes()).unwrap();
-        let client_config = build_client_config(vec![identity.cert.der().clone()]).unwrap();
-        let mut client = rustls::ClientConnection::new(client_config.into(), get_peer_name()).unwrap();
-        let (mut server, mut hello) = (rustls::ServerConnection::new(server_config).unwrap(), Vec::new());
-        client.write_tls(&mut hello).unwrap();
-        server.read_tls(&mut &hello[..]).unwrap();
-        server.process_new_packets().unwrap();
-        assert_eq!(server.handshake_kind(), Some(rustls::HandshakeKind::Full));
-        assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), NamedGroup::X25519);
+        for group in [NamedGroup::X25519, NamedGroup::secp256r1, NamedGroup::secp384r1] {
+            let mut provider = build_provider();
+            Arc::make_mut(&mut provider).kx_groups.sort_by_key(|supported| supported.name() != group);
+            let builder =
+                ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+            let client_config = builder.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+            let mut client = rustls::ClientConnection::new(client_config.into(), get_peer_name()).unwrap();
+            let (mut acceptor, mut hello) = (rustls::server::Acceptor::default(), Vec::new());
+            client.write_tls(&mut hello).unwrap();
+            acceptor.read_tls(&mut &hello[..]).unwrap();
+            let accepted = acceptor.accept().unwrap().unwrap();
+            let selected_config = server_config.select_config(&accepted.client_hello());
+            let server = accepted.into_connection(selected_config).unwrap();
+            assert_eq!(server.handshake_kind(), Some(rustls::HandshakeKind::Full));
+            assert_eq!(server.negotiated_key_exchange_group().unwrap().name(), group);
+        }
     }
 }
