@@ -13,8 +13,10 @@ use tailwater_node::Node;
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Above this share of the budget, the allocator returns its free pages to the system.
 const RELEASE_PERCENT: u64 = 70;
-/// If this share remains after that, the node shrinks its queues until [`RELEASE_PERCENT`] suffices.
+/// If this share remains after that, the node shrinks its queues until [`RECOVERY_PERCENT`] suffices.
 const PRESSURE_PERCENT: u64 = 80;
+/// Above [`RELEASE_PERCENT`], because a node with full caches settles at about that size.
+const RECOVERY_PERCENT: u64 = 75;
 
 /// Returns the allocator's free pages to the system.
 pub type ReleaseFreeMemory = fn();
@@ -57,7 +59,7 @@ impl Monitor {
             resident_bytes = release_memory();
         }
         self.is_low =
-            resident_bytes > get_limit(if self.is_low { RELEASE_PERCENT } else { PRESSURE_PERCENT });
+            resident_bytes > get_limit(if self.is_low { RECOVERY_PERCENT } else { PRESSURE_PERCENT });
         self.is_low
     }
 }
@@ -79,7 +81,7 @@ mod tests {
         assert!(!monitor.record_resident_bytes(700, || panic!("memory was released below RELEASE_PERCENT")));
         assert!(!monitor.record_resident_bytes(950, || 750));
         assert!(monitor.record_resident_bytes(950, || 850));
-        assert!(monitor.record_resident_bytes(800, || 750));
-        assert!(!monitor.record_resident_bytes(750, || 650));
+        assert!(monitor.record_resident_bytes(800, || 760));
+        assert!(!monitor.record_resident_bytes(750, || 710));
     }
 }
