@@ -29,6 +29,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Checkpoints](checkpoints.md) | Moving all groups' bytes and rows out of memory and the WAL |
 | [Row store](row-store.md) | The embedded key-value store, its compaction and its erasure |
 | [Index layout](index-layout.md) | The rows of a stream, and the cost of applying an append |
+| [Client budgets and the scheduler](client-budgets.md) | Backpressure for heavy clients, and what it costs them |
 | [Memory budget](memory-budget.md) | Holding the resident size within `node.memory_budget` |
 | [Segment format](segment-format.md) | Block size and compression of fragments and objects |
 

@@ -90,3 +90,63 @@ pages in each thread's heap. Neither option was taken, because [both cost latenc
 
 With 1 GiB, a node that an overload had driven to 854 MiB was back at 691 MiB within 20 s. After two other overloads, nodes were still
 at 740-840 MiB after 40-60 s.
+
+## Single runs of release 0.1
+
+Three nodes with two cores and 1 GiB each, over loopback on an 8-core virtual machine.
+
+### Twenty million streams
+
+| Streams | Resident size of the three nodes | In a second run | Rows of one node, with the change log |
+|---|---|---|---|
+| 2 million | 569-600 MiB | 573-662 MiB | 384 MiB |
+| 5 million | 634-652 MiB | 631-677 MiB | 833 MiB |
+| 10 million | 667-680 MiB | 665-705 MiB | 1,697 MiB |
+| 15 million | 667-682 MiB | 665-709 MiB | 2,218 MiB |
+| 20 million | 669-681 MiB | 681-709 MiB | 2,783 MiB; 2,572 MiB once compaction has caught up |
+
+Creation saturated the cores at 40,000 streams/s, so 2 million were reached after 40 s, before the caches were full. Meanwhile
+up to 2% of the chat appends got 503 and succeeded on retry, and their delivery p99 was 60-730 ms.
+
+| Appends spread over all 20 million | p50 and p99 | In the second run |
+|---|---|---|
+| 10,000/s | 2.2 and 22 ms | 6.4 and 34 ms |
+| 20,000/s | 5.9 and 61 ms | 11 and 78 ms |
+| 30,000/s | 23 and 156 ms | **Overloaded:** 74 ms and 24 s, with 821 MiB resident |
+
+Only the overloaded run had errors, and its appends succeeded on retry. Plan with at most 20,000 appends/s to idle streams on
+such nodes, because 30,000/s [saturates their cores](row-store.md#resident-filters). The second run used a later build.
+
+### One large group
+
+With `--groups 1`, `tiering.flush_interval=5s` and `tiering.hot_retention=0s`:
+
+| Measure | 50,000 streams | 5 million streams |
+|---|---|---|
+| Append to a random stream at 1,000/s, p50 and p99 | 1.1 and 2.5 ms | 2.0 and 15 ms |
+| Read of a random stream from the bucket at 1,000/s, p50 and p99 | 1.1 and 1.8 ms | 4.1 and 16 ms |
+| Expiry of 20,000 streams, from the first to the last | 4.7 s | 4.8 s |
+| From start to ready after `kill -9` | 0.2 s | 0.2 s |
+| Full snapshot onto an empty disk, from start | 7.6 MB, 1.1 s | 634 MB, 22 s |
+| Resident size of that node afterwards | 79 MiB | 111 MiB |
+
+### Merging in the bucket
+
+Chat at 20,000 appends/s with `--groups 192` and `tiering.flush_interval=2s`, in alternating runs of 20 s. The merges
+rewrite as many bytes as are uploaded, as they do with the default settings.
+
+| `tiering.compaction_interval` | Delivery p50 | Delivery p99 |
+|---|---|---|
+| `1h`: no merges | 2.9, 2.9, 3.0 ms | 22, 10, 18 ms |
+| `10s` | 3.3, 3.2, 3.2 ms | 21, 15, 13 ms |
+
+### Memory under other loads
+
+These ran on a 32-core virtual machine whose cores were saturated by other work.
+
+| Load | Highest resident size of a node |
+|---|---|
+| Idle, 3,072 replicas | 97 MiB, and 0.06 cores |
+| 4 MiB appends to 200 streams, overloaded | 732 MiB |
+| 20,000 producers on one stream | 460 MiB |
+| 350,000 appends to 10 streams, overloaded | 132 MiB |
