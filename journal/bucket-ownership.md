@@ -62,7 +62,7 @@ An independent review on real processes broke the first version twice:
 ## What remains
 
 - Release 0.1 writes no heartbeats, so a rehearsal of the upgrade on its bucket takes over after the delay.
-- An outdated copy takes writes until its first listing, which is for ever without a bucket. It also serves stale reads and stays ready.
+- An outdated copy answers requests until its first listing, which is for ever without a bucket.
 - A whole cluster that moves to an outdated copy of its bucket is not noticed.
 - A copy that is as new as the last heartbeat becomes the owner if the original is silent for `tiering.takeover_delay`.
 - A snapshot with memory continues the original's session.

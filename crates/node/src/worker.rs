@@ -199,8 +199,8 @@ impl Worker {
             || self.node.is_stopping();
         let fitness = match self.node.get_impairment() {
             _ if is_unfit => Fitness::Unfit,
+            None | Some(crate::Impairment::Superseded) => Fitness::Fit,
             Some(_) => Fitness::Degraded,
-            None => Fitness::Fit,
         };
         self.context.router.set_tail_policy(self.node.get_tail_policy());
         self.context.shard.set_condition(NodeCondition {

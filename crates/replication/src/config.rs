@@ -59,7 +59,7 @@ pub struct NodeCondition {
     pub is_disk_full: bool,
     /// The node hands its leaderships to fitter nodes.
     pub fitness: Fitness,
-    /// Another copy of the cluster has superseded this one in the bucket, so all writes are refused.
+    /// Another copy of the cluster has superseded this one in the bucket, so all requests are refused.
     pub is_cluster_superseded: bool,
     /// The process is close to its memory budget.
     pub is_memory_low: bool,

@@ -7,7 +7,7 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{Replica, get_entry_bytes, is_voter, requires_saved_state};
 use tailwater_streams::{MachineConfig, RowLoad, StateMachines, WARM_UP_BATCH_LENGTH};
 use tailwater_types::{
-    Bytes, GroupId, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request,
+    Bytes, GroupId, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request, Unavailability,
 };
 
 use crate::checkpoint::CheckpointProgress;
@@ -166,6 +166,10 @@ impl Shard {
         group.add_load(&request);
         match request {
             Request::Write(command) => self.admit_write(id, requester, command),
+            // The other copy of the cluster may have acknowledged later appends.
+            _ if self.context.condition.is_cluster_superseded => {
+                self.context.send_reply(requester, Reply::Refused(Unavailability::ClusterSuperseded));
+            }
             Request::Query(query) => group.handle_query(requester, query, &mut self.context),
             Request::Read(request) => group.handle_read(requester, request, &mut self.context),
         }

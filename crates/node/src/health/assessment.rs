@@ -34,6 +34,9 @@ pub enum Impairment {
     /// Most of its leaders find it several times slower than their other followers.
     #[error("the node is several times slower than its peers")]
     Slow(Slowness),
+    /// Its whole cluster is outdated, and refuses all requests.
+    #[error("another copy of this cluster uses its bucket")]
+    Superseded,
 }
 
 /// Filters short episodes out of a condition.

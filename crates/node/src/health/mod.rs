@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_router::TailPolicy;
+use tailwater_tiering::Ownership;
 use tailwater_types::Slowness;
 use tokio::time::{Instant, sleep};
 
@@ -47,7 +48,7 @@ impl Node {
 
     pub(crate) fn get_tail_policy(&self) -> TailPolicy {
         match self.get_impairment() {
-            Some(Impairment::CutOff) => TailPolicy::EndNow,
+            Some(Impairment::CutOff | Impairment::Superseded) => TailPolicy::EndNow,
             Some(Impairment::Slow(_)) => TailPolicy::EndGradually,
             _ if self.is_stopping() => TailPolicy::EndGradually,
             Some(Impairment::CatchingUp) | None => TailPolicy::Keep,
@@ -61,10 +62,12 @@ impl Node {
         let levels = [Slowness::Moderate, Slowness::Severe];
         let ejectable_level = levels.into_iter().find(|&level| self.may_eject_itself(level));
         let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level);
+        let is_superseded = self.get_bucket_ownership() == Some(Ownership::Superseded);
         let now = Instant::now();
         let health = &mut *self.health.lock();
         let elapsed = health.assessed_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
+        let impairment = if is_superseded { Some(Impairment::Superseded) } else { impairment };
         if (impairment, leader_count) != (health.impairment, health.leader_count) {
             self.request_report();
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_tiering::Ownership;
-use tailwater_types::Operation;
+use tailwater_types::{Operation, ReadRequest, ReadStart};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
@@ -44,7 +44,7 @@ async fn delete_streams(process: &Process) {
 }
 
 #[test]
-fn refuse_writes_in_copy_of_running_cluster() {
+fn refuse_requests_in_copy_of_running_cluster() {
     for is_copy_current in [true, false] {
         run_test(async |mut launcher| {
             let (machines, originals) = create_tiered_cluster(&mut launcher).await;
@@ -61,8 +61,16 @@ fn refuse_writes_in_copy_of_running_cluster() {
             let result =
                 copies[0].wait_for_router().await.submit_write(build_name(0), Operation::Delete).await;
             assert_eq!(result, Err(RouteError::Unavailable(UnavailableCause::ClusterSuperseded)));
-            // The original has merged the objects that an older copy refers to.
-            check_streams(&copies[0], if is_copy_current { STREAM_COUNT } else { 0 }).await;
+            for name in (0..stream_count).map(build_name) {
+                let start = ReadStart::Beginning;
+                let request =
+                    ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+                let result = copies[0].wait_for_router().await.submit_read(request).await;
+                assert_eq!(result.err(), Some(RouteError::Unavailable(UnavailableCause::ClusterSuperseded)));
+            }
+            for copy in &copies {
+                assert!(copy.node.find_unready_cause().await.unwrap().contains("another copy"));
+            }
             assert!(copies[1].node.claim_bucket());
             sleep(Duration::from_secs(20)).await;
             assert_eq!(copies[1].node.get_bucket_ownership(), Some(Ownership::Superseded));
@@ -87,9 +95,10 @@ fn keep_objects_of_stopped_cluster_until_it_claims_them() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        check_streams(&originals[0], STREAM_COUNT).await;
         assert!(originals[2].node.claim_bucket());
         wait_for_ownership(&originals, Ownership::Owner).await;
+        wait_until(async || originals[0].node.find_unready_cause().await.is_none()).await;
+        check_streams(&originals[0], STREAM_COUNT).await;
         // This also waits for the sweep of the copy's objects, which have later terms.
         erase_streams(&launcher, &originals[0], STREAM_COUNT, 0).await;
     });
