@@ -81,5 +81,6 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
 | [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |
+| [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, what was fixed, and what is open |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
 | [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |

@@ -81,3 +81,46 @@ Checked by a second model: as strict, since the verification is unchanged.
 
 - The generator's reader of `--workload shared` has an HTTP/2 window of 4 MiB, not 64 KiB, which
   [limited its rate](routing-and-tails.md#pushes-are-only-a-fast-path). It verifies the same bytes.
+
+## Changes after release 0.1
+
+A model that wrote none of them read every changed or removed line of the tests, the harness, the simulator and the model checks.
+
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| The router's overload test checked fairness for each group, not each stream (`2d8b5fc`) | A starved stream, or any delay of a stored write, passed | Each stream stores at least 150 of 820 writes, within 2.3 s. That is still below the old 330 to 490: queues are now fair among groups, and streams measure 164 to 820. The backlog is 20,021 writes, where the old bound was 2,512 |
+| The simulator marked a node with a second disk as corrupt for the rest of the seed | That excused its `Corrupt` exits and turned off its crash consistency check | It only counts toward the faulty minority. With three replicas, no other node loses data later in that seed |
+
+### Narrower
+
+No check of release 0.1 is lost here, but each leaves a case untested.
+
+| Change | Not tested |
+|---|---|
+| The `restore` scenario draws no copy of the cluster if the sweep interval is long | The excluded seeds failed for a real reason: a restore [can use a discarded copy's objects](bucket-ownership.md#what-remains). The workload was changed, and the defect remains |
+| The `forced-recovery` scenario draws no copy of a disk or of the cluster | Those faults with `cluster recover`. It already excluded wipes and rollbacks, because its check needs intact disks |
+| CI runs the promise check with `--short` | Faults other than six brief ones, and the mutations of the history. The full run keeps them |
+| The model's clean-stop bounds have one proposal, not two | The larger search never ended |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The router's other overload tests | They now require that writes are stored after a pause or burst, and bound the delay of quiet groups. Granted credit replaces the doubling window |
+| The Python test of faulty batch responses hides the route map (`9cbd8f8`) | It needs one batch, and the map could split it into three. The assertions are the same |
+| The erasure search matches either half of a longer sample | One half is the old sample, so it finds every file that it found before |
+| `finish_recovery_after_power_loss_at_any_step` adds the challenge's duration to each delay | The challenge precedes the steps that the delays interrupt. There are two more delays |
+| A node that alone cannot reach the store need not trim | It must now keep its bytes, and the test checks that. The other assertions remain |
+| `end_restore_at_upload_that_a_later_one_overtook` is replaced | The restore must first fail, and with accepted loss end at the same offset. It compares one stream's offsets, where the old test read all streams |
+| The simulator allows one vote in a term for each server, not each node | Two disks of one node cannot know each other's votes. A node that never moved has one server, and one leader in each term is still required |
+| The successor of a clean stop need not rejoin | It inherits only its predecessor's state, and a new check allows one successor |
+| The simulator allows repeated PUTs of probes and challenges, and create-only ones of claims and unconfirmed operations | Segment keys are still unique, and the catalog lost its exemption |
+| The exit of a duplicate process moved from the swarm's required paths to a scenario | The swarm had to reach it once. Now each of four seeds needs exactly one exit |
+| `learn_time_from_nodes_that_share_no_group` waits for a campaign | A replica campaigns only once it knows the time |
+| `delay_repair_in_mass_outage` stops 3 of 12 nodes of one zone | The old choice fails with cells. The new one is not a whole zone, and the test fails without the rule of one fifth |
+| The status test computes which three nodes to kill | It still requires exact, nonzero counts of available, unavailable and unknown groups. `tests/cells.rs` is new and replaces nothing |
+| Two gateway tests of refusal and eviction moved to `backpressure.rs` | Clients now wait. The memory bound and the service of other clients are still checked, and stalled readers must get their bytes |
+| Object counts share one census | Reference lists and heartbeats are bounded. Claims and recovery records are not |
+| The simulator subtracts outages from inactivity timers, and no longer deletes streams after a clock fault | Stricter |
