@@ -88,6 +88,8 @@ impl SnapshotServer {
     fn handle_request(&mut self, IncomingRequest { key, page_index, request }: IncomingRequest) {
         let result = match request {
             Request::Open { group, base } => {
+                // An empty delta needs no change record, but a retention of zero turns off all deltas.
+                let base = base.filter(|_| !self.context.store.config.change_retention.is_zero());
                 self.open_session(key, group).map(|view| (view, PageStart::First(base)))
             }
             Request::Continue { cursor } => {
