@@ -143,8 +143,13 @@ impl Node {
         if outcome.trust != Trust::Verified || claim != StopClaim::Absent || queue.has_found_corruption() {
             let batch =
                 if trust == Trust::Verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
-            recovery.replay_batch(queue.submit(&batch), &batch)?;
-            writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
+            // A marker also verifies the frame after its position. The second frame keeps the marker on the
+            // stopped machine from verifying a backup of this directory once the stop record is removed.
+            let frame_count = if matches!(claim, StopClaim::Won(_)) { 2 } else { 1 };
+            for _ in 0..frame_count {
+                recovery.replay_batch(queue.submit(&batch), &batch)?;
+                writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
+            }
         }
         if claim != StopClaim::Absent {
             remove_stop_record(&*self.environment.disk)?;

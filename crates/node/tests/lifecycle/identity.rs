@@ -146,6 +146,19 @@ fn detect_rollback_after_clean_stop() {
 }
 
 #[test]
+fn distrust_backup_of_successor_on_machine_that_stopped_cleanly() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        let successor = copy_to_new_machine(&machines[1]);
+        assert_eq!(get_startup_trust(&mut launcher, &successor).await, Trust::Verified);
+        let backup = Machine { marker: machines[1].marker.clone(), ..successor.copy_disk() };
+        assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
+    });
+}
+
+#[test]
 fn claim_clean_stop_despite_trailing_slash() {
     run_test(async |mut launcher| {
         let (machines, processes) = launcher.create_cluster().await;
