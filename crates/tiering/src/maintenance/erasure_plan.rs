@@ -1,5 +1,6 @@
 //! Finds what one phase of an erasure round removes, and the objects that hold it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -16,8 +17,10 @@ const TOMBSTONES_PER_STEP: usize = 1024;
 /// Built in steps, all of which must see the same manifest version.
 pub(super) struct ErasurePlan {
     pub progress: ErasureProgress,
-    /// In ascending order once the plan is complete.
+    /// Once the plan is complete, one for each stream, in ascending order.
     pub erasures: Vec<Erasure>,
+    /// The length of `erasures` after the last [`Self::coalesce_erasures`].
+    coalesced_count: usize,
     /// The objects to rewrite, by last segment.
     pub objects: BTreeMap<SegmentId, ObjectDescriptor>,
     pub is_complete: bool,
@@ -34,6 +37,7 @@ impl ErasurePlan {
         Self {
             progress,
             erasures: Vec::new(),
+            coalesced_count: 0,
             objects: BTreeMap::new(),
             is_complete: false,
             max_bytes: new_round_end.map(|_| max_bytes),
@@ -63,12 +67,22 @@ impl ErasurePlan {
             }
             self.add_tombstone(view, &tombstone)?;
             self.previous_tombstone = Some(tombstone);
+            if self.erasures.len() > self.coalesced_count + self.coalesced_count / 2 {
+                self.coalesce_erasures();
+            }
         }
         if self.is_complete {
-            self.erasures.sort_unstable();
+            self.coalesce_erasures();
             self.erasures.shrink_to_fit();
         }
         Ok(self)
+    }
+
+    /// Retains each stream's greatest erasure, which includes its others.
+    fn coalesce_erasures(&mut self) {
+        self.erasures.sort_unstable_by_key(|erasure| (erasure.stream_id, Reverse(erasure.scope)));
+        self.erasures.dedup_by_key(|erasure| erasure.stream_id);
+        self.coalesced_count = self.erasures.len();
     }
 
     fn add_tombstone(&mut self, view: &GroupView, tombstone: &Tombstone) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! Tiering against the real state machine and replica store, on simulated time, disk and object store.
 
 mod backend;
+mod erasure_rounds;
 mod faulty_store;
 mod lifecycle;
 mod node;
