@@ -79,6 +79,13 @@ Seed 926150 on `1e0156a`: a leader's disk hung while a follower had three snapsh
 groups up by log, so nothing cancelled the fetches, and their three timeouts delayed a fourth group that needed the follower
 for its quorum. Any append from a new leader now cancels them. This was checked by replaying the seed, and has no direct test.
 
+Found on `837f776`. Both fixes have direct tests.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 30 | A rolled-back replica counted without rejoining (seed 8442674). | A node stopped cleanly and moved. A backup that ended in its successor's first WAL frame was then restored on the first machine. The marker there named that frame's predecessor, as after a crash between a sync and the marker update, and so verified the backup. | The successor writes two frames before it removes the file `clean-stop`. |
+| 31 | "A group has not converged" (seeds 8424201, 8426904, 8442760, 8461299, 8467791). | The groups were healthy, but still committed erasure's replacements, about two a second at store delays of up to 0.4 s. In three seeds a round's plan also had only 1 KiB, and every trim counted against it, although a stream's last trim includes the others. Each round took few segments and rewrote the same objects again. | A plan keeps one erasure for each stream. This does not help the two seeds with large plans, which only the rate of rewrites limited. |
+
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
