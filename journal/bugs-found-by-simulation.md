@@ -84,7 +84,7 @@ Found on `837f776`. Both fixes have direct tests.
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
 | 30 | A rolled-back replica counted without rejoining (seed 8442674). | A node stopped cleanly and moved. A backup that ended in its successor's first WAL frame was then restored on the first machine. The marker there named that frame's predecessor, as after a crash between a sync and the marker update, and so verified the backup. | The successor writes two frames before it removes the file `clean-stop`. |
-| 31 | "A group has not converged" (seeds 8424201, 8426904, 8442760, 8461299, 8467791). | The groups were healthy, but still committed erasure's replacements, about two a second at store delays of up to 0.4 s. In three seeds a round's plan also had only 1 KiB, and every trim counted against it, although a stream's last trim includes the others. Each round took few segments and rewrote the same objects again. | A plan keeps one erasure for each stream. This does not help the two seeds with large plans, which only the rate of rewrites limited. |
+| 31 | "A group has not converged" (seeds 8424201, 8426904, 8442760, 8461299, 8467791). | The groups were healthy, but still committed erasure's replacements, about two a second at store delays of up to 0.4 s. The first guess, that repeated trims of a stream filled each round's plan, was wrong: the full plans held only deletions. | A plan keeps one erasure for each stream. That removes the guessed defect, which a direct test shows, but fixes none of these seeds. Concurrent rewrites with requested checkpoints fix 8426904 and 8461299. The other three are not fixed. |
 
 ## What is not fixed
 
@@ -92,6 +92,9 @@ Found on `837f776`. Both fixes have direct tests.
 - **Erasure rewrites one object of a group at a time,** so a slow store limits it to a few objects a second for each group.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.
+- **Bug 31 has a remainder.** Three seeds have a compaction budget of 313 to 2,377 bytes, where a 256 MiB node has 10 MB. Rewrites are then
+  sequential, about 100 objects stay unmerged, and a round ends after about 43 deletions, so erasure outlasts the recovery check.
+  They pass with a `MIN_PLAN_BYTES` of 16 KiB, which was rejected because it would only override the simulator's limit.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
 
