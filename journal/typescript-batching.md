@@ -28,6 +28,9 @@ runs of 6-30 s, so they show only large effects. The [package's README](../clien
 
 ## What failed
 
+- The goal. With a whole core, 5,000 conversations had a p99 of 5.4 s. At 4,000 with `pipeFrom`, the profile gives about 30% to the client,
+  20% to the benchmark's token source and 25% to garbage collection and microtasks. Trivial functions cost up to 1 µs, which suggests
+  cache misses; that was not verified. A 64 MiB semi-space without pretenuring cut p99 from 1.9 s to 0.45 s, but a library cannot set it.
 - Sharing one empty array among the producers' lists halved one function in the profile, but no gain was visible in the noise. Nor was one
   from the larger HTTP/2 window.
 - The benchmark first awaited a timer's promise for each token. With a client that did nothing, that alone used 41% of the event loop.
