@@ -60,7 +60,7 @@ pub trait TieringHost {
     /// Returns the time by which the streams of `group` expire, if the node leads it.
     fn read_group_time(&self, group: GroupId) -> impl Future<Output = Option<GroupTime>>;
 
-    /// Asks for a checkpoint soon, because sealed segments are waiting for one.
+    /// Asks for a checkpoint soon, because sealed segments or a maintenance pass wait for one.
     fn request_checkpoint(&self);
 
     /// Returns the forced recoveries of `group` in the lost cluster `cluster_id`, or why they are unavailable.

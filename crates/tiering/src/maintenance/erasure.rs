@@ -8,6 +8,7 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tailwater_replica_store::GroupView;
 use tailwater_segment::{Eraser, StoredSegment};
 use tailwater_streams::{
@@ -26,6 +27,8 @@ const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 4;
 /// A round also starts early if all of the group's objects total at most this size.
 const SMALL_GROUP_BYTES: u64 = 1 << 20;
 const KEYS_PER_PURGE: usize = 512;
+/// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
+const REWRITES_PER_BATCH: usize = 8;
 
 impl<Host: TieringHost> ManifestEditor<'_, Host> {
     /// Starts a round if one is due, and advances it as far as is possible without waiting for DELETEs.
@@ -99,13 +102,20 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         }
         reservation.shrink_to(plan.get_memory_bytes());
         let erasures = Arc::new(plan.erasures);
-        for object in plan.objects.into_values() {
-            let next_segment = SegmentId(object.last_segment.0 + 1);
-            let progress = ErasureProgress { next_segment, ..plan.progress.clone() };
+        let mut objects = plan.objects.into_values();
+        while objects.len() > 0 {
             let create_eraser =
                 |mut inputs: Vec<StoredSegment>| Eraser::new(inputs.remove(0), erasures.clone());
-            let is_changed = self.rewrite_objects(&[object], progress, create_eraser).await?;
-            self.task.context.metrics.erased_objects.add(is_changed.into());
+            let batch = objects.by_ref().take(REWRITES_PER_BATCH);
+            let rewrites =
+                batch.map(async |object| (object, self.prepare_rewrite(&[object], create_eraser).await));
+            // `next_segment` requires commits in order. After a failure, the sweep deletes the later outputs.
+            for (object, rewrite) in join_all(rewrites).await {
+                let next_segment = SegmentId(object.last_segment.0 + 1);
+                let progress = ErasureProgress { next_segment, ..plan.progress.clone() };
+                let is_changed = self.commit_rewrite(&[object], rewrite?, progress).await?;
+                self.task.context.metrics.erased_objects.add(is_changed.into());
+            }
         }
         Ok(plan.progress)
     }

@@ -218,6 +218,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             if is_ready(&header) {
                 return header;
             }
+            self.host.request_checkpoint();
             sleep(CHECKPOINT_POLL_INTERVAL).await;
         }
     }

@@ -92,7 +92,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Publishes a list unless the last one has the checkpoint's gaps. Must precede the deletion of queued objects.
     pub(super) async fn publish_gaps(&self, cursor: &mut GapCursor) -> Result<()> {
         let manifest_version = Some(self.wait_for_inherited_manifest().await.manifest_version);
-        if cursor.manifest_version == manifest_version || self.get_header().restore.is_partial() {
+        let is_unused = self.context.replicas.open_view(self.led_group.group).get_header().is_none();
+        if is_unused || cursor.manifest_version == manifest_version || self.get_header().restore.is_partial()
+        {
             return Ok(());
         }
         let gaps = self.read_view(list_gaps).await?;

@@ -19,6 +19,13 @@ const STEP_BYTES: usize = 512 << 10;
 const DECODED_BYTES_FACTOR: u64 = 4;
 const MAX_DECODED_BYTES: u64 = 256 << 10;
 
+/// A rewrite that is not committed yet.
+pub(super) enum PreparedRewrite<'a> {
+    Unchanged,
+    /// Has no object if nothing in the inputs is live.
+    Changed(Option<UploadedObject<'a>>),
+}
+
 /// The only writer of a group's manifest entries during one period of leadership.
 pub(super) struct ManifestEditor<'a, Host> {
     pub task: &'a GroupTask<'a, Host>,
@@ -74,6 +81,16 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         erasure: ErasureProgress,
         create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
     ) -> Result<bool> {
+        let rewrite = self.prepare_rewrite(inputs, create_rewriter).await?;
+        self.commit_rewrite(inputs, rewrite, erasure).await
+    }
+
+    /// Downloads and rewrites `inputs`, and uploads the output. The result holds no permit and no memory budget.
+    pub async fn prepare_rewrite<R: Rewriter + Send + 'static>(
+        &self,
+        inputs: &[ObjectDescriptor],
+        create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
+    ) -> Result<PreparedRewrite<'a>> {
         let GroupTask { limits, context, led_group, .. } = *self.task;
         let input_bytes: u64 = inputs.iter().map(|input| input.byte_count).sum();
         let decoded_bytes: u64 =
@@ -84,9 +101,9 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         limits.bandwidth.wait_for_bytes(input_bytes).await;
         let downloads = stream::iter(inputs).map(|&input| self.task.download_object(&context.bucket, input));
         let rewriter = create_rewriter(downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?);
-        let uploaded = match self.run_rewriter(rewriter, inputs[0]).await? {
-            RewriteOutput::Unchanged => return Ok(false),
-            RewriteOutput::Empty => None,
+        Ok(match self.run_rewriter(rewriter, inputs[0]).await? {
+            RewriteOutput::Unchanged => PreparedRewrite::Unchanged,
+            RewriteOutput::Empty => PreparedRewrite::Changed(None),
             RewriteOutput::Segment(segment) => {
                 reservation.shrink_to(segment.bytes.len());
                 let (first_segment, last_segment) =
@@ -94,9 +111,20 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
                 let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
                 let uploaded = self.task.upload_object(identity, &segment).await?;
                 context.metrics.rewritten_bytes.add(segment.byte_count);
-                Some(uploaded)
+                PreparedRewrite::Changed(Some(uploaded))
             }
-        };
+        })
+    }
+
+    /// The second step of [`Self::rewrite_objects`], after [`Self::prepare_rewrite`] of the same `inputs`.
+    pub async fn commit_rewrite(
+        &mut self,
+        inputs: &[ObjectDescriptor],
+        rewrite: PreparedRewrite<'a>,
+        erasure: ErasureProgress,
+    ) -> Result<bool> {
+        let PreparedRewrite::Changed(uploaded) = rewrite else { return Ok(false) };
+        let context = self.task.context;
         let output = uploaded.as_ref().map(|uploaded| uploaded.descriptor);
         let result = self.commit_replacement(inputs, output, erasure).await;
         result.inspect_err(|_| context.metrics.commit_failures.add(output.is_some().into())).map(|()| true)

@@ -320,3 +320,54 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
     let expected_outcome = query.build_outcome((APPEND_COUNT - 1) * APPEND_BYTES);
     assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
 }
+
+/// Returns a node whose stream has the secret in each of `object_count` objects, which are never merged.
+async fn start_with_secret_objects(object_count: u64) -> TestNode {
+    let lifecycle = LifecycleConfig {
+        compaction_interval: SECOND,
+        gc_interval: SECOND,
+        gc_grace: Duration::ZERO,
+        ..Default::default()
+    };
+    let mut node = TestNode::start(1, TieringConfig { lifecycle, max_merged_bytes: 1, ..build_config() });
+    for sequence in 0..object_count {
+        node.send_append(GROUP, sequence, SECRET.into());
+        node.shard.apply_named_operation(&format!("retained/{sequence}"), build_create("x".into()));
+        node.drain_to_store().await;
+    }
+    assert!(is_secret_stored(&node).await);
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn erase_objects_concurrently_and_sweep_outputs_after_a_lost_reply() {
+    let mut node = start_with_secret_objects(64).await;
+    node.shard.apply_operation(GROUP, Operation::Delete);
+    node.store.state.lock().latency = SECOND;
+    node.drain_to_store().await;
+    node.run_with_checkpoints(10).await;
+    let erased_count = node.get_metrics().erased_objects.get_value();
+    assert!((24..64).contains(&erased_count), "{erased_count} objects were rewritten in 10 s");
+    node.shard.lost_reply_count.replace(10);
+    node.run_with_checkpoints(120).await;
+    assert!(node.get_metrics().deleted_orphans.get_value() > 0);
+    assert_eq!((is_secret_stored(&node).await, list_paths(&node).await.len()), (false, 64));
+}
+
+#[tokio::test(start_paused = true)]
+async fn request_checkpoint_that_erasure_waits_for() {
+    let mut node = start_with_secret_objects(1).await;
+    node.shard.apply_operation(GROUP, Operation::Delete);
+    node.store.state.lock().latency = SECOND;
+    node.drain_to_store().await;
+    node.run_for(30_000).await;
+    assert!(!is_secret_stored(&node).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn report_no_maintenance_failure_for_group_without_checkpoint() {
+    let mut node = start_node(LifecycleConfig::default());
+    node.shard.ignores_checkpoint_requests.set(true);
+    node.run_for(10_000).await;
+    assert_eq!(node.get_metrics().maintenance_failures.get_value(), 0);
+}
