@@ -28,6 +28,8 @@ const MOVE_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
 /// Each checkpoint trims and purges a bounded amount, so a backlog of that work shortens the interval.
 const BACKLOG_CHECKPOINTS_PER_INTERVAL: u32 = 5;
+/// While no group changes, the pause between such checkpoints is at most this multiple of their duration.
+const IDLE_BACKLOG_PAUSE_FACTOR: u32 = 3;
 /// Groups captured in one turn of a worker, which bounds the delay to its requests.
 const GROUPS_PER_CAPTURE: usize = 64;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -93,17 +95,23 @@ async fn write_due_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), 
             timeout(upload_interval.min(remaining_time), state.requested.notified()).await.is_ok();
         let is_upload_waiting = state.is_upload_waiting.swap(false, Ordering::Relaxed);
         if is_requested || is_upload_waiting || Instant::now() >= deadline {
-            deadline = Instant::now() + interval;
-            write_checkpoint(node, shared).await?;
+            let start_time = Instant::now();
+            deadline = start_time + interval;
+            let group_count = write_checkpoint(node, shared).await?;
             if shared.store.is_maintenance_due(node.get_wall_time()) {
                 deadline = deadline.min(Instant::now() + interval / BACKLOG_CHECKPOINTS_PER_INTERVAL);
+                if group_count == 0 {
+                    deadline =
+                        deadline.min(Instant::now() + start_time.elapsed() * IDLE_BACKLOG_PAUSE_FACTOR);
+                }
             }
             sleep(MIN_INTERVAL).await;
         }
     }
 }
 
-async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+/// Returns the number of saved groups.
+async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<usize, NodeError> {
     let start_time = Instant::now();
     let is_forced = shared.checkpoints.is_forced.swap(false, Ordering::Acquire);
     let wal_replay_from = shared.wal.queue.get_next_sequence();
@@ -111,7 +119,7 @@ async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeE
     let captures = capture_groups(node).await;
     let wall_time = node.get_wall_time();
     if captures.is_empty() && !is_forced && !shared.store.is_maintenance_due(wall_time) {
-        return Ok(());
+        return Ok(0);
     }
 
     // Recovery would take a checkpoint that is ahead of the synced WAL for a loss of data.
@@ -137,7 +145,7 @@ async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeE
     shared.checkpoints.committed_count.fetch_add(1, Ordering::Relaxed);
     shared.checkpoints.committed.notify_one();
     tracing::debug!(group_count, wal_replay_from, duration = ?start_time.elapsed(), "wrote a checkpoint");
-    Ok(())
+    Ok(group_count)
 }
 
 async fn capture_groups(node: &Node) -> Vec<Capture> {

@@ -157,6 +157,7 @@ pub struct Launcher {
     pub address_prefix: &'static str,
     pub flush_interval: Duration,
     pub lifecycle: LifecycleConfig,
+    pub tuning: tailwater_node::Tuning,
     /// Whether the test forces a recovery with `--keep-uncommitted`.
     pub keeps_uncommitted: bool,
     pub network: Network,
@@ -189,7 +190,7 @@ impl Launcher {
             flush_interval: self.flush_interval,
             hot_retention: Duration::ZERO,
             wal_file_bytes: 64 << 10,
-            tuning: Default::default(),
+            tuning: self.tuning.clone(),
         };
         let start_time = self.start_time;
         let environment = Environment {
@@ -299,6 +300,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             address_prefix: "a",
             flush_interval: Duration::from_secs(2),
             lifecycle: LifecycleConfig::default(),
+            tuning: Default::default(),
             keeps_uncommitted: false,
             network: Network::default(),
             object_store: Arc::default(),

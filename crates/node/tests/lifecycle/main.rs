@@ -1,5 +1,6 @@
 //! Bootstrapping, restarts and fatal errors of whole nodes.
 
+mod backlogs;
 mod cluster;
 mod disk_faults;
 mod failover;

@@ -22,6 +22,9 @@ const MAX_ACTIVE_GROUP_COUNT: usize = 128;
 const LOOKBACK_MS: u64 = 60_000;
 /// A group's first pass, and then one in this many, reads the timer index from its start.
 const PASSES_PER_FULL_PASS: u64 = 32;
+/// Most ancestors that a pass unpins for one release, which bounds the delay to the group's timers.
+/// The release of the next ancestor is queued, and waits for a checkpoint and another pass.
+const MAX_CASCADE_DEPTH: usize = 32;
 
 type Timer = (UnixMillis, StreamName);
 
@@ -100,7 +103,9 @@ async fn run_pass(router: &RouterHandle, group: GroupId, progress: GroupProgress
 
 /// Unpins all of `releases`, and drops the prefix that succeeded from their queue.
 async fn release_pins(router: &RouterHandle, releases: Vec<(u64, PinRelease)>) {
-    let results = join_all(releases.iter().map(|(_, release)| router.unpin_source(release.clone()))).await;
+    let cascades =
+        releases.iter().map(|(_, release)| router.unpin_ancestors(release.clone(), MAX_CASCADE_DEPTH));
+    let results = join_all(cascades).await;
     let released_count = results.iter().take_while(|result| result.is_ok()).count();
     if let Some((index, release)) = releases[..released_count].last() {
         // After a failure, the next pass repeats the releases.

@@ -15,16 +15,20 @@ impl RouterHandle {
     /// Unpins a source, and then the ancestors of every soft-deleted stream that this removes.
     ///
     /// Each release is also queued in a group, so a failure only delays it.
-    pub async fn release_pin(&self, mut release: PinRelease) -> Result<()> {
-        while let Outcome::Fork(ForkOutcome::Removed(next_release)) = self.unpin_source(release).await? {
-            release = *next_release;
-        }
-        Ok(())
+    pub async fn release_pin(&self, release: PinRelease) -> Result<()> {
+        self.unpin_ancestors(release, usize::MAX).await
     }
 
-    pub(super) async fn unpin_source(&self, release: PinRelease) -> Result<Outcome> {
-        let source = release.source.name.clone();
-        self.execute_step(&source, ForkStep::Unpin(release)).await
+    /// Like [`Self::release_pin`], but unpins at most `max_depth` streams.
+    pub(super) async fn unpin_ancestors(&self, mut release: PinRelease, max_depth: usize) -> Result<()> {
+        for _ in 0..max_depth {
+            let source = release.source.name.clone();
+            match self.execute_step(&source, ForkStep::Unpin(release)).await? {
+                Outcome::Fork(ForkOutcome::Removed(next_release)) => release = *next_release,
+                _ => break,
+            }
+        }
+        Ok(())
     }
 
     /// Deletes a stream, which may be soft-deleted, and all its descendants.

@@ -1,0 +1,52 @@
+//! The rate at which an idle cluster completes background work.
+
+use std::time::Duration;
+
+use tailwater_node::MemberChange;
+use tailwater_router::{ForkRequest, ProcedureError};
+use tailwater_types::{Bytes, NodeId, Operation, StreamError};
+use tokio::time::sleep;
+
+use crate::cluster::{Machine, run_test, wait_until};
+use crate::{build_name, create_streams};
+
+#[test]
+fn remove_chain_of_soft_deleted_forks_through_the_release_queue() {
+    const FORK_COUNT: usize = 80;
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        for index in 0..FORK_COUNT {
+            let request = ForkRequest::new(build_name(index + 1), build_name(index));
+            router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await.unwrap();
+            router.submit_write(build_name(index), Operation::Delete).await.unwrap();
+        }
+        assert_eq!(router.inspect_stream(&build_name(0)).await.unwrap().fork_count, 1);
+        // Like an expiry, the plain operation only queues the release.
+        router.submit_write(build_name(FORK_COUNT), Operation::Delete).await.unwrap();
+        sleep(Duration::from_secs(15)).await;
+        assert_eq!(router.inspect_stream(&build_name(0)).await, Err(StreamError::NotFound.into()));
+    });
+}
+
+#[test]
+fn purge_removed_replicas_in_consecutive_checkpoints() {
+    run_test(async |mut launcher| {
+        launcher.tuning.store.maintenance_row_count = 10;
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..500).await;
+        let _new_process = launcher.start_node(4, &Machine::default()).unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 4).await;
+        processes[0].node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
+        let drained_node = &processes[2].node;
+        let initial_count = drained_node.get_stats().await.checkpoint_count;
+        wait_until(async || drained_node.list_group_statuses().await.is_empty()).await;
+        sleep(Duration::from_secs(10)).await;
+        let final_count = drained_node.get_stats().await.checkpoint_count;
+        sleep(Duration::from_secs(5)).await;
+        let stats = drained_node.get_stats().await;
+        assert_eq!((stats.checkpoint_count, stats.store.live_bytes), (final_count, 0));
+        assert!(final_count - initial_count >= 100, "each checkpoint purges at most 10 of over 1,000 rows");
+    });
+}
