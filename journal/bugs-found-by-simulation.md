@@ -79,17 +79,19 @@ Seed 926150 on `1e0156a`: a leader's disk hung while a follower had three snapsh
 groups up by log, so nothing cancelled the fetches, and their three timeouts delayed a fourth group that needed the follower
 for its quorum. Any append from a new leader now cancels them. This was checked by replaying the seed, and has no direct test.
 
-Found on `837f776`. Both fixes have direct tests.
+Found on `837f776`. These fixes have direct tests. For 32 to 34, the seeds were also replayed with the fix enabled from 60 s on.
 
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
 | 30 | A rolled-back replica counted without rejoining (seed 8442674). | A node stopped cleanly and moved. A backup that ended in its successor's first WAL frame was then restored on the first machine. The marker there named that frame's predecessor, as after a crash between a sync and the marker update, and so verified the backup. | The successor writes two frames before it removes the file `clean-stop`. |
 | 31 | "A group has not converged" (seeds 8424201, 8426904, 8442760, 8461299, 8467791). | The groups were healthy, but still committed erasure's replacements, about two a second at store delays of up to 0.4 s. The first guess, that repeated trims of a stream filled each round's plan, was wrong: the full plans held only deletions. | A plan keeps one erasure for each stream. That removes the guessed defect, which a direct test shows, but fixes none of these seeds. Concurrent rewrites with requested checkpoints fix 8426904 and 8461299. The other three are not fixed. |
+| 32 | A soft-deleted fork outlived all deletes (seeds 8429453, 8465039). | A queued release removed one ancestor, whose own release waited for a checkpoint and a pass: 1.5 to 3 s for each level of a chain of over 40. | A pass follows the cascade for up to 32 ancestors. |
+| 33 | A node had not drained its hot files (seed 8446249). | Repeated snapshots had left 49 detached generations. The idle node purged 26 rows in about 10 ms, and then paused for 557 ms. | While no group changes, the pause is at most three times the checkpoint's duration. |
+| 34 | "A node leaks" unsaved bytes (seeds 8425695, 8462276, 8466344). | No leak: erasure was still running, as in bug 31. In 8462276 each round spent most of its 5 s waiting for periodic checkpoints. That log also showed unused groups counting a maintenance failure in every deletion pass. | A waiting pass requests a checkpoint, and an unused group publishes no gaps. 8462276 passes. The other two have compaction budgets of 481 and 103 bytes, and are the remainder of bug 31. |
 
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
-- **Erasure rewrites one object of a group at a time,** so a slow store limits it to a few objects a second for each group.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.
 - **Bug 31 has a remainder.** Three seeds have a compaction budget of 313 to 2,377 bytes, where a 256 MiB node has 10 MB. Rewrites are then
