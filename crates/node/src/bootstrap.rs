@@ -113,13 +113,14 @@ impl Node {
         restore_source: Option<RestoreSource>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
+        let default_layout = BootstrapLayout::choose_default(nodes.len());
         let mut descriptor = ClusterDescriptor {
             cluster_id: ClusterId(0),
             group_count,
             replica_count,
             nodes,
             restore_source,
-            bootstrap_layout: BootstrapLayout::Cells,
+            bootstrap_layout: self.config.tuning.bootstrap_layout.unwrap_or(default_layout),
         };
         // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
         let seed = self.environment.seed ^ u64::from(codec::compute_checksum(&codec::encode(&descriptor)));

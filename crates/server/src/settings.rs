@@ -10,7 +10,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tailwater_node::PlannerConfig;
+use tailwater_node::{BootstrapLayout, PlannerConfig};
 use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
@@ -108,6 +108,8 @@ pub struct Settings {
     pub(crate) security: SecuritySettings,
     pub(crate) log_format: LogFormat,
     pub(crate) seeds: Vec<String>,
+    /// `None` lets the size of the cluster decide.
+    pub(crate) bootstrap_layout: Option<BootstrapLayout>,
     pub(crate) planner: PlannerConfig,
     pub(crate) hot_budget_bytes: u64,
     pub(crate) catch_up_window: Duration,
@@ -203,6 +205,7 @@ impl Settings {
             security: SecuritySettings::parse(values)?,
             log_format: values.take_value("log.format")?.unwrap_or(LogFormat::Text),
             seeds: split_list(&values.take_value::<String>("cluster.seeds")?.unwrap_or_default()),
+            bootstrap_layout: values.take_value("cluster.layout")?,
             planner: PlannerConfig {
                 repair_timeout: values
                     .take_duration("cluster.repair_timeout", planner.repair_timeout.as_secs())?,
