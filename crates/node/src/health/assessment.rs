@@ -108,6 +108,9 @@ impl Assessor {
         let (replica_count, lagging_count) = (sum(|s| s.replica_count), sum(|s| s.lagging_replica_count));
         let seems_cut_off = 3 * sum(|s| s.reachable_peer_count) < sum(|s| s.peer_count)
             && 2 * sum(|s| s.isolated_replica_count) > replica_count;
+        // Beside a failed peer, the third replica would have to lead all shared groups.
+        let has_all_peers = sum(|s| s.reachable_peer_count) == sum(|s| s.peer_count);
+        let may_eject = |slowness| (has_all_peers || slowness == Slowness::Severe) && may_eject(slowness);
         self.update_ejection(count_votes(shards), may_eject, step);
         if self.cut_off.confirm_condition(seems_cut_off, step) {
             self.catch_up_time = Some(Duration::ZERO);
@@ -185,6 +188,17 @@ mod tests {
         assert_eq!(run_steps(&mut assessor, &slow, 5), Some(Impairment::Slow(Slowness::Severe)));
         assert_eq!(run_steps(&mut assessor, &slow, 10_000), Some(Impairment::Slow(Slowness::Severe)));
         assert_eq!(assessor.assess_health(&[slow], |_| false, STEP), None);
+    }
+
+    #[test]
+    fn keep_moderately_slow_node_while_a_peer_is_unreachable() {
+        let (mut assessor, mut health) = (Assessor::default(), build_health(&[true; 3]));
+        let severe = ShardHealth { reachable_peer_count: 3, ..health.clone() };
+        health.slowness_votes = (1..4).map(|id| (NodeId(id), Slowness::Moderate)).collect();
+        assert_eq!(run_steps(&mut assessor, &health, 10), Some(Impairment::Slow(Slowness::Moderate)));
+        health.reachable_peer_count = 3;
+        assert_eq!(run_steps(&mut assessor, &health, 1), None);
+        assert_eq!(run_steps(&mut assessor, &severe, 10), Some(Impairment::Slow(Slowness::Severe)));
     }
 
     #[test]
