@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tailwater_raft::{has_quorum, is_voter};
-use tailwater_types::{NodeId, Slowness};
+use tailwater_types::{Fitness, NodeId, Slowness};
 
 use crate::group::{Context, Group};
 use crate::{Shard, ZoneMap};
@@ -21,6 +21,8 @@ pub struct ShardHealth {
     pub peer_count: usize,
     /// Those with which messages pass in both directions.
     pub reachable_peer_count: usize,
+    /// Those that are down, unfit or degraded.
+    pub impaired_peer_count: usize,
     /// All replicas.
     pub replica_count: usize,
     /// Replicas that reach no quorum of their group.
@@ -63,6 +65,10 @@ impl Shard {
         let mut health = ShardHealth {
             slowness_votes: context.peers.list_slowness_votes(),
             peer_count: peers.len(),
+            impaired_peer_count: peers
+                .iter()
+                .filter(|&&node| context.peers.get_fitness(node) != Fitness::Fit)
+                .count(),
             reachable_peer_count: peers.iter().filter(|&&node| context.peers.is_reachable(node)).count(),
             ..ShardHealth::default()
         };

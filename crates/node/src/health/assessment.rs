@@ -108,9 +108,11 @@ impl Assessor {
         let (replica_count, lagging_count) = (sum(|s| s.replica_count), sum(|s| s.lagging_replica_count));
         let seems_cut_off = 3 * sum(|s| s.reachable_peer_count) < sum(|s| s.peer_count)
             && 2 * sum(|s| s.isolated_replica_count) > replica_count;
-        // Beside a failed peer, the third replica would have to lead all shared groups.
+        // Beside a failed or ejected peer, the third replica would have to lead all shared groups.
         let has_all_peers = sum(|s| s.reachable_peer_count) == sum(|s| s.peer_count);
-        let may_eject = |slowness| (has_all_peers || slowness == Slowness::Severe) && may_eject(slowness);
+        let is_dispensable =
+            has_all_peers && (self.ejection.is_some() || sum(|s| s.impaired_peer_count) == 0);
+        let may_eject = |slowness| (is_dispensable || slowness == Slowness::Severe) && may_eject(slowness);
         self.update_ejection(count_votes(shards), may_eject, step);
         if self.cut_off.confirm_condition(seems_cut_off, step) {
             self.catch_up_time = Some(Duration::ZERO);
@@ -191,10 +193,12 @@ mod tests {
     }
 
     #[test]
-    fn keep_moderately_slow_node_while_a_peer_is_unreachable() {
+    fn keep_moderately_slow_node_while_a_peer_is_impaired() {
         let (mut assessor, mut health) = (Assessor::default(), build_health(&[true; 3]));
         let severe = ShardHealth { reachable_peer_count: 3, ..health.clone() };
         health.slowness_votes = (1..4).map(|id| (NodeId(id), Slowness::Moderate)).collect();
+        let beside_ejected = ShardHealth { impaired_peer_count: 1, ..health.clone() };
+        assert_eq!(run_steps(&mut assessor, &beside_ejected, 50), None);
         assert_eq!(run_steps(&mut assessor, &health, 10), Some(Impairment::Slow(Slowness::Moderate)));
         health.reachable_peer_count = 3;
         assert_eq!(run_steps(&mut assessor, &health, 1), None);
