@@ -31,6 +31,7 @@ once or twice, at low load, and on tmpfs, so they show nothing about fsync or ra
 
 Nothing was lost either with three kinds of rollback followed by restarts of all nodes, two rolled-back disks beside a live third, a
 restore beside the running cluster or after a drill, or an upgrade that was rolling, abandoned, after a reboot or beside a dead node.
+At least one variation of each mistake passed again at `afd6f84`.
 
 ## Found and fixed
 
@@ -41,6 +42,7 @@ restore beside the running cluster or after a drill, or an upgrade that was roll
 | `cluster recover` on one snapshot, beside production | Production had no group after its next full restart, and the way out closed every stream | Refused (`256ab62`) |
 | An old directory starts beside a lagging voter | Status recommended `cluster trust-disk`, which lost appends in 24 of 24 streams | Status names the cause (`cbd4e51`) |
 | Beside a dead node, a clean restart meets a bucket outage, or its URL gains a trailing slash | No group, also after the outage. Release 0.1 survived both | Service resumes (`cbd4e51`) |
+| A cluster is superseded | It passed `/readyz`, and served outdated bytes | It is unready and refuses reads (`6de4fb1`) |
 
 ## Open
 
@@ -53,3 +55,4 @@ restore beside the running cluster or after a drill, or an upgrade that was roll
 | All nodes move to an outdated copy of the bucket | 24 of 24 streams are unreadable under a healthy status, until the missing objects are copied |
 | A group's objects and `owners/` are both missing | `cluster restore` exits 0 without 3 of 24 streams |
 | Beside a dead node, a new container starts once with a mistyped endpoint | That discards the clean stop, so it needs `cluster trust-disk` |
+| A node moves after a clean stop, and its old directory starts 0.2 s after the new one | The winner of the claim exits as the duplicate, and the unreachable loser stays. The node is out until an operator acts |

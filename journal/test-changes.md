@@ -124,3 +124,6 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 | Two gateway tests of refusal and eviction moved to `backpressure.rs` | Clients now wait. The memory bound and the service of other clients are still checked, and stalled readers must get their bytes |
 | Object counts share one census | Reference lists and heartbeats are bounded. Claims and recovery records are not |
 | The simulator subtracts outages from inactivity timers, and no longer deletes streams after a clock fault | Stricter |
+| Gateway tests wait for budget gauges | Two thresholds rose from one byte to over one page. An aborted upload must hold some bytes, not exactly 3, and must still release all |
+| The test of `memory_low` uses 75%, not 70% | It follows the changed threshold, and still checks both sides |
+| A superseded copy must refuse reads, where it had to serve them | The behavior changed. The original's streams are still read, after its claim |
