@@ -74,6 +74,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | Entry | Topic |
 |---|---|
 | [Baseline](baseline.md) | The figures of the first complete version |
+| [The peak with release 0.1](peak-of-release-0.1.md) | Thirty minutes on 12 machines with faults, and other cluster sizes |
 | [Latency benchmark](latency-benchmark.md) | A slow node on one machine, and how clients leave a silent one |
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |
 | [Object-store server](object-server.md) | The S3 server for development and fault tests |

@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `5e9ff2e`, tag `baseline`, is the first version that does the whole job. Later measurements compare with it.
+Commit `5e9ff2e` is the first version that does the whole job. Later measurements compare with it.
 
 Setup: three nodes pinned to two cores each of a 32-core AMD EPYC virtual machine, loopback, one shared disk, fsync on,
 3,072 groups, default settings, chat traffic over HTTP/2 with SSE readers. Compilers were running on the other cores

@@ -33,6 +33,22 @@ over the fewest that balance each zone. The earlier planner is in `f4a54b4`.
 The costs: a group that changes cells moves all its replicas. Replication batches go to more peers, and are smaller. And any
 two failures in different zones of one cell stop some groups (a ninth of the cell's), where on the ring only neighbours did.
 
+## Cells against the ring on 12 machines
+
+Twelve nodes are one cell, with 8 peers for each node instead of 4. Routed batches, 6 cores and 3 threads for each node, single runs:
+
+| Load | Layout | Packets/s from a node | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|
+| 400,000/s with 2 million idle tails, 30 s | Cell | 19,500; 19,700 | 19.7; 20.4 | 60; 195 |
+| | Ring | 12,600 | 14.7 | 36 |
+| 300,000/s for 65 s, with one node killed for 25 s | Cell | 17,100 | 22.0 | 856 |
+| | Ring | 10,700 | 15.6 | 1,958 |
+
+A second run of the ring failed in the generator's setup, with 503s just after the cluster's creation. The ring was worse through the kill,
+where a neighbor of the dead node was also [ejected](health.md#neighbors). It is much better at all other times, so
+`533cea0` makes it the default for 9, 12 and 15 nodes; only 12 was measured. With other counts from 7 to 17 over three zones, the planner would move
+589-1,022 replicas of a new ring. A cluster that grows to 12 nodes still becomes a cell.
+
 ## Details that matter
 
 - Nodes that give replicas away in the same order of groups move whole groups, and the old nodes stay a closed set. Each node

@@ -27,3 +27,15 @@ fixed, and a quarter as large from 12 nodes on, so a longer round trip alone fil
 The credit was not measured by itself, because it arrived with routing and [ejection](health.md). In the run with five
 faults that is described there, no write failed. It does not create capacity: unrouted chat at 400,000 appends/s on
 12 machines still has a p50 of 61-67 ms and a p99 of 7-8 s, because the machines' network saturates.
+
+## Saturation
+
+Three 2-core nodes once stored only 195,000 of 250,000 batched appends/s. The guess was that long worker turns shrink the credit until
+batches become too small. It was not confirmed. Stored thousands a second of 300 offered, on three machines for 8 s each:
+
+| Variant | Stored |
+|---|---|
+| Release 0.1, unrouted | 262, 228, 234 |
+| Credit | 271, 291, 251 |
+| A minimum credit of 512 instead of 16 | 276, 282, 243 |
+| A target queue delay of 40 ms instead of 10 ms | 273, 283, 259 |

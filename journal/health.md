@@ -36,5 +36,19 @@ and the whole run a p50 of 19.8 ms, a p99 of 276 ms and a p99.9 of 1.6 s. Every 
 | A quarter of the CPU | Yes | 659 ms at worst; 52 ms after 4 s |
 | `kill -9` and restart | Ready 10 s after the restart | 209-346 ms at first, then **0.4-1.9 s for 35 s** |
 
-During the last fault, other nodes were ejected too. The cause was not found. An ejection adds load to the remaining nodes, so it
-can make matters worse when they have no spare capacity.
+With unrouted clients at 200,000/s, 100 ms of delay raised the p50 from 34 to 180 ms, and it was 40 ms after 3 s. The p99 of that
+run was 1.6-3.7 s with or without a fault.
+
+## Neighbors
+
+During the last fault in the table, other nodes were ejected too. When two replicas of a group are out of service, the third leads alone and
+becomes slow itself. The lower threshold therefore needs healthy peers. These are single runs on a ring, and the hosts' load differed:
+
+| Rule for the lower threshold | Run | Stolen cores | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|
+| None | 300,000/s with a kill and a restart | 0.51 | 15.6 | 1,958 |
+| All peers are reachable (`80225f9`) | The same | 0.20 | 13.1 | 58 |
+| The same | The whole peak. Three adjacent nodes were ejected, so some groups had no ready replica | 0.27 | 20.1 | 1,704 |
+| No peer is ejected either (`bd6e25e`) | The whole peak | 0.22 | 16.6 | 102 |
+
+Not tried: giving a slow node fewer leaderships instead of none.

@@ -102,7 +102,7 @@ and the round trip was 24 ms; on a quiet one they were under 0.25 ms and 3-5 ms.
 ## The full run
 
 A rehearsal of two minutes on twelve machines, with the faults 15 times faster, had a p99 of 96 ms and at worst 565 ms in one
-second. It misled. In [30 minutes on another twelve](../docs/peak.md), p99 was 2.4 s. A check for stolen CPU time just before
+second. It misled. In [30 minutes on another twelve](peak-of-release-0.1.md), p99 was 2.4 s. A check for stolen CPU time just before
 the run showed at most 0.25 cores on any server; during the run one lost up to 0.96. The last 15 minutes had far less shedding.
 
 An earlier run of 30 minutes, on 24 machines and before [the new shedding](overload.md), collapsed to 26,000 appends/s after a
