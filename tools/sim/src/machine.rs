@@ -95,6 +95,11 @@ impl Machine {
         copy.is_retired.set(self.is_retired.get());
         copy.server_number.set(u32::MAX);
         copy.replace_drive(self.get_drive().copy_contents());
+        if self.move_count.get() > 0 {
+            // The operator lets a refused directory start again, as on the original machine.
+            tailwater_storage::Disk::remove_file(&*copy.get_drive().files, tailwater_node::DUPLICATE_PATH)
+                .ok();
+        }
         copy
     }
 
