@@ -110,16 +110,16 @@ impl ReadJob {
     pub async fn run(self, node: &Node, reader: &StoredReader) -> Result<(), NodeError> {
         match self {
             Self::Read(group, read, ticket) => {
-                let result = reader.read_stored_bytes(group, read).await;
-                node.report_read_failure(group, result.as_ref().err())?;
+                let mut result = reader.read_stored_bytes(group, read).await;
+                node.report_read_failure(group, result.as_mut().err())?;
                 let result = result.map_err(convert_read_error);
                 node.notify_worker(node.get_worker(group), |context| {
                     context.shard.complete_stored_read(ticket, result)
                 });
             }
             Self::FindReceipt(group, query, ticket) => {
-                let result = reader.find_receipt(group, query).await;
-                node.report_read_failure(group, result.as_ref().err())?;
+                let mut result = reader.find_receipt(group, query).await;
+                node.report_read_failure(group, result.as_mut().err())?;
                 let result = result.map_err(convert_read_error);
                 node.notify_worker(node.get_worker(group), |context| {
                     context.shard.complete_receipt_lookup(ticket, result)
@@ -135,7 +135,7 @@ fn convert_read_error(error: StoredReadError) -> StoredReadFailure {
         StoredReadError::Replan => StoredReadFailure::Replan,
         StoredReadError::Overloaded => StoredReadFailure::Overloaded,
         StoredReadError::Unavailable => StoredReadFailure::Unavailable,
-        StoredReadError::Corrupt => StoredReadFailure::Corrupt,
+        StoredReadError::Corrupt | StoredReadError::CorruptFragment => StoredReadFailure::Corrupt,
     }
 }
 

@@ -48,14 +48,15 @@ impl Node {
     pub(crate) fn report_read_failure(
         &self,
         group: GroupId,
-        error: Option<&StoredReadError>,
+        error: Option<&mut StoredReadError>,
     ) -> Result<(), NodeError> {
-        if error.is_none_or(|error| *error == StoredReadError::Replan) {
-            return Ok(());
-        }
+        let Some(error) = error.filter(|error| **error != StoredReadError::Replan) else { return Ok(()) };
         let shared = self.shared.get().expect("reads start after recovery");
         if shared.store.list_corrupt_groups().contains(&group) {
             self.request_repair(group);
+        } else if *error == StoredReadError::CorruptFragment {
+            // A later checkpoint has an object for the fragment, or has replaced it.
+            *error = StoredReadError::Replan;
         }
         self.check_rows()
     }

@@ -88,6 +88,7 @@ impl<'a> LocalReader<'a> {
             match self.check_result(self.view.find_hot_receipt(segment, query.stream_id, &query.producer)) {
                 Ok(HotReceipt::Found(end_offset)) => return Ok(ReceiptSource::Hot(end_offset)),
                 Ok(HotReceipt::Absent | HotReceipt::NotLocal) => StoredReadError::Replan,
+                Err(StoredReadError::Corrupt) => StoredReadError::CorruptFragment,
                 Err(error) => error,
             };
         Ok(ReceiptSource::Cold(self.find_object(segment)?.ok_or(hot_error)?))
@@ -118,6 +119,7 @@ impl<'a> LocalReader<'a> {
                 return Ok(RangePart::Hot(data));
             }
             Ok(None) => StoredReadError::Replan,
+            Err(StoredReadError::Corrupt) => StoredReadError::CorruptFragment,
             Err(error) => error,
         };
         Ok(RangePart::Cold { object: self.find_object(segment)?.ok_or(hot_error)?, range })

@@ -36,6 +36,9 @@ pub enum StoredReadError {
     /// Every copy that this node can read failed verification.
     #[error("stored bytes are corrupt")]
     Corrupt,
+    /// A local fragment failed verification, and the checkpoint that was read has no object for it.
+    #[error("a local fragment is corrupt")]
+    CorruptFragment,
 }
 
 /// Executes the reads that a shard cannot answer from memory. Clones share the cache and the limits.
@@ -145,6 +148,6 @@ impl StoredReader {
         self.context
             .metrics
             .read_failures
-            .add(u64::from(matches!(error, StoredReadError::Unavailable | StoredReadError::Corrupt)));
+            .add(u64::from(!matches!(error, StoredReadError::Replan | StoredReadError::Overloaded)));
     }
 }
