@@ -88,6 +88,7 @@ Found on `837f776`. These fixes have direct tests. For 32 to 34, the seeds were 
 | 32 | A soft-deleted fork outlived all deletes (seeds 8429453, 8465039). | A queued release removed one ancestor, whose own release waited for a checkpoint and a pass: 1.5 to 3 s for each level of a chain of over 40. | A pass follows the cascade for up to 32 ancestors. |
 | 33 | A node had not drained its hot files (seed 8446249). | Repeated snapshots had left 49 detached generations. The idle node purged 26 rows in about 10 ms, and then paused for 557 ms. | While no group changes, the pause is at most three times the checkpoint's duration. |
 | 34 | "A node leaks" unsaved bytes (seeds 8425695, 8462276, 8466344). | No leak: erasure was still running, as in bug 31. In 8462276 each round spent most of its 5 s waiting for periodic checkpoints. That log also showed unused groups counting a maintenance failure in every deletion pass. | A waiting pass requests a checkpoint, and an unused group publishes no gaps. 8462276 passes. The other two have compaction budgets of 481 and 103 bytes, and are the remainder of bug 31. |
+| 35 | A read got `Corrupt` although the bucket was intact (seeds 9441322 and 9442286 at `bd6e25e`). | In the first, a checkpoint recorded the fragment's object during the read, so the replica no longer counted as corrupt and did not redirect. In the second, two other nodes had disk faults; it is not diagnosed. | A corrupt fragment that needs no repair makes the read plan again. 9442286 still fails. |
 
 ## What is not fixed
 

@@ -122,6 +122,7 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 | `delay_repair_in_mass_outage` stops 3 of 12 nodes of one zone | The old choice fails with cells. The new one is not a whole zone, and the test fails without the rule of one fifth |
 | The status test computes which three nodes to kill | It still requires exact, nonzero counts of available, unavailable and unknown groups. `tests/cells.rs` is new and replaces nothing |
 | Two gateway tests of refusal and eviction moved to `backpressure.rs` | Clients now wait. The memory bound and the service of other clients are still checked, and stalled readers must get their bytes |
+| A snapshot of a moved machine loses its `DUPLICATE` file | Five seeds failed because a copy of a rightly refused directory did not start. A new refusal of a copy still fails the seed |
 | Object counts share one census | Reference lists and heartbeats are bounded. Claims and recovery records are not |
 | The simulator subtracts outages from inactivity timers, and no longer deletes streams after a clock fault | Stricter |
 | Gateway tests wait for budget gauges | Two thresholds rose from one byte to over one page. An aborted upload must hold some bytes, not exactly 3, and must still release all |

@@ -32,6 +32,8 @@ pub struct Faults {
     pub hung_wal_nodes: BTreeSet<u32>,
     /// Nodes whose checkpoints do not finish.
     pub hung_checkpoint_nodes: BTreeSet<u32>,
+    /// Reads from disk wait, and then run just before the hung checkpoints.
+    pub defers_reads: bool,
     /// A process whose messages vanish, unlike those of others with its node ID.
     pub cut_off_process: Option<Arc<Node>>,
     deferred_tasks: Vec<Box<dyn FnOnce() + Send>>,
@@ -47,6 +49,9 @@ impl BlockingExecutor for FaultyExecutor {
         let mut faults = self.network.1.lock();
         if priority == Priority::Checkpoint && faults.hung_checkpoint_nodes.contains(&self.node_id) {
             return faults.deferred_tasks.push(task);
+        }
+        if priority == Priority::Foreground && faults.defers_reads {
+            return faults.deferred_tasks.insert(0, task);
         }
         drop(faults);
         task();

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::restore::copy_objects;
 use crate::{build_name, check_streams, create_streams};
 
 const STREAM_COUNT: usize = 40;
@@ -59,6 +60,25 @@ fn answer_reads_from_peers_and_repair_two_corrupt_nodes() {
         wait_until(async || count_snapshots(&processes[0]).await == 8).await;
         check_streams_on_first_node(&machines, &processes).await;
         check_streams(&processes[2], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn read_object_if_checkpoint_replaces_corrupt_fragment_during_read() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        while copy_objects(&launcher, 0).await.is_empty() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([1, 2, 3]));
+        sleep(Duration::from_secs(6)).await;
+        machines.iter().for_each(corrupt_hot_files);
+        launcher.add_faults(|faults| faults.defers_reads = true);
+        tokio::join!(check_streams(&processes[0], 1), async {
+            sleep(Duration::from_millis(50)).await;
+            launcher.clear_faults();
+        });
     });
 }
 
