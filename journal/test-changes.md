@@ -92,6 +92,7 @@ A model that wrote none of them read every changed or removed line of the tests,
 |---|---|---|
 | The router's overload test checked fairness for each group, not each stream (`2d8b5fc`) | A starved stream, or any delay of a stored write, passed | Each stream stores at least 150 of 820 writes, within 2.3 s. That is still below the old 330 to 490: queues are now fair among groups, and streams measure 164 to 820. The backlog is 20,021 writes, where the old bound was 2,512 |
 | The simulator marked a node with a second disk as corrupt for the rest of the seed | That excused its `Corrupt` exits and turned off its crash consistency check | It only counts toward the faulty minority. With three replicas, no other node loses data later in that seed |
+| The chat test was rewritten for Puppeteer | It could kill a node that did not serve the response, with no words in flight, and did not check a prompt's markup after a reload | All three are restored |
 
 ### Narrower
 

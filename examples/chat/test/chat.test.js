@@ -167,17 +167,21 @@ testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin
   });
 
   await context.test("resumes an earlier unfinished response, also across kill -9", async () => {
+    const turnId = turnUrls.at(-1).split("/").at(-1);
     await fetch(turnUrls.at(-1).replace(/[^/]+$/, "other-device"), { method: "PUT", body: "Later" });
     pageEndpoints.push(proxies[1].url, proxies[2].url);
     const readOrigins = [];
-    page.on(
-      "request",
-      (request) => request.url().includes("live=sse") && readOrigins.push(new URL(request.url()).origin),
-    );
+    page.on("request", (request) => {
+      const { origin, pathname, search } = new URL(request.url());
+      if (pathname.includes(turnId) && search.includes("live=sse")) readOrigins.push(origin);
+    });
     await page.reload();
     await waitForText(page, ".prompt", "Later");
     await expectWords(55);
-    cluster.killNode(pageEndpoints.indexOf(readOrigins.at(-1)));
+    assert.ok((await getTexts(page, ".prompt")).includes("<b>Stop</b> this one"));
+    const killedOrigin = readOrigins.at(-1);
+    model.releasedCount += 5;
+    cluster.killNode(pageEndpoints.indexOf(killedOrigin));
     model.releasedCount = RESPONSE_WORDS.length;
     const expected = "Completed,Stopped,Completed,Completed";
     await waitUntil("both responses end", async () => `${await getTexts(page, ".status")}` === expected);
@@ -187,6 +191,7 @@ testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin
       RESPONSE_TEXT,
       RESPONSE_TEXT,
     ]);
+    assert.notEqual(readOrigins.at(-1), killedOrigin);
   });
 
   assert.deepEqual(pageErrors, []);
