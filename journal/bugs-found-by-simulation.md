@@ -109,3 +109,14 @@ Found on `837f776`. These fixes have direct tests. For 32 to 34, the seeds were 
 | `Corrupt` without a cause | The check knew only corrupt GETs, and not yet damaged hot files. |
 | Unavailable under a minority outage | Another node had undetected damage, so a majority was faulty. A damaged node is now the first victim. |
 | An orphan stayed | It was the cluster's catalog object. |
+
+## Open failures at `f9a46ac`
+
+Of 100,320 new swarm seeds, 12 fail the check that background work ends within 120 s of the last fault, and none fails another check.
+They are not diagnosed; most have the symptoms of bug 31.
+
+| Symptom | Seeds |
+|---|---|
+| A group has not converged, or a node has unsaved bytes or PUTs in flight | 20001184, 20003158, 20051728, 20112517, 20170660, 20180296, 20225562 |
+| Unreferenced objects remain | 20031862, 20114492, 20120313, 20130728, 20215981 |
+| From earlier ranges: a read gets `Corrupt` after repeated disk faults (bug 35) | 9442286, 10448260, 10452594 |
