@@ -5,7 +5,7 @@
 A group keeps 5 million streams for 90 days, and a retry of any earlier sequence number must get its original offset.
 Memory must not grow with any of that. `apply` runs on three replicas for every append, and with 3,072 groups its data
 is rarely in a CPU cache. The budgets were 200 B of rows per chat stream and well under 1 µs per append. The resulting
-layout is in [docs/formats/rows.md](../docs/formats/rows.md).
+layout is in [docs/formats.md](../docs/formats.md#rows).
 
 ## Layout
 

@@ -39,3 +39,14 @@ a `memcmp`. With 4-15 words per JSON line the text compressed 4.1x, which flatte
 Ursula fails verification of text over SSE unless spaces are replaced: a leading space is lost. A tolerant comparison was rejected
 because it could hide a real loss; `--no-spaces` changes the content instead. Electric's server can acknowledge concurrent appends to one stream
 with a later tail offset, so `--offsets opaque` compares acknowledged offsets only for serial producers.
+
+## Cost of the generator
+
+On a shared AMD EPYC virtual machine, a delivered append takes 7-8 µs at 70,000/s for each thread, and 21-23 µs at
+20,000/s. An idle tail takes 600 B. These options save packets:
+
+| Option | Effect |
+|---|---|
+| `--timer-resolution 1ms` | 11 µs at 20,000/s, and 1.3 ms more latency |
+| `--share-connections` | Reads and writes share connections, as behind an edge proxy |
+| `--leaders-per-thread 3` | Each thread chooses stream names that three nodes lead |

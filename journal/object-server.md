@@ -35,3 +35,11 @@ Reading the code gave this cause; the run itself was not repeated. Stalled uploa
 wait with unread bodies, behind which hyper cannot see a disconnect. Their clients give up, and after minutes the clients'
 kernels drop the closed sockets without a reset. When the stall ends, such an upload gets its budget and waits forever for
 the rest of its body. Both waits now have a timeout, and a test holds the budget with uploads that send no body.
+
+## Throughput
+
+4,600-5,800 PUT/s and 16,000-20,000 GET/s of 16 KiB, 64 at a time (development build, in-process client, busy 32-core AMD EPYC, ext4):
+
+```sh
+cargo run -p tailwater-object-server --example request_rate -- EXISTING_DIRECTORY
+```

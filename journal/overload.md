@@ -84,7 +84,7 @@ are two thirds idle. With four in flight, the third row's version stored 160-200
 
 ## Open
 
-- Chat, and clients that retry at once, [miss 90%](../docs/performance.md#overload). The loss was not profiled. Candidates are
+- Chat, and clients that retry at once, [miss 90%](small-cluster-runs.md#overload). The loss was not profiled. Candidates are
   the refusals, appends that expire while parked, and cache misses on 30,000 queued requests.
 - A quiet client waits for the window too. One append in flight every 65 ms then falls behind by up to 2.5 s.
 - At the onset, the queue already holds a second, so all streams are refused briefly and throughput dips for 1-2 s.

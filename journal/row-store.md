@@ -78,7 +78,7 @@ in an input table.
 
 ### Measurements
 
-Three nodes of two cores on an otherwise idle machine; [Capacity planning](../docs/capacity.md#twenty-million-streams) has the
+Three nodes of two cores on an otherwise idle machine; [Capacity and cost](cost-model.md#twenty-million-streams) has the
 commands and results. Creation of 20 million streams ran at 50,000/s at first and 37,000/s at the end, with saturated cores
 throughout, and the longest chat append meanwhile took 1.4 s. Spread appends then passed at 30,000/s without an error. A second run,
 on a build with other admission control and checkpoint timing, passed 20,000/s but was overloaded at 30,000/s. [Resident filters](#resident-filters)

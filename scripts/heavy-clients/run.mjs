@@ -2,7 +2,7 @@
 // Usage: scripts/heavy-clients/run.mjs PROGRAM [SCENARIO...]
 //
 // Runs each heavy client against the first of three nodes, beside a quiet chat client on all nodes. Prints the
-// chat's delivery latency and the nodes' highest resident size; see docs/capacity.md. Needs Linux and Node.js 20.
+// chat's delivery latency and the nodes' highest resident size; see journal/cost-model.md. Needs Linux and Node.js 20.
 //
 //   BENCHMARK_GENERATOR  the tailwater executable of the chat client (default: PROGRAM)
 //   BENCHMARK_PORT       the first of twenty free loopback ports (default 15437)

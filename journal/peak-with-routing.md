@@ -1,4 +1,4 @@
-# The whole peak on separate machines
+# The whole peak with routed clients
 
 The peak is 400,000 appends/s, 20 million streams, 2 million tails and 2,500 history reads/s. Twelve machines with 72 cores
 carry it, but **miss the latency goal** of 14 ms at p50 and 35 ms at p99.
@@ -40,10 +40,10 @@ Latency runs from an append's scheduled time to its delivery.
 
 - The fastest producers append every 25 ms. Where acknowledgements take longer on average, their backlog grows for a whole response,
   so one slow machine turns the p99 into seconds. Unrouted requests take that long on this network.
-- Latency follows the number of packets. Fewer worker threads and [fewer peers](architecture.md#placement) lower it.
-- Long runs with a store stall, a viral stream and a mass resume were [measured only for release 0.1](../journal/peak-of-release-0.1.md).
+- Latency follows the number of packets. Fewer worker threads and [fewer peers](../docs/architecture.md#placement) lower it.
+- Long runs with a store stall, a viral stream and a mass resume were [measured only for release 0.1](peak-of-release-0.1.md).
 
 ## Cluster size
 
-With release 0.1 and unrouted clients, 16 nodes had [about half](../journal/peak-of-release-0.1.md#cluster-size) of three nodes'
+With release 0.1 and unrouted clients, 16 nodes had [about half](peak-of-release-0.1.md#cluster-size) of three nodes'
 throughput for each core. Routed clients have not been measured on more than 12 nodes.
