@@ -6,16 +6,18 @@ use std::sync::Arc;
 
 use tailwater_fuzz::Input;
 use tailwater_segment::*;
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 
 fn build_run(input: &mut Input<'_>, stream_id: u64) -> StreamRun {
     let (start_offset, byte_count) = (u64::from(input.take_byte() % 4), u64::from(input.take_byte() % 8));
-    let end_offsets = (start_offset..start_offset + byte_count).map(|offset| offset + 1).collect();
+    let end_offsets =
+        (start_offset..start_offset + byte_count).map(|offset| StreamOffset(offset + 1)).collect();
     let receipts = ReceiptRun { producer_id: "p".into(), epoch: 0, first_sequence: 0, end_offsets };
     StreamRun {
         stream_id: StreamId(stream_id),
         name: StreamName::parse("s").unwrap(),
-        start_offset,
+        start_offset: StreamOffset(start_offset),
         data: vec![7; byte_count as usize].into(),
         receipts: (byte_count > 0).then_some(receipts).into_iter().collect(),
         descriptor: "d".into(),
@@ -50,7 +52,8 @@ fn read_segment(input: &mut Input<'_>, bytes: Vec<u8>) -> Option<StoredSegment> 
     let footer = Footer::decode(&bytes).ok()?;
     let get_bytes =
         |span: &BlockSpan| bytes.get(span.byte_range.start as usize..span.byte_range.end as usize);
-    let (stream_id, range) = (StreamId(input.take_number()), input.take_number()..input.take_number());
+    let (stream_id, range) =
+        (StreamId(input.take_number()), StreamOffset(input.take_number())..StreamOffset(input.take_number()));
     if let Some(span) = footer.find_blocks(stream_id, range.clone()) {
         let mut output = Vec::new();
         if let Ok(end) = footer.copy_range(&span, get_bytes(&span)?, stream_id, range.clone(), &mut output) {
@@ -82,7 +85,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         let has_identity = Footer::decode_expected(&bytes, identity).is_ok();
         let Some(segment) = read_segment(&mut input, bytes).filter(|_| has_identity) else { return };
         let scopes = [
-            ErasureScope::Prefix(input.take_number()),
+            ErasureScope::Prefix(StreamOffset(input.take_number())),
             ErasureScope::AllButMarker(SegmentId(0)),
             ErasureScope::All,
         ];

@@ -1,6 +1,6 @@
 //! Operations on one stream.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use http::{Method, StatusCode};
@@ -195,13 +195,13 @@ fn set_lifetime(
     match expiry {
         Expiry::Retention => {}
         Expiry::IdleSeconds(seconds) => request.set_header("stream-ttl", seconds)?,
-        Expiry::At(time_ms) if time_ms >= END_OF_TIME_MS => {
+        Expiry::At(time_ms) if time_ms.0 >= END_OF_TIME_MS => {
             return Err(ClientError::InvalidArgument(format!(
                 "expiry time {time_ms} ms is after the year 9999"
             )));
         }
         Expiry::At(time_ms) => {
-            let time = UNIX_EPOCH + Duration::from_millis(time_ms);
+            let time = UNIX_EPOCH + time_ms.to_duration();
             request.set_header("stream-expires-at", humantime::format_rfc3339_millis(time))?;
         }
     }

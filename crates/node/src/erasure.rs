@@ -21,7 +21,7 @@ pub(crate) async fn erase_superseded_files(node: &Node, shared: &Shared) -> Resu
     // Runs are at fixed wall-clock times, so restarts do not postpone them. Nodes differ by a few percent.
     let phase_ms = period_ms / 64 * u64::from(node.config.node_id.0 % 64);
     loop {
-        sleep(Duration::from_millis(period_ms - (node.get_wall_time() + phase_ms) % period_ms)).await;
+        sleep(Duration::from_millis(period_ms - (node.get_wall_time().0 + phase_ms) % period_ms)).await;
         // The checkpoint below wakes the compaction task.
         let rows = node.environment.rows.clone();
         let result = executor.run(Priority::Compaction, move || rows.request_erasure()).await;

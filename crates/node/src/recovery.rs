@@ -12,7 +12,7 @@ use tailwater_replication::{
     encode_initial_voter_state,
 };
 use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
-use tailwater_types::Trust;
+use tailwater_types::{LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
@@ -92,7 +92,7 @@ impl Node {
         let groups = saved_groups.iter().map(|saved| GroupCheckpoint {
             group: saved.group,
             raft_state: saved.raft_state.clone(),
-            applied_index: 0,
+            applied_index: LogIndex::ZERO,
             action: GroupAction::Update(None),
         });
         store

@@ -7,7 +7,7 @@ use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
 use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
-use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
+use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
 use crate::Node;
@@ -89,7 +89,7 @@ impl TieringHost for WorkerTieringHost<'_> {
         self.peer_retention_ms
             .set(reports.iter().map(|&(_, retention_ms, _)| retention_ms).fold(0, u64::max));
         if let Some((time, ..)) =
-            reports.iter().find(|(time, _, groups)| time.earliest > 0 && !groups.is_empty())
+            reports.iter().find(|(time, _, groups)| time.earliest > UnixMillis::ZERO && !groups.is_empty())
         {
             self.time.set(*time);
         }

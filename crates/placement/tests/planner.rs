@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tailwater_placement::*;
-use tailwater_types::{ClusterId, GroupId, NodeId, NodeList, RunId};
+use tailwater_types::{ClusterId, GroupId, NodeId, NodeList, RunId, Term};
 
 const CONFIG: PlannerConfig = PlannerConfig {
     repair_timeout: Duration::from_secs(10),
@@ -95,7 +95,7 @@ impl Model {
             let load = self.loads[group.0 as usize];
             let report = GroupReport {
                 group,
-                term: 1,
+                term: Term(1),
                 voters: voters.clone(),
                 unhealthy_voters,
                 is_settled,

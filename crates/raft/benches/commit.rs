@@ -46,8 +46,9 @@ struct Benchmark {
 
 impl Benchmark {
     fn create(group_count: usize) -> Self {
-        let open_replica =
-            |node| (Replica::open(node, RunId(0), SavedReplica::create_initial_voter(&NODES)), 0);
+        let open_replica = |node| {
+            (Replica::open(node, RunId(0), SavedReplica::create_initial_voter(&NODES)), LogIndex::ZERO)
+        };
         let replicas = NODES.map(|node| (0..group_count).map(|_| open_replica(node)).collect());
         let mut benchmark = Self { replicas, network: Network::default(), applied_bytes: 0 };
         benchmark.call_leaders(0..group_count, |replica, network| replica.start_campaign(network));

@@ -5,7 +5,7 @@
 //! recovery increases, and a replica erases itself before it takes part in a later epoch.
 
 use tailwater_types::{
-    Bytes, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, Term, Trust,
+    Bytes, Generation, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, Term, Trust,
 };
 
 use crate::quorum::has_any_majority;
@@ -16,7 +16,7 @@ const EPOCH_SHIFT: u32 = 32;
 
 /// Returns the epoch of `term`.
 pub fn get_epoch(term: Term) -> u32 {
-    (term >> EPOCH_SHIFT) as u32
+    (term.0 >> EPOCH_SHIFT) as u32
 }
 
 /// Returns whether a later leader may have committed other entries in place of the uncommitted ones of the
@@ -47,9 +47,10 @@ impl Replica {
     /// Given `committed_index`, it first drops the entries after both that and its own commit index.
     pub fn force_recovery(&mut self, epoch: u32, committed_index: Option<LogIndex>, command: Bytes) {
         assert!(epoch > get_epoch(self.get_term()), "epoch {epoch} is not after term {}", self.get_term());
-        self.adopt_term(Term::from(epoch) << EPOCH_SHIFT);
+        self.adopt_term(Term(u64::from(epoch) << EPOCH_SHIFT));
         self.update_hard_state(|hard_state| {
-            (hard_state.trust, hard_state.has_voted, hard_state.generation) = (Trust::Verified, true, 0);
+            (hard_state.trust, hard_state.has_voted, hard_state.generation) =
+                (Trust::Verified, true, Generation::ZERO);
             (hard_state.removed_at, hard_state.vote_floor) = (None, LogPosition::default());
         });
         let last_kept_index = committed_index.map(|index| index.max(self.commit_index));
@@ -83,7 +84,7 @@ impl Replica {
         if epoch == own_epoch {
             return EpochCheck::Accept;
         }
-        let is_empty = self.log.get_last().index == 0 && self.hard_state.removed_at.is_none();
+        let is_empty = self.log.get_last().index == LogIndex::ZERO && self.hard_state.removed_at.is_none();
         match &message.body {
             // Terms protect against all other messages of earlier epochs.
             RaftBody::Removed { .. } if epoch < own_epoch => EpochCheck::Ignore,
@@ -107,7 +108,7 @@ impl Replica {
     /// The owner must then durably discard its state machine together with [`Replica::build_saved_state`].
     pub fn erase(&mut self, term: Term) {
         let mut saved = SavedReplica::create_empty();
-        saved.hard_state.term = term >> EPOCH_SHIFT << EPOCH_SHIFT;
+        saved.hard_state.term = Term(term.0 >> EPOCH_SHIFT << EPOCH_SHIFT);
         *self = Self::open(self.node, self.run_id, saved);
     }
 }

@@ -69,7 +69,9 @@ impl Replica {
         for &node in nodes {
             match generations.members.iter_mut().find(|member| member.node == node) {
                 Some(member) => member.current = current,
-                None => generations.members.push(MemberGeneration { node, current, confirmed: 0 }),
+                None => {
+                    generations.members.push(MemberGeneration { node, current, confirmed: Generation::ZERO })
+                }
             }
         }
         self.append_payload(Payload::Generations(Box::new(generations)));

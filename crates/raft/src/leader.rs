@@ -85,12 +85,12 @@ impl Replica {
         self.role = Role::Leader(Leader {
             followers: SmallVec::new(),
             first_index,
-            saved_index: 0,
+            saved_index: LogIndex::ZERO,
             offered_index: first_index - 1,
             round: 1,
             is_round_requested: false,
             awaits_unanimity: !unverified_voters.is_empty(),
-            verified_at_index: 0,
+            verified_at_index: LogIndex::ZERO,
             has_unconfirmed_generation: true,
             transfer: None,
         });
@@ -120,8 +120,8 @@ impl Replica {
             if node != self.node && leader.get_follower(node).is_none() {
                 leader.followers.push(Follower {
                     node,
-                    match_index: 0,
-                    verified_index: 0,
+                    match_index: LogIndex::ZERO,
+                    verified_index: LogIndex::ZERO,
                     verified_round: 0,
                     next_index: self.log.get_last().index + 1,
                     is_probing: false,
@@ -289,7 +289,7 @@ impl Replica {
     fn advance_commit(&mut self, environment: &mut impl Environment) {
         self.confirm_unanimity();
         let Role::Leader(leader) = &self.role else { return };
-        let own_index = if self.counts_toward_quorum() { leader.saved_index } else { 0 };
+        let own_index = if self.counts_toward_quorum() { leader.saved_index } else { LogIndex::ZERO };
         let quorum_index = get_quorum_value(self.log.get_membership(), |node| {
             leader.get_follower(node).map_or(own_index, |follower| follower.verified_index)
         });
@@ -311,7 +311,7 @@ impl Replica {
             match_index: follower.match_index,
             is_replicating: !follower.is_probing
                 && follower.verification.is_none()
-                && follower.verified_index > 0,
+                && follower.verified_index > LogIndex::ZERO,
             is_rejoining: follower.verification.is_some(),
         })
     }
@@ -373,8 +373,8 @@ impl Follower {
 
     /// Returns the number and the size of the entries that the next append may carry.
     fn measure_next_append(&self, log: &crate::Log, max_bytes: usize) -> (usize, usize) {
-        let is_window_full = self.match_index > 0
-            && self.next_index.saturating_sub(self.match_index) > MAX_UNACKNOWLEDGED_ENTRY_COUNT;
+        let is_window_full = self.match_index > LogIndex::ZERO
+            && self.next_index.saturating_distance_from(self.match_index) > MAX_UNACKNOWLEDGED_ENTRY_COUNT;
         let (mut entry_count, mut byte_count) = (0, 0);
         if self.is_probing || is_window_full {
             return (entry_count, byte_count);

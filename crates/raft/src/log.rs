@@ -44,7 +44,7 @@ impl Log {
             entries: VecDeque::new(),
             byte_count: 0,
             memberships: Versions::new(membership),
-            generations: Box::new(Versions::new((0, generations))),
+            generations: Box::new(Versions::new((LogIndex::ZERO, generations))),
         }
     }
 
@@ -65,7 +65,7 @@ impl Log {
 
     /// Returns the entry at `index`, if it is retained.
     pub fn get_entry(&self, index: LogIndex) -> Option<&Entry> {
-        self.entries.get(index.checked_sub(self.base.index + 1)? as usize)
+        self.entries.get(index.checked_distance_from(self.base.index + 1)? as usize)
     }
 
     /// Returns the term at `index`, from the base through the last entry.

@@ -55,11 +55,14 @@ pub fn can_elect_unanimously(membership: &Membership, get_trust: impl Fn(NodeId)
 }
 
 /// Returns the greatest value that a majority of each voter set has reached.
-pub(crate) fn get_quorum_value(membership: &Membership, get_value: impl Fn(NodeId) -> u64) -> u64 {
+pub(crate) fn get_quorum_value<T: Copy + Ord + Default>(
+    membership: &Membership,
+    get_value: impl Fn(NodeId) -> T,
+) -> T {
     let get_majority_value = |voters: &NodeList| {
-        let mut values: SmallVec<[u64; 6]> = voters.iter().map(|&voter| get_value(voter)).collect();
+        let mut values: SmallVec<[T; 6]> = voters.iter().map(|&voter| get_value(voter)).collect();
         values.sort_unstable();
-        values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     };
-    get_voter_sets(membership).map(get_majority_value).min().unwrap_or(0)
+    get_voter_sets(membership).map(get_majority_value).min().unwrap_or_default()
 }

@@ -99,7 +99,8 @@ impl Replica {
 
     pub(crate) fn notify_if_removed(&self, node: NodeId, environment: &mut impl Environment) {
         let index = self.log.get_membership_index();
-        if index > 0 && index <= self.commit_index && !is_member(self.log.get_membership(), node) {
+        if index > LogIndex::ZERO && index <= self.commit_index && !is_member(self.log.get_membership(), node)
+        {
             self.send(node, RaftBody::Removed { index: self.commit_index }, environment);
         }
     }
@@ -114,7 +115,7 @@ impl Replica {
         self.hard_state.vote_floor = self.hard_state.vote_floor.max(self.log.get_last());
         (self.hard_state.removed_at, self.hard_state.trust) = (Some(index), Trust::Lost);
         self.log = Log::new(Default::default(), Default::default(), Default::default());
-        (self.commit_index, self.replicated_index) = (0, 0);
+        (self.commit_index, self.replicated_index) = (LogIndex::ZERO, LogIndex::ZERO);
         self.role = Role::Follower { leader: None };
         (self.first_unsaved_index, self.is_hard_state_unsaved) = (None, false);
     }

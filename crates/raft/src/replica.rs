@@ -87,7 +87,7 @@ impl Replica {
             hard_state: saved.hard_state,
             log,
             commit_index: saved.applied.index,
-            replicated_index: 0,
+            replicated_index: LogIndex::ZERO,
             role: Role::Follower { leader: None },
             is_blocking_election: false,
             is_trusted: false,

@@ -41,12 +41,12 @@ impl SavedReplica {
     /// Returns the state of a replica without data: a new member, or one whose disk was wiped.
     pub fn create_empty() -> Self {
         let hard_state = HardState {
-            term: 0,
+            term: Term::ZERO,
             has_voted: false,
             trust: Trust::Lost,
             removed_at: None,
             vote_floor: LogPosition::default(),
-            generation: 0,
+            generation: Generation::ZERO,
         };
         Self {
             hard_state,
@@ -61,8 +61,9 @@ impl SavedReplica {
     pub fn create_initial_voter(voters: &[NodeId]) -> Self {
         let membership = Membership { voters: voters.into(), ..Membership::default() };
         let mut saved = Self::create_empty();
-        saved.hard_state = HardState { term: 1, has_voted: true, trust: Trust::Verified, ..saved.hard_state };
-        saved.entries.push(Entry { term: 1, payload: Payload::Membership(Box::new(membership)) });
+        saved.hard_state =
+            HardState { term: Term(1), has_voted: true, trust: Trust::Verified, ..saved.hard_state };
+        saved.entries.push(Entry { term: Term(1), payload: Payload::Membership(Box::new(membership)) });
         saved
     }
 
@@ -76,12 +77,13 @@ impl SavedReplica {
     /// If entries before `first_index` are missing, the log stays unchanged and the trust is lost.
     pub fn replay_entries(&mut self, first_index: LogIndex, entries: Vec<Entry>) {
         let first_unapplied_index = self.applied.index + 1;
-        let kept_count = first_index.saturating_sub(first_unapplied_index) as usize;
+        let kept_count = first_index.saturating_distance_from(first_unapplied_index) as usize;
         if kept_count > self.entries.len() {
             return self.lower_trust(Trust::Lost);
         }
         self.entries.truncate(kept_count);
-        self.entries
-            .extend(entries.into_iter().skip(first_unapplied_index.saturating_sub(first_index) as usize));
+        self.entries.extend(
+            entries.into_iter().skip(first_unapplied_index.saturating_distance_from(first_index) as usize),
+        );
     }
 }

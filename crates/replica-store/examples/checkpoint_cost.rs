@@ -14,7 +14,10 @@ use rand::{Rng, SeedableRng};
 use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, ReplicaStore, StoreConfig};
 use tailwater_storage::{LocalDisk, LsmConfig, LsmRowStore, RowStore};
 use tailwater_streams::{GroupChanges, GroupHeader};
-use tailwater_types::{Bytes, Fragment, GroupId, ReceiptRun, SegmentId, StreamId, StreamName, StreamRun};
+use tailwater_types::{
+    Bytes, Fragment, GroupId, LogIndex, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset, StreamRun,
+    UnixMillis,
+};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -58,12 +61,13 @@ impl Workload {
         let start_offset = step % RUNS_PER_STREAM * RUN_BYTES;
         let text_offset =
             (((step * GROUP_COUNT + group) * self.runs_per_group + index) * RUN_BYTES) as usize % (15 << 20);
-        let end_offsets = (1..=APPENDS_PER_RUN).map(|count| start_offset + count * APPEND_BYTES).collect();
+        let end_offsets =
+            (1..=APPENDS_PER_RUN).map(|count| StreamOffset(start_offset + count * APPEND_BYTES)).collect();
         let first_sequence = start_offset / APPEND_BYTES;
         Ok(StreamRun {
             stream_id: StreamId(stream),
             name: StreamName::parse(&format!("conversation/{group:04}/{stream:016}"))?,
-            start_offset,
+            start_offset: StreamOffset(start_offset),
             data: self.text.slice(text_offset..text_offset + RUN_BYTES as usize),
             receipts: vec![ReceiptRun {
                 producer_id: "producer".into(),
@@ -92,7 +96,7 @@ impl Workload {
         Ok(GroupCheckpoint {
             group,
             raft_state,
-            applied_index: 0,
+            applied_index: LogIndex::ZERO,
             action: GroupAction::Update(Some(changes)),
         })
     }
@@ -141,7 +145,7 @@ fn measure_checkpoints(directory: &Path, workload: &Workload, checkpoint_count: 
             .map(|group| workload.build_group_checkpoint(group, step))
             .collect::<Result<_>>()?;
         let (start, cpu_start) = (Instant::now(), get_cpu_time()?);
-        store.write_checkpoint(Checkpoint { groups, ..Checkpoint::default() }, step * 1000)?;
+        store.write_checkpoint(Checkpoint { groups, ..Checkpoint::default() }, UnixMillis(step * 1000))?;
         let cpu_end = get_cpu_time()?;
         wall_times.push(start.elapsed());
         cpu_times.push(cpu_end - cpu_start);

@@ -16,7 +16,7 @@ use tailwater_replica_store::{
 };
 use tailwater_storage::{LocalDisk, LsmConfig, LsmRowStore};
 use tailwater_streams::{GroupChanges, RowSource};
-use tailwater_types::{Bytes, GroupId, InlineExecutor, Message, NodeId, RunId};
+use tailwater_types::{Bytes, GroupId, InlineExecutor, LogIndex, Message, NodeId, RunId, UnixMillis};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
@@ -47,11 +47,14 @@ fn fill_store(store: &ReplicaStore, group_count: u32, row_count: u32) -> Result<
             GroupCheckpoint {
                 group: GroupId(group),
                 raft_state: Bytes::new(),
-                applied_index: u64::from(start) + 1,
+                applied_index: LogIndex(u64::from(start) + 1),
                 action,
             }
         });
-        store.write_checkpoint(Checkpoint { groups: groups.collect(), ..Checkpoint::default() }, 0)?;
+        store.write_checkpoint(
+            Checkpoint { groups: groups.collect(), ..Checkpoint::default() },
+            UnixMillis::ZERO,
+        )?;
     }
     Ok(())
 }
@@ -87,10 +90,13 @@ async fn copy_groups(
     let groups = snapshots.into_iter().map(|snapshot| GroupCheckpoint {
         group: snapshot.group,
         raft_state: snapshot.raft_state.clone(),
-        applied_index: 0,
+        applied_index: LogIndex::ZERO,
         action: GroupAction::Install(snapshot),
     });
-    Ok(receiver.write_checkpoint(Checkpoint { groups: groups.collect(), ..Checkpoint::default() }, 0)?)
+    Ok(receiver.write_checkpoint(
+        Checkpoint { groups: groups.collect(), ..Checkpoint::default() },
+        UnixMillis::ZERO,
+    )?)
 }
 
 fn main() -> Result<()> {

@@ -41,7 +41,7 @@ impl FragmentSummary<'_> {
             };
             current_id = next_id;
             if current_id == stream_id.0 {
-                range = Some(range.map_or(start, |earlier| earlier.start)..end);
+                range = Some(range.map_or(StreamOffset(start), |earlier| earlier.start)..StreamOffset(end));
             }
         }
         Ok(range)

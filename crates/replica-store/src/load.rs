@@ -35,7 +35,7 @@ impl CheckpointLoad {
 
 impl Writer {
     pub(crate) fn measure_load(&mut self, checkpoint: &Checkpoint, now: UnixMillis) {
-        let interval_ms = self.load.time.replace(now).map(|time| now.saturating_sub(time));
+        let interval_ms = self.load.time.replace(now).map(|time| now.saturating_distance_from(time));
         let interval_ms = interval_ms.filter(|&ms| ms <= MAX_BUSY_INTERVAL_MS).unwrap_or(ASSUMED_INTERVAL_MS);
         let bytes_per_second = count_stream_bytes(checkpoint) * 1000 / interval_ms.max(1);
         self.load.is_heavy = bytes_per_second > self.config.max_compression_bytes_per_second;

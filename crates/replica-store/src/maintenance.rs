@@ -28,14 +28,14 @@ pub(crate) struct Timer {
 }
 
 impl Timer {
-    pub(crate) const EXPIRED: Self = Self { start: 0, duration: Duration::ZERO };
+    pub(crate) const EXPIRED: Self = Self { start: UnixMillis::ZERO, duration: Duration::ZERO };
 
     pub(crate) fn is_expired(self, now: UnixMillis) -> bool {
-        Duration::from_millis(now.abs_diff(self.start)) >= self.duration
+        now.abs_diff(self.start) >= self.duration
     }
 
     fn get_deadline(&self) -> Duration {
-        Duration::from_millis(self.start).saturating_add(self.duration)
+        self.start.to_duration().saturating_add(self.duration)
     }
 }
 

@@ -167,8 +167,8 @@ impl Writer {
         MachineRecord {
             generation,
             row_generation: generation + 1,
-            applied_index: 0,
-            last_change: ChangeLink { applied_index: 0, position: None },
+            applied_index: LogIndex::ZERO,
+            last_change: ChangeLink { applied_index: LogIndex::ZERO, position: None },
             first_local_segment: header.first_uncommitted_segment,
             header,
             untiered_bytes: 0,

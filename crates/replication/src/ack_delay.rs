@@ -88,11 +88,11 @@ mod tests {
     fn weight_a_stall_by_its_length_and_forget_an_idle_node() {
         let (mut meter, mut now) = (AckDelayMeter::default(), Duration::ZERO);
         for delay_ms in [2; 10].into_iter().chain([60]) {
-            meter.start_sample(GroupId(1), 5, now);
-            meter.note_response(GroupId(2), 5, now);
-            meter.note_response(GroupId(1), 4, now);
+            meter.start_sample(GroupId(1), LogIndex(5), now);
+            meter.note_response(GroupId(2), LogIndex(5), now);
+            meter.note_response(GroupId(1), LogIndex(4), now);
             now += Duration::from_millis(delay_ms);
-            meter.note_response(GroupId(1), 5, now);
+            meter.note_response(GroupId(1), LogIndex(5), now);
         }
         for _ in 0..=MAX_EMPTY_WINDOW_COUNT {
             meter.finish_window(now);

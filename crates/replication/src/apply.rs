@@ -1,7 +1,7 @@
 //! Applies committed entries to the state machine.
 
 use tailwater_streams::{LogRecord, RowMiss};
-use tailwater_types::{LogPosition, Payload};
+use tailwater_types::{LogIndex, LogPosition, Payload};
 
 use crate::group::{Context, Group};
 
@@ -47,9 +47,9 @@ impl Group {
     /// Without this, a follower would wait for one row at a time. Proposals are prefetched when proposed.
     fn prefetch_later_entries(&mut self, context: &mut Context) {
         let log = self.replica.get_log();
-        let first_proposed_index = self.proposals.front().map_or(u64::MAX, |proposal| proposal.index);
+        let first_proposed_index = self.proposals.front().map_or(LogIndex::MAX, |proposal| proposal.index);
         let last_index = log.get_last().index.min(self.applied_index + PREFETCH_ENTRY_COUNT);
-        for index in self.prefetched_index.max(self.applied_index + 1) + 1..=last_index {
+        for index in (self.prefetched_index.max(self.applied_index + 1) + 1).iter_through(last_index) {
             if index >= first_proposed_index
                 || context.machines.get_pending_load_count() >= MAX_PREFETCH_LOAD_COUNT
             {
@@ -82,7 +82,7 @@ impl Group {
                 None => match decoded_record.map_or_else(|| LogRecord::decode(encoded_record), Ok) {
                     Ok(record) => context.machines.apply_record(self.id, position, &record)?,
                     Err(error) => {
-                        tracing::error!(group = %self.id, index, %error, "the replica stops at a committed entry");
+                        tracing::error!(group = %self.id, %index, %error, "the replica stops at a committed entry");
                         self.has_undecodable_entry = true;
                         return Ok(());
                     }

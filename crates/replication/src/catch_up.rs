@@ -197,20 +197,20 @@ mod tests {
     #[test]
     fn refuse_reservation_to_slow_follower_and_second_group() {
         let mut slot = ReservationSlot::default();
-        assert!(!slot.reserve(GROUP, NodeId(2), 7, 5 * SECOND, SECOND));
+        assert!(!slot.reserve(GROUP, NodeId(2), LogIndex(7), 5 * SECOND, SECOND));
         assert!(!slot.refuse_write(GROUP, SECOND));
-        assert!(slot.reserve(GROUP, NodeId(2), 7, 4 * SECOND, SECOND));
-        assert!(!slot.reserve(GroupId(1), NodeId(2), 7, SECOND, SECOND));
+        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(7), 4 * SECOND, SECOND));
+        assert!(!slot.reserve(GroupId(1), NodeId(2), LogIndex(7), SECOND, SECOND));
         assert!(!slot.refuse_write(GroupId(1), SECOND));
     }
 
     #[test]
     fn refuse_writes_for_at_most_a_fifth_of_the_time() {
         let mut slot = ReservationSlot::default();
-        assert!(slot.reserve(GROUP, NodeId(2), 7, SECOND, Duration::ZERO));
+        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(7), SECOND, Duration::ZERO));
         assert!(slot.refuse_write(GROUP, SECOND));
         slot.release(3 * SECOND);
-        assert!(!slot.reserve(GROUP, NodeId(2), 8, SECOND, 10 * SECOND));
-        assert!(slot.reserve(GROUP, NodeId(2), 8, SECOND, 11 * SECOND));
+        assert!(!slot.reserve(GROUP, NodeId(2), LogIndex(8), SECOND, 10 * SECOND));
+        assert!(slot.reserve(GROUP, NodeId(2), LogIndex(8), SECOND, 11 * SECOND));
     }
 }

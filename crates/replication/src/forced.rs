@@ -139,7 +139,9 @@ impl Shard {
         let first_index = after_index.clamp(replica.get_commit_index(), last.index) + 1;
         let mut page = UncommittedPage { operations: Vec::new(), end: last, last_log_term: last.term };
         let mut byte_count = 0;
-        for (index, entry) in (first_index..).zip(replica.get_log().iter_from(first_index)) {
+        for (index, entry) in
+            first_index.iter_through(LogIndex::MAX).zip(replica.get_log().iter_from(first_index))
+        {
             page.end = LogPosition { term: entry.term, index };
             page.operations.extend(decode_stream_command(entry).map(|command| (page.end, command)));
             byte_count += get_entry_bytes(entry);

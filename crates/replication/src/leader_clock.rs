@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tailwater_raft::has_quorum;
 use tailwater_streams::{Command, GroupTime, LogRecord, MAX_CLOCK_SPREAD_MS, ServiceMillis};
-use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime};
+use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime, UnixMillis};
 
 use crate::Shard;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
@@ -43,7 +43,7 @@ struct ServiceClock {
 
 impl ServiceClock {
     fn start(time: ServiceMillis, now: Duration) -> Self {
-        let time = Duration::from_millis(time);
+        let time = time.to_duration();
         Self {
             checked_time: time,
             checked_at: now,
@@ -60,7 +60,7 @@ impl ServiceClock {
         if self.stopped_until.is_none() && elapsed <= MAX_CHECK_INTERVAL {
             self.used_time = self.used_time.max(self.checked_time + elapsed);
         }
-        self.used_time.as_millis() as u64
+        UnixMillis::from_duration(self.used_time)
     }
 
     fn record_check(&mut self, is_available: bool, now: Duration) {
@@ -129,10 +129,11 @@ impl Group {
     /// Runs when the replica has won an election.
     pub(crate) fn start_clock(&mut self, context: &Context) {
         let log = self.replica.get_log();
-        let unapplied_time = (self.applied_index + 1..=log.get_last().index).rev().find_map(|index| {
-            let Payload::Command(record) = &log.get_entry(index)?.payload else { return None };
-            LogRecord::decode(record).ok()?.time.service
-        });
+        let unapplied_time =
+            (self.applied_index + 1).iter_through(log.get_last().index).rev().find_map(|index| {
+                let Payload::Command(record) = &log.get_entry(index)?.payload else { return None };
+                LogRecord::decode(record).ok()?.time.service
+            });
         let last_time = unapplied_time.or(context.machines.get_header(self.id).service_time);
         self.clock.service = last_time.map(|time| ServiceClock::start(time, context.now));
         self.clock.waiting_index = None;
@@ -152,8 +153,9 @@ impl Group {
     /// Returns whether the group has no stream, and no unapplied command that could create one.
     fn is_empty(&self, context: &Context) -> bool {
         let log = self.replica.get_log();
-        let mut unapplied_entries =
-            (self.applied_index + 1..=log.get_last().index).filter_map(|index| log.get_entry(index));
+        let mut unapplied_entries = (self.applied_index + 1)
+            .iter_through(log.get_last().index)
+            .filter_map(|index| log.get_entry(index));
         context.machines.get_header(self.id).stream_count == 0
             && !unapplied_entries.any(|entry| matches!(entry.payload, Payload::Command(_)))
     }
@@ -171,8 +173,8 @@ impl Group {
         let Some(clock) = &mut self.clock.service else { return };
         clock.record_check(is_available, now);
         let header = context.machines.get_header(self.id);
-        let has_short_timers =
-            header.timer_count > 0 || header.last_idle_deadline > header.service_time.unwrap_or(0);
+        let has_short_timers = header.timer_count > 0
+            || header.last_idle_deadline > header.service_time.unwrap_or(UnixMillis::ZERO);
         let min_interval_ms =
             if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };
         if is_available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {

@@ -126,8 +126,8 @@ mod tests {
         speeds.set_zones(Arc::new((0..).map(NodeId).zip(zones.chars().map(String::from)).collect()));
         for delays in windows {
             for (node, &delay_ms) in (1..).map(NodeId).zip(*delays) {
-                speeds.note_append(node, GroupId(0), 1, Duration::ZERO, || true);
-                speeds.note_response(node, GroupId(0), 1, Duration::from_millis(delay_ms));
+                speeds.note_append(node, GroupId(0), LogIndex(1), Duration::ZERO, || true);
+                speeds.note_response(node, GroupId(0), LogIndex(1), Duration::from_millis(delay_ms));
             }
             speeds.finish_window(Duration::ZERO);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
 use tailwater_types::{
-    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, StreamId, TailEvent, Unavailability,
+    Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, StreamId, StreamOffset, TailEvent, Unavailability,
 };
 
 use crate::group::{Context, Group, Requester};
@@ -60,7 +60,8 @@ impl Context {
 
     /// Sends an empty push. A router that does not know the subscription answers it by unsubscribing.
     fn probe_subscription(&mut self, requester: Requester, group: GroupId, stream_id: StreamId) {
-        let event = TailEvent::Appended { offset: 0, data: Bytes::new(), close_reason: None };
+        let event =
+            TailEvent::Appended { offset: StreamOffset::ZERO, data: Bytes::new(), close_reason: None };
         self.push_to_worker(requester.node, requester.worker, group, stream_id, event);
     }
 }
@@ -71,7 +72,7 @@ impl Group {
             requester,
             request,
             round: 0,
-            index: 0,
+            index: LogIndex::ZERO,
             replan_count: 0,
             link_reset_count: context.link_reset_count,
             not_before: Duration::ZERO,

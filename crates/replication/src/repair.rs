@@ -9,7 +9,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use smallvec::SmallVec;
 use tailwater_raft::{SavedReplica, get_members, has_quorum};
-use tailwater_types::{GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage};
+use tailwater_types::{GroupId, LogIndex, Message, NodeId, NodeList, RaftBody, RaftMessage, Term};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -80,7 +80,7 @@ impl Group {
     fn notify_members(&self, body: RaftBody, context: &mut Context) {
         let members = get_members(self.replica.get_log().get_membership());
         for node in members.into_iter().filter(|node| *node != context.config.node_id) {
-            let message = RaftMessage { term: 0, body: body.clone() };
+            let message = RaftMessage { term: Term::ZERO, body: body.clone() };
             context.messages.push((node, Message::Raft { group: self.id, message }));
         }
     }

@@ -7,7 +7,8 @@ use rand::rngs::SmallRng;
 use tailwater_raft::{Replica, get_entry_bytes, is_voter, requires_saved_state};
 use tailwater_streams::{MachineConfig, RowLoad, StateMachines, WARM_UP_BATCH_LENGTH};
 use tailwater_types::{
-    Bytes, GroupId, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request, Unavailability,
+    Bytes, GroupId, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request, Term,
+    Unavailability,
 };
 
 use crate::checkpoint::CheckpointProgress;
@@ -160,7 +161,7 @@ impl Shard {
         let Some(group) = self.groups.mark_ready(id) else {
             let target = self.liveness.pending_targets.get(&id);
             let voters = target.map_or_else(NodeList::new, |target| target.voters.clone());
-            let reply = Reply::NotLeader { leader: None, term: 0, voters };
+            let reply = Reply::NotLeader { leader: None, term: Term::ZERO, voters };
             return self.context.send_reply(requester, reply);
         };
         group.add_load(&request);

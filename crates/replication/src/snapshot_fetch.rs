@@ -1,13 +1,13 @@
 //! Starts a follower's fetch of a snapshot. A checkpoint installs the result.
 
-use tailwater_types::NodeId;
+use tailwater_types::{LogIndex, NodeId};
 
 use crate::Job;
 use crate::group::{Context, Group};
 
 impl Group {
     /// Fetches a snapshot that includes `index`, from `leader` unless its files are corrupt.
-    pub(crate) fn fetch_snapshot(&mut self, leader: NodeId, index: u64, context: &mut Context) {
+    pub(crate) fn fetch_snapshot(&mut self, leader: NodeId, index: LogIndex, context: &mut Context) {
         if index <= self.replica.get_commit_index() || self.is_removed() {
             return;
         }

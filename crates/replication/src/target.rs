@@ -54,7 +54,7 @@ impl Group {
         let (last, run_id) = (LogPosition::default(), context.config.run_id);
         for &node in &self.target.voters {
             let body = RaftBody::VoteRequest { phase: VotePhase::PreVote, last, run_id };
-            context.raft_messages.push((self.id, node, RaftMessage { term: 0, body }));
+            context.raft_messages.push((self.id, node, RaftMessage { term: Term::ZERO, body }));
         }
     }
 

@@ -5,7 +5,7 @@
 
 use serde::Deserialize;
 use tailwater_raft::SavedReplica;
-use tailwater_types::{Entry, Generations, LogIndex, LogPosition, Membership, Term, Trust};
+use tailwater_types::{Entry, Generation, Generations, LogIndex, LogPosition, Membership, Term, Trust};
 
 #[derive(Deserialize)]
 pub(crate) struct HardState {
@@ -27,7 +27,14 @@ pub(crate) struct RaftState {
 
 impl From<HardState> for tailwater_raft::HardState {
     fn from(HardState { term, has_voted, trust, removed_at, vote_floor }: HardState) -> Self {
-        Self { term, has_voted, trust: trust.max(Trust::Unverified), removed_at, vote_floor, generation: 0 }
+        Self {
+            term,
+            has_voted,
+            trust: trust.max(Trust::Unverified),
+            removed_at,
+            vote_floor,
+            generation: Generation::ZERO,
+        }
     }
 }
 

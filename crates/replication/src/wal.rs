@@ -91,7 +91,9 @@ impl WalWriter {
             self.submit(sink, now);
         }
         if let Some(first_index) = unsaved.first_index {
-            for (index, entry) in (first_index..).zip(replica.get_log().iter_from(first_index)) {
+            for (index, entry) in
+                first_index.iter_through(LogIndex::MAX).zip(replica.get_log().iter_from(first_index))
+            {
                 self.push_record(&WalRecord::Entry { group, index, entry });
             }
             self.push_record(&WalRecord::Commit { group, position: replica.get_commit_position() });

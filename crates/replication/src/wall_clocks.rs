@@ -69,7 +69,7 @@ impl WallClocks {
             })
         };
         let lower_bound = *times.iter().rfind(|&&time| has_quorum_in(time..=UnixMillis::MAX))?;
-        let upper_bound = *times.iter().find(|&&time| has_quorum_in(0..=time))?;
+        let upper_bound = *times.iter().find(|&&time| has_quorum_in(UnixMillis::ZERO..=time))?;
         Some(widen_bounds(&times, lower_bound, upper_bound))
     }
 
@@ -101,8 +101,8 @@ fn widen_bounds(sorted_times: &[UnixMillis], earliest: UnixMillis, upper_bound: 
 mod tests {
     use super::*;
 
-    const TRUE_TIME: UnixMillis = 1_800_000_000_000;
-    const FAST_TIME: UnixMillis = 2 * TRUE_TIME;
+    const TRUE_TIME: UnixMillis = UnixMillis(1_800_000_000_000);
+    const FAST_TIME: UnixMillis = UnixMillis(2 * TRUE_TIME.0);
 
     /// `times` are the clocks of nodes 1, 2 and so on, of which the first `voter_count` are voters.
     fn estimate_bounds(voter_count: u32, times: &[UnixMillis]) -> Option<(UnixMillis, UnixMillis)> {
@@ -121,14 +121,20 @@ mod tests {
             estimate_bounds(3, &[TRUE_TIME, delayed_time, delayed_time]),
             Some((delayed_time, TRUE_TIME))
         );
-        assert_eq!(estimate_bounds(3, &[TRUE_TIME, 0, delayed_time]), Some((delayed_time, TRUE_TIME)));
+        assert_eq!(
+            estimate_bounds(3, &[TRUE_TIME, UnixMillis::ZERO, delayed_time]),
+            Some((delayed_time, TRUE_TIME))
+        );
         assert_eq!(estimate_bounds(3, &[TRUE_TIME, TRUE_TIME, FAST_TIME]), Some((TRUE_TIME, TRUE_TIME)));
     }
 
     #[test]
     fn require_majority_of_all_voters() {
         assert_eq!(estimate_bounds(5, &[FAST_TIME, FAST_TIME, TRUE_TIME]), Some((TRUE_TIME, FAST_TIME)));
-        assert_eq!(estimate_bounds(5, &[0, 0, TRUE_TIME]), Some((0, TRUE_TIME)));
+        assert_eq!(
+            estimate_bounds(5, &[UnixMillis::ZERO, UnixMillis::ZERO, TRUE_TIME]),
+            Some((UnixMillis::ZERO, TRUE_TIME))
+        );
         assert_eq!(estimate_bounds(5, &[FAST_TIME, FAST_TIME]), None);
     }
 

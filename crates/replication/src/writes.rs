@@ -6,7 +6,7 @@ use tailwater_raft::has_quorum;
 use tailwater_streams::{ApplyResult, Command, LogRecord};
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{
-    Bytes, LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Unavailability,
+    Bytes, LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Term, Unavailability,
 };
 
 use crate::group::{Context, Group, Requester};
@@ -237,7 +237,7 @@ impl Shard {
                     .get_mut(ticket.group)
                     .is_some_and(|group| group.can_redirect_request(&self.context)) =>
             {
-                Reply::NotLeader { leader: None, term: 0, voters: Default::default() }
+                Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() }
             }
             Err(StoredReadFailure::Corrupt) => Reply::Refused(Unavailability::StorageCorrupt),
             Err(StoredReadFailure::Overloaded) => Reply::Refused(Unavailability::GroupOverloaded),
@@ -245,7 +245,7 @@ impl Shard {
             Err(StoredReadFailure::Replan) => {
                 // The duplicate had no effect, so the router may send it again.
                 self.context.request_checkpoint();
-                Reply::NotLeader { leader: None, term: 0, voters: Default::default() }
+                Reply::NotLeader { leader: None, term: Term::ZERO, voters: Default::default() }
             }
         };
         self.context.send_reply(ticket.requester, reply);

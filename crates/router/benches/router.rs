@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL, Tail};
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset};
 
 const GROUP_COUNT: u32 = 3072;
 const LEADER: NodeId = NodeId(1);
@@ -28,19 +29,23 @@ fn build_name(index: usize) -> StreamName {
 
 fn build_reply(request: Request) -> Reply {
     let Request::Read(read) = request else {
-        return Reply::Applied { outcome: Outcome::Deleted, index: 1, feedback: Default::default() };
+        return Reply::Applied {
+            outcome: Outcome::Deleted,
+            index: LogIndex(1),
+            feedback: Default::default(),
+        };
     };
     let info = StreamInfo {
         writer_timeout_seconds: None,
         lineage: tailwater_types::Lineage::EMPTY,
         stream_id: StreamId(read.name.as_str().parse::<u64>().unwrap() + 1),
         content_type: "text/plain".into(),
-        start_offset: 0,
-        tail_offset: 0,
+        start_offset: StreamOffset::ZERO,
+        tail_offset: StreamOffset::ZERO,
         close_reason: None,
         expiry: Expiry::Retention,
     };
-    Reply::Read(Ok(ReadPage { info, offset: 0, data: Bytes::new() }))
+    Reply::Read(Ok(ReadPage { info, offset: StreamOffset::ZERO, data: Bytes::new() }))
 }
 
 fn answer_requests(router: &RouterHandle, outbox: &mut Vec<(NodeId, Message)>) {

@@ -109,19 +109,23 @@ mod tests {
         let (mut completed_count, mut recovered_count) = (0, 0);
         for seed in 0..100 {
             let (source, rng) = (content.clone(), RefCell::new(SmallRng::seed_from_u64(seed)));
-            let mut queue = PageQueue::start(seed..content.len() as u64, move |range| {
-                let rng = &mut *rng.borrow_mut();
-                let end =
-                    if rng.random() { range.end } else { rng.random_range(range.start + 1..=range.end) };
-                let page = source.slice(range.start as usize..end as usize);
-                ready(if rng.random_ratio(1, 20) { Err(()) } else { Ok(page) })
-            });
+            let mut queue =
+                PageQueue::start(StreamOffset(seed)..StreamOffset(content.len() as u64), move |range| {
+                    let rng = &mut *rng.borrow_mut();
+                    let end = if rng.random() {
+                        range.end
+                    } else {
+                        range.start + rng.random_range(1..=range.end - range.start)
+                    };
+                    let page = source.slice(range.start.0 as usize..end.0 as usize);
+                    ready(if rng.random_ratio(1, 20) { Err(()) } else { Ok(page) })
+                });
             let mut offset = seed as usize;
             while offset < content.len() {
                 if queue.can_increase_depth(4) {
                     queue.increase_depth();
                 }
-                assert_eq!(queue.get_offset(), offset as u64, "seed {seed}");
+                assert_eq!(queue.get_offset(), StreamOffset(offset as u64), "seed {seed}");
                 let Poll::Ready(Ok(page)) = queue.poll_page(&mut Context::from_waker(Waker::noop())) else {
                     assert_eq!(queue.depth, 1, "seed {seed}: a page failed that was not alone");
                     break;

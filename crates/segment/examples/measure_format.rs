@@ -10,7 +10,7 @@ use std::time::Instant;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tailwater_segment::{EncodedSegment, Footer, SegmentIdentity, SegmentWriter, WriterOptions};
-use tailwater_types::{Bytes, GroupId, ReceiptRun, SegmentId, StreamId, StreamName, StreamRun};
+use tailwater_types::{Bytes, GroupId, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset, StreamRun};
 
 const IDENTITY: SegmentIdentity =
     SegmentIdentity { group: GroupId(1000), first_segment: SegmentId(5000), last_segment: SegmentId(5000) };
@@ -49,11 +49,11 @@ fn build_runs(mut text: Bytes, append_count: usize) -> Vec<StreamRun> {
             end_offset
         });
         let (end_offsets, producer_id) =
-            (end_offsets.collect(), format!("{:016x}", random.random::<u64>()).into());
+            (end_offsets.map(StreamOffset).collect(), format!("{:016x}", random.random::<u64>()).into());
         runs.push(StreamRun {
             stream_id: StreamId(1_000_000 + runs.len() as u64),
             name: StreamName::parse(&format!("chat/{:032x}", random.random::<u128>())).expect("valid name"),
-            start_offset,
+            start_offset: StreamOffset(start_offset),
             data: text.split_to((end_offset - start_offset) as usize),
             receipts: vec![ReceiptRun {
                 producer_id,

@@ -8,7 +8,7 @@ use tailwater_types::{ProducerTuple, ReceiptRun, StreamId, StreamName, StreamOff
 use crate::block::{decompress_block, verify_checksum};
 use crate::footer::BlockEntry;
 use crate::merge::push_receipts;
-use crate::record::{Record, add_checked, decode_end_offsets, visit_records};
+use crate::record::{Record, add_checked, advance_offset, decode_end_offsets, visit_records};
 use crate::{BlockSpan, Footer, SegmentError};
 
 impl Footer {
@@ -30,7 +30,7 @@ impl Footer {
             if let Record::Data { offset, data } = record
                 && record_stream == stream_id
             {
-                let end_offset = add_checked(offset, data.len() as u64)?.min(range.end);
+                let end_offset = advance_offset(offset, data.len() as u64)?.min(range.end);
                 if (offset..end_offset).contains(&next_offset) {
                     output.extend(&data[(next_offset - offset) as usize..(end_offset - offset) as usize]);
                     next_offset = end_offset;
@@ -163,7 +163,8 @@ impl RunAssembler {
         match record {
             Record::Stream { .. } => unreachable!("visit_records consumes stream records"),
             Record::Data { offset, data } => {
-                if add_checked(*self.data_offset.get_or_insert(offset), self.data.len() as u64)? != offset {
+                if advance_offset(*self.data_offset.get_or_insert(offset), self.data.len() as u64)? != offset
+                {
                     return Err(SegmentError::Malformed("data records of a run are not contiguous"));
                 }
                 self.data.extend_from_slice(data);
@@ -181,7 +182,7 @@ impl RunAssembler {
                 {
                     return Err(SegmentError::Malformed("end record of a run does not match its position"));
                 }
-                self.previous_end = (stream_id, add_checked(start_offset, byte_count)?);
+                self.previous_end = (stream_id, advance_offset(start_offset, byte_count)?);
                 self.open_stream = None;
                 self.runs.push(StreamRun {
                     stream_id,

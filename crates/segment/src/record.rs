@@ -44,9 +44,10 @@ fn serialize_bytes<S: Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, 
 
 /// Appends each end offset as a varint difference from the previous one, starting from zero.
 pub(crate) fn encode_end_offsets(end_offsets: &[StreamOffset], deltas: &mut Vec<u8>) {
-    let mut previous = 0;
+    let mut previous = StreamOffset::ZERO;
     for &end_offset in end_offsets {
-        let delta = end_offset.checked_sub(previous).expect("end_offsets must be in ascending order");
+        let delta =
+            end_offset.checked_distance_from(previous).expect("end_offsets must be in ascending order");
         codec::encode_into(&delta, deltas);
         previous = end_offset;
     }
@@ -55,9 +56,9 @@ pub(crate) fn encode_end_offsets(end_offsets: &[StreamOffset], deltas: &mut Vec<
 /// Reverses [`encode_end_offsets`].
 pub(crate) fn decode_end_offsets(mut deltas: &[u8]) -> Result<Vec<StreamOffset>, SegmentError> {
     let mut end_offsets = Vec::new();
-    let mut end_offset = 0;
+    let mut end_offset = StreamOffset::ZERO;
     while !deltas.is_empty() {
-        end_offset = add_checked(end_offset, codec::decode_next(&mut deltas)?)?;
+        end_offset = advance_offset(end_offset, codec::decode_next(&mut deltas)?)?;
         end_offsets.push(end_offset);
     }
     Ok(end_offsets)
@@ -81,4 +82,9 @@ pub(crate) fn visit_records(
 /// Adds two numbers that came from the input.
 pub(crate) fn add_checked(left: u64, right: u64) -> Result<u64, SegmentError> {
     left.checked_add(right).ok_or(SegmentError::Malformed("offset or stream ID exceeds 64 bits"))
+}
+
+/// Returns `offset + byte_count`, where both came from the input.
+pub(crate) fn advance_offset(offset: StreamOffset, byte_count: u64) -> Result<StreamOffset, SegmentError> {
+    add_checked(offset.0, byte_count).map(StreamOffset)
 }

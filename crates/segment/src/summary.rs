@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tailwater_types::{ReceiptSummary, RunSummary, StreamName};
 
-use crate::record::{Record, add_checked, decode_end_offsets, visit_records};
+use crate::record::{Record, add_checked, advance_offset, decode_end_offsets, visit_records};
 use crate::{SegmentError, StoredSegment};
 
 /// Bounds a summary's size. The receipts of further producers are omitted.
@@ -49,7 +49,7 @@ impl RunScanner {
                         stream_id,
                         name: StreamName::parse(name)
                             .map_err(|_| SegmentError::Malformed("invalid stream name"))?,
-                        range: start_offset..add_checked(start_offset, byte_count)?,
+                        range: start_offset..advance_offset(start_offset, byte_count)?,
                         receipts: std::mem::take(&mut self.receipts),
                         descriptor: Bytes::copy_from_slice(descriptor),
                     }),

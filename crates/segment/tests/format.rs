@@ -5,6 +5,7 @@ use std::ops::Range;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tailwater_segment::*;
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 
 const IDENTITY: SegmentIdentity =
@@ -14,7 +15,7 @@ fn build_run(stream_id: u64, start_offset: u64, data: &[u8]) -> StreamRun {
     StreamRun {
         stream_id: StreamId(stream_id),
         name: StreamName::parse(&format!("chat/{stream_id}")).unwrap(),
-        start_offset,
+        start_offset: StreamOffset(start_offset),
         data: Bytes::copy_from_slice(data),
         receipts: Vec::new(),
         descriptor: format!("descriptor at {start_offset}").into(),
@@ -22,7 +23,12 @@ fn build_run(stream_id: u64, start_offset: u64, data: &[u8]) -> StreamRun {
 }
 
 fn build_receipts(producer_id: &str, first_sequence: u64, end_offsets: Vec<u64>) -> ReceiptRun {
-    ReceiptRun { producer_id: producer_id.into(), epoch: 2, first_sequence, end_offsets }
+    ReceiptRun {
+        producer_id: producer_id.into(),
+        epoch: 2,
+        first_sequence,
+        end_offsets: end_offsets.into_iter().map(StreamOffset).collect(),
+    }
 }
 
 fn generate_runs(random: &mut SmallRng) -> Vec<StreamRun> {
@@ -62,7 +68,11 @@ fn decode_runs(bytes: &[u8]) -> Result<Vec<StreamRun>, SegmentError> {
     Footer::decode(bytes)?.decode_runs(bytes, 1 << 24)
 }
 
-fn read_range(bytes: &[u8], stream_id: StreamId, range: Range<u64>) -> Result<Vec<u8>, SegmentError> {
+fn read_range(
+    bytes: &[u8],
+    stream_id: StreamId,
+    range: Range<StreamOffset>,
+) -> Result<Vec<u8>, SegmentError> {
     let footer = Footer::decode(bytes)?;
     let mut output = Vec::new();
     if let Some(span) = footer.find_blocks(stream_id, range.clone()) {
@@ -73,7 +83,7 @@ fn read_range(bytes: &[u8], stream_id: StreamId, range: Range<u64>) -> Result<Ve
     Ok(output)
 }
 
-fn find_receipt(bytes: &[u8], stream_id: StreamId, producer_id: &str, sequence: u64) -> Option<u64> {
+fn find_receipt(bytes: &[u8], stream_id: StreamId, producer_id: &str, sequence: u64) -> Option<StreamOffset> {
     let footer = Footer::decode(bytes).unwrap();
     let producer = ProducerTuple { id: producer_id.into(), epoch: 2, sequence };
     let spans = footer.find_receipt_blocks(stream_id);
@@ -110,9 +120,9 @@ fn read_back_runs_ranges_and_receipts() {
 fn return_nothing_unless_first_byte_is_present() {
     let bytes =
         encode_runs(&[build_run(1, 10, b"abc"), build_run(1, 20, b"def"), build_run(3, 0, b"ghi")], 999);
-    assert_eq!(read_range(&bytes, StreamId(1), 9..13).unwrap(), b"");
-    assert_eq!(read_range(&bytes, StreamId(1), 11..23).unwrap(), b"bc");
-    assert_eq!(read_range(&bytes, StreamId(2), 0..3).unwrap(), b"");
+    assert_eq!(read_range(&bytes, StreamId(1), StreamOffset(9)..StreamOffset(13)).unwrap(), b"");
+    assert_eq!(read_range(&bytes, StreamId(1), StreamOffset(11)..StreamOffset(23)).unwrap(), b"bc");
+    assert_eq!(read_range(&bytes, StreamId(2), StreamOffset::ZERO..StreamOffset(3)).unwrap(), b"");
     assert_eq!(decode_runs(&encode_runs(&[], 999)), Ok(Vec::new()));
 }
 
@@ -123,7 +133,10 @@ fn fetch_few_blocks_of_a_long_run() {
     run.receipts.push(build_receipts("a", 0, (1..=4096).map(|index| index * 256).collect()));
     let footer = Footer::decode(&encode_runs(&[run], 4096)).unwrap();
     let get_length = |span: &BlockSpan| span.byte_range.end - span.byte_range.start;
-    assert!(get_length(&footer.find_blocks(StreamId(1), 500_000..500_100).unwrap()) < 9000);
+    assert!(
+        get_length(&footer.find_blocks(StreamId(1), StreamOffset(500_000)..StreamOffset(500_100)).unwrap())
+            < 9000
+    );
     assert!(footer.find_receipt_blocks(StreamId(1)).iter().map(get_length).sum::<u64>() < 9000);
 }
 
@@ -187,7 +200,7 @@ fn survive_mutations_with_valid_checksums() {
             bytes[random.random_range(0..original.len())] = random.random();
         }
         repair_checksums(&mut bytes, footer_start);
-        if let Ok(data) = read_range(&bytes, StreamId(u64::MAX), 6..9) {
+        if let Ok(data) = read_range(&bytes, StreamId(u64::MAX), StreamOffset(6)..StreamOffset(9)) {
             assert!(data.len() <= 3);
         }
         if let Ok(runs) = decode_runs(&bytes) {
@@ -235,7 +248,7 @@ fn merge_objects_like_decoded_runs_also_beyond_32_bit_offsets() {
         let continue_run = |run: &StreamRun| {
             let gap = [0, 0, 0, 1 << 33][random.random_range(0..4)];
             let data = vec![b'z'; random.random_range(0..3) * 200];
-            build_run(run.stream_id.0, run.start_offset + run.data.len() as u64 + gap, &data)
+            build_run(run.stream_id.0, run.start_offset.0 + run.data.len() as u64 + gap, &data)
         };
         let second_runs: Vec<_> = first_runs.iter().step_by(2).map(continue_run).collect();
         let merger = Merger::new(
@@ -261,7 +274,8 @@ fn erase_only_the_listed_streams_and_prefixes() {
         ];
         let erasures = scopes.map(|(index, scope)| Erasure { stream_id: runs[index].stream_id, scope });
         for (index, byte_count) in [(3, cut), (5, runs[5].data.len())] {
-            runs[index].start_offset += runs[index].data.split_to(byte_count).len() as u64;
+            runs[index].data = runs[index].data.slice(byte_count..);
+            runs[index].start_offset += byte_count as u64;
         }
         runs[5].receipts.clear();
         runs.remove(7);

@@ -107,5 +107,5 @@ fn open_object_store(settings: &Settings, data_directory: &Path) -> anyhow::Resu
 }
 
 fn read_wall_clock() -> UnixMillis {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |elapsed| elapsed.as_millis() as u64)
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(UnixMillis::ZERO, UnixMillis::from_duration)
 }

@@ -9,6 +9,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tailwater_streams::*;
 use tailwater_types::*;
+use tailwater_types::{LogIndex, Term, UnixMillis};
 
 /// The allocator of the `tailwater` binary.
 #[global_allocator]
@@ -19,13 +20,19 @@ const APPEND_BYTES: usize = 300;
 const APPENDS_PER_BATCH: usize = 100;
 const APPENDS_PER_CHECKPOINT: usize = 800_000;
 const CHECKPOINT_COUNT: usize = 3;
-const POSITION: LogPosition = LogPosition { term: 1, index: 1 };
+const POSITION: LogPosition = LogPosition { term: Term(1), index: LogIndex(1) };
 
 fn build_record(stream_index: usize, operation: Operation) -> (GroupId, LogRecord) {
     let name = StreamName::parse(&format!("chat/{stream_index:035}")).unwrap();
     let group = name.get_group(GROUP_COUNT);
     let command = Command::Stream(StreamCommand { name, session: None, operation });
-    (group, LogRecord { time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 2 }.into(), command })
+    (
+        group,
+        LogRecord {
+            time: QuorumTime { earliest: UnixMillis(1_800_000_000_000), spread_ms: 2 }.into(),
+            command,
+        },
+    )
 }
 
 fn build_append(stream_index: usize, sequence: u64) -> (GroupId, LogRecord) {

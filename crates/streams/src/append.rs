@@ -153,7 +153,7 @@ fn validate_append(stream: &StreamRow, producer: Option<&Producer>, append: &App
     {
         return reject(StreamError::StreamSequenceRegression);
     }
-    if append.data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset {
+    if append.data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset.0 {
         return reject(StreamError::StreamFull);
     }
     Ok(())

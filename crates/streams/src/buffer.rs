@@ -224,8 +224,9 @@ impl GroupBuffers {
         let find_run = |id| self.iter_batches().find_map(|batch| batch.runs.find_buffer(id));
         let mut slices = Vec::new();
         for run in iter::successors(find_run(last_id), |run| find_run(run.previous)) {
-            let convert_offset =
-                |offset: u64| offset.saturating_sub(run.start_offset).min(run.data.len() as u64) as usize;
+            let convert_offset = |offset: StreamOffset| {
+                offset.saturating_distance_from(run.start_offset).min(run.data.len() as u64) as usize
+            };
             slices.push(&run.data[convert_offset(range.start)..convert_offset(range.end)]);
             if run.start_offset <= range.start {
                 break;

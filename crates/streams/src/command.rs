@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
     Acknowledgement, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
-    StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, codec,
+    StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
 };
 
 use crate::manifest::Replacement;
@@ -99,7 +99,7 @@ impl LogRecord {
         let GroupTime { wall, service } = self.time;
         codec::encode_into(&(wall, &self.command), output);
         if let Some(service) = service {
-            codec::encode_into(&wall.earliest.wrapping_sub(service).cast_signed(), output);
+            codec::encode_into(&wall.earliest.0.wrapping_sub(service.0).cast_signed(), output);
         }
     }
 
@@ -114,7 +114,7 @@ impl LogRecord {
     pub fn decode(mut input: &[u8]) -> Result<Self, codec::DecodeError> {
         let (wall, command): (QuorumTime, Command) = codec::decode_next(&mut input)?;
         let lag_ms: Option<i64> = if input.is_empty() { None } else { Some(codec::decode(input)?) };
-        let service = lag_ms.map(|lag_ms| wall.earliest.wrapping_sub(lag_ms.cast_unsigned()));
+        let service = lag_ms.map(|lag_ms| UnixMillis(wall.earliest.0.wrapping_sub(lag_ms.cast_unsigned())));
         Ok(Self { time: GroupTime { wall, service }, command })
     }
 }

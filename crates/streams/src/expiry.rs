@@ -13,7 +13,7 @@ use crate::transition::Transition;
 /// Time bounds that are further apart than this may include a wrong clock.
 pub const MAX_CLOCK_SPREAD_MS: u64 = 10_000;
 /// The time under which the expiry index lists the streams with a suspect deadline.
-pub const SUSPECT_INDEX_TIME: UnixMillis = 0;
+pub const SUSPECT_INDEX_TIME: UnixMillis = UnixMillis::ZERO;
 
 impl StreamRow {
     /// Returns whether the expiry counts from a time after `time`.
@@ -54,7 +54,7 @@ impl Transition<'_> {
             && stream.is_renewed_after(latest_time.saturating_add(MAX_CLOCK_SPREAD_MS))
         {
             stream.lifecycle.last_append_time = stream.lifecycle.last_append_time.min(latest_time);
-            stream.idle_deadline = 0;
+            stream.idle_deadline = UnixMillis::ZERO;
             stream.renew_deadline(self.time);
             self.is_row_changed = true;
         }

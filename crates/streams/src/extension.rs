@@ -174,7 +174,7 @@ impl Transition<'_> {
     /// before its deadline, so that a check can correct it.
     pub fn update_timer(&mut self, stream: &mut StreamRow) {
         let max_start_time = self.time.get_timer_bounds().earliest.saturating_add(MAX_CLOCK_SPREAD_MS);
-        let excess_ms = stream.lifecycle.last_append_time.saturating_sub(max_start_time);
+        let excess_ms = stream.lifecycle.last_append_time.saturating_distance_from(max_start_time);
         let check_time = stream.get_timer_deadline().map(|deadline| deadline - excess_ms);
         self.set_timer(stream, check_time);
     }

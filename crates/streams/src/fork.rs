@@ -196,7 +196,7 @@ impl Transition<'_> {
         if count_missing_bytes(stream) != Some(0) {
             return describe_progress(stream);
         }
-        if data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset {
+        if data.len() as u64 > MAX_TOKEN_NUMBER - stream.tail_offset.0 {
             return Err(StreamError::StreamFull);
         }
         stream.extension.get_or_insert_default().visibility = Visibility::Visible;

@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tailwater_types::{ObjectDescriptor, ObjectKey, SegmentId, StreamId, StreamName, UnixMillis};
+use tailwater_types::{ObjectDescriptor, ObjectKey, SegmentId, StreamId, StreamName, Term, UnixMillis};
 
 use crate::keys::{self, RowKey};
 use crate::lookup::{RowSource, scan_values};
@@ -48,10 +48,10 @@ pub fn list_expiry_candidates(
         return Ok(Vec::new());
     }
     let start = keys::build_expiry_key(tag, start.0, start.1);
-    let end = RowKey::new(tag).add_number(last_time).build_upper_bound();
+    let end = RowKey::new(tag).add_number(last_time.0).build_upper_bound();
     let decode_row = |(key, value): &(Bytes, Bytes)| {
         let [time, stream_id] = keys::decode_numbers(key)?;
-        Ok(((time, StreamId(stream_id)), decode_value(value)?))
+        Ok(((UnixMillis(time), StreamId(stream_id)), decode_value(value)?))
     };
     rows.scan(&start..&end, limit)?.iter().map(decode_row).collect()
 }
@@ -77,7 +77,7 @@ pub fn list_referenced_keys(rows: &(impl RowSource + ?Sized)) -> io::Result<Vec<
     let end = RowKey::new(keys::REFERENCE_TAG).build_upper_bound();
     let decode_row = |(key, _): &(Bytes, Bytes)| {
         let [epoch, term, attempt] = keys::decode_numbers(key)?;
-        Ok(ObjectKey { epoch: epoch.try_into().map_err(io::Error::other)?, term, attempt })
+        Ok(ObjectKey { epoch: epoch.try_into().map_err(io::Error::other)?, term: Term(term), attempt })
     };
     rows.scan(&start..&end, usize::MAX)?.iter().map(decode_row).collect()
 }

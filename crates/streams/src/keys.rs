@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Deref;
 
 use smallvec::SmallVec;
-use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, StreamOffset, UnixMillis};
+use tailwater_types::{ObjectKey, SegmentId, StreamId, StreamName, UnixMillis};
 
 pub(crate) const DEADLINE_TAG: u8 = b'd';
 pub(crate) const EXTENT_PAGE_TAG: u8 = b'e';
@@ -88,7 +88,7 @@ pub(crate) fn build_sequence_prefix(stream_id: StreamId, producer_id: &[u8], epo
 
 /// Pages are keyed by their end, so a forward scan finds a position. `next_segment` distinguishes
 /// pages that cover no position.
-pub(crate) fn build_page_key(prefix: RowKey, end: StreamOffset, next_segment: SegmentId) -> RowKey {
+pub(crate) fn build_page_key(prefix: RowKey, end: u64, next_segment: SegmentId) -> RowKey {
     prefix.add_number(end).add_number(next_segment.0)
 }
 
@@ -98,11 +98,11 @@ pub(crate) fn build_manifest_key(last_segment: SegmentId) -> RowKey {
 
 /// `tag` is [`DEADLINE_TAG`], [`RETENTION_TAG`] or [`TIMER_TAG`].
 pub(crate) fn build_expiry_key(tag: u8, time: UnixMillis, stream_id: StreamId) -> RowKey {
-    RowKey::new(tag).add_number(time).add_number(stream_id.0)
+    RowKey::new(tag).add_number(time.0).add_number(stream_id.0)
 }
 
 pub(crate) fn build_reference_key(key: ObjectKey) -> RowKey {
-    RowKey::new(REFERENCE_TAG).add_number(key.epoch.into()).add_number(key.term).add_number(key.attempt)
+    RowKey::new(REFERENCE_TAG).add_number(key.epoch.into()).add_number(key.term.0).add_number(key.attempt)
 }
 
 pub(crate) fn build_deletion_key(queue_index: u64) -> RowKey {

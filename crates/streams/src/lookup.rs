@@ -37,7 +37,7 @@ pub fn locate_range(
 ) -> io::Result<Option<Vec<(SegmentId, Range<StreamOffset>)>>> {
     find_stream(rows, name, stream_id)?
         .filter(|stream| stream.lifecycle.start_offset <= range.start && range.end <= stream.tail_offset)
-        .map(|stream| locate_positions(rows, keys::build_extent_prefix(stream_id), &stream.extents, range))
+        .map(|stream| locate_offsets(rows, keys::build_extent_prefix(stream_id), &stream.extents, range))
         .transpose()
 }
 
@@ -80,7 +80,7 @@ pub fn list_tombstone_segments(
 ) -> io::Result<Vec<SegmentId>> {
     let prefix = keys::build_extent_prefix(tombstone.stream_id);
     if let TombstoneKind::Trimmed { range } = &tombstone.kind {
-        let parts = locate_positions(rows, prefix, &tombstone.extents, range.clone())?;
+        let parts = locate_offsets(rows, prefix, &tombstone.extents, range.clone())?;
         return Ok(parts.into_iter().map(|(segment_id, _)| segment_id).collect());
     }
     let mut segments = Vec::new();
@@ -90,6 +90,17 @@ pub fn list_tombstone_segments(
     })?;
     segments.extend(tombstone.extents.iter_segments());
     Ok(segments)
+}
+
+/// Calls [`locate_positions`] for a stream's `extents`, whose positions are offsets.
+fn locate_offsets(
+    rows: &(impl RowSource + ?Sized),
+    prefix: RowKey,
+    extents: &SegmentIndex,
+    range: Range<StreamOffset>,
+) -> io::Result<Vec<(SegmentId, Range<StreamOffset>)>> {
+    let parts = locate_positions(rows, prefix, extents, range.start.0..range.end.0)?.into_iter();
+    Ok(parts.map(|(id, part)| (id, StreamOffset(part.start)..StreamOffset(part.end))).collect())
 }
 
 /// Splits `range` by segment, using the pages under `prefix` for the positions before `inline_index`.

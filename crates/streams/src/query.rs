@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use tailwater_types::{
     Answer, GroupId, Incarnation, MAX_PENDING_TASK_COUNT, MAX_QUERY_ENTRY_COUNT, NodeId, NodeList,
     PendingTasks, ProducerTuple, Query, SegmentId, SourceState, StreamName, StreamOffset, StreamReport,
-    Visibility,
+    UnixMillis, Visibility,
 };
 
 use crate::changes::RowWrites;
@@ -75,7 +75,7 @@ pub(crate) fn plan_query(
         }
         (Query::ListPins { source_id, .. }, _) => build_prefix_range(keys::build_pin_prefix(*source_id)),
         (Query::ListPendingTasks { lookback_ms }, _) => {
-            let build_bound = |time| RowKey::new(keys::TIMER_TAG).add_number(time);
+            let build_bound = |time: UnixMillis| RowKey::new(keys::TIMER_TAG).add_number(time.0);
             let now = time.get_timer_bounds().earliest;
             build_bound(now.saturating_sub(*lookback_ms))..build_bound(now + 1)
         }
@@ -112,8 +112,8 @@ fn start_report(stream: &StreamRow, time: GroupTime) -> StreamReport {
         last_append_time: time.convert_to_wall_time(stream.lifecycle.last_append_time),
         origin: stream.get_origin().map(|origin| (origin.source.name.clone(), origin.fork_offset)),
         fork_count: stream.extension.as_ref().map_or(0, |extension| extension.pin_count),
-        hot_range: 0..0,
-        cold_range: 0..0,
+        hot_range: StreamOffset::ZERO..StreamOffset::ZERO,
+        cold_range: StreamOffset::ZERO..StreamOffset::ZERO,
         producers: stream.producers.iter().map(describe_producer).collect(),
         group: GroupId::default(),
         leader: NodeId::default(),
@@ -222,16 +222,16 @@ impl StoredQuery {
         let mut add_extents = |index: &SegmentIndex, index_end| {
             for (segment_id, range) in index.iter_ranges(index_end) {
                 if segment_id < self.first_uncommitted_segment {
-                    cold_end = cold_end.max(range.end.min(end));
+                    cold_end = cold_end.max(StreamOffset(range.end).min(end));
                     hot_start = if is_segment_local(segment_id) { hot_start } else { cold_end };
                 }
             }
         };
-        visit_pages(rows, keys::build_extent_prefix(report.info.stream_id), start, |page| {
+        visit_pages(rows, keys::build_extent_prefix(report.info.stream_id), start.0, |page| {
             add_extents(&page.entries, page.end);
             true
         })?;
-        add_extents(&extents, end);
+        add_extents(&extents, end.0);
         (report.hot_range, report.cold_range) = (hot_start..end, start..cold_end);
         Ok(report)
     }

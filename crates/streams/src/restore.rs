@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tailwater_types::{
-    CloseReason, Expiry, ObjectDescriptor, ReceiptSummary, RunSummary, SegmentId, StreamId, Term,
+    CloseReason, Expiry, ObjectDescriptor, ReceiptSummary, RunSummary, SegmentId, StreamId, Term, UnixMillis,
 };
 
 use crate::descriptor::{Lifecycle, StreamDescriptor};
@@ -122,7 +122,7 @@ impl Transition<'_> {
             self.add_tombstone(stream, range.end - range.start, TombstoneKind::Trimmed { range });
         }
         // A later run can still publish the stream. If none does, expiry removes it after the restore.
-        stream.expiry = if descriptor.is_deleted { Expiry::At(0) } else { descriptor.expiry };
+        stream.expiry = if descriptor.is_deleted { Expiry::At(UnixMillis::ZERO) } else { descriptor.expiry };
         stream.renew_deadline(self.time);
         self.add_expiry_row(stream);
         for receipts in &run.receipts {

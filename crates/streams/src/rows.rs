@@ -136,9 +136,9 @@ impl StreamRow {
             content_type,
             expiry,
             lifecycle: Lifecycle::default(),
-            tail_offset: 0,
-            idle_deadline: 0,
-            indexed_time: 0,
+            tail_offset: StreamOffset::ZERO,
+            idle_deadline: UnixMillis::ZERO,
+            indexed_time: UnixMillis::ZERO,
             stream_sequence: None,
             extents: SegmentIndex::default(),
             has_extent_pages: false,
@@ -290,7 +290,7 @@ impl Tombstone {
     pub(crate) fn build_key(&self) -> RowKey {
         let key = RowKey::new(keys::TOMBSTONE_TAG).add_number(self.segment_id.0).add_number(self.stream_id.0);
         match &self.kind {
-            TombstoneKind::Trimmed { range } => key.add_number(range.start),
+            TombstoneKind::Trimmed { range } => key.add_number(range.start.0),
             TombstoneKind::Deleted { .. } => key.add_bytes(&[u8::MAX]),
         }
     }

@@ -102,7 +102,7 @@ impl SessionBucket {
         let oldest_index = self.sessions.iter().map(|session| session.last_index).min().filter(|_| is_full);
         self.sessions.retain(|session| {
             let is_evicted = Some(session.last_index) == oldest_index
-                || time.saturating_sub(session.last_time) > IDLE_TIMEOUT_MS;
+                || time.saturating_distance_from(session.last_time) > IDLE_TIMEOUT_MS;
             if is_evicted {
                 self.evicted_index = self.evicted_index.max(session.last_index);
             }
@@ -112,7 +112,7 @@ impl SessionBucket {
         self.sessions.push(Session {
             session_id,
             minimum_known_index,
-            last_index: 0,
+            last_index: LogIndex::ZERO,
             last_time: time,
             low_water: 0,
             outcomes: VecDeque::with_capacity(1),

@@ -5,7 +5,7 @@ use tailwater_types::{QuorumTime, UnixMillis};
 /// Milliseconds on a group's *service clock*, which runs only while the group accepts writes.
 ///
 /// It starts at the wall-clock time, so the deadlines that release 0.1 has stored are valid on it.
-pub type ServiceMillis = u64;
+pub type ServiceMillis = UnixMillis;
 
 /// When a leader proposes an entry or plans a read.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -33,11 +33,12 @@ impl GroupTime {
     /// Returns an upper bound of the wall-clock time that is as long ago as `time`.
     #[inline]
     pub(crate) fn convert_to_wall_time(self, time: ServiceMillis) -> UnixMillis {
-        self.service.map_or(time, |now| self.wall.get_latest().saturating_sub(now.saturating_sub(time)))
+        self.service
+            .map_or(time, |now| self.wall.get_latest().saturating_sub(now.saturating_distance_from(time)))
     }
 
     /// Returns an upper bound of the service time that is as long ago as `time`.
     pub(crate) fn convert_to_service_time(self, time: UnixMillis) -> ServiceMillis {
-        self.service.map_or(time, |now| now.saturating_sub(self.wall.earliest.saturating_sub(time)))
+        self.service.map_or(time, |now| now.saturating_sub(self.wall.earliest.saturating_distance_from(time)))
     }
 }

@@ -121,7 +121,7 @@ impl Transition<'_> {
     /// Records that the open segment holds `stream` from its tail.
     pub fn add_extent(&mut self, stream: &mut StreamRow) {
         let segment_id = self.header.open_segment;
-        if let Some(page) = stream.extents.add_segment(stream.tail_offset, segment_id) {
+        if let Some(page) = stream.extents.add_segment(stream.tail_offset.0, segment_id) {
             stream.has_extent_pages = true;
             let prefix = keys::build_extent_prefix(stream.stream_id);
             self.writes.put_row(&keys::build_page_key(prefix, page.end, segment_id), &page);

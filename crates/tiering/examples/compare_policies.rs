@@ -17,7 +17,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tailwater_tiering::{LifecycleConfig, StoredReader, TieringConfig};
-use tailwater_types::Bytes;
+use tailwater_types::{Bytes, StreamOffset};
 use tokio::time::Instant;
 
 use crate::node::{GROUP, TestNode, build_append, build_create};
@@ -127,7 +127,8 @@ async fn write_traffic(node: &mut TestNode, text: Bytes, is_sparse: bool) -> (Ve
 async fn measure_reads(node: &TestNode, conversations: &[Conversation]) {
     let (mut durations, initial_get_count) = (Vec::new(), node.store.state.lock().get_count);
     for conversation in conversations.iter().cycle().take(READ_COUNT) {
-        let (read, start) = (node.plan_named_read(GROUP, &conversation.name, 0, 1 << 20), Instant::now());
+        let (read, start) =
+            (node.plan_named_read(GROUP, &conversation.name, StreamOffset::ZERO, 1 << 20), Instant::now());
         node.reader.read_stored_bytes(GROUP, read).await.expect("the store has no faults");
         durations.push(start.elapsed().as_millis());
     }

@@ -26,7 +26,7 @@ pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
 /// Returns an object's path. Within a group and an epoch, paths sort like their keys.
 pub fn format_object_path(cluster_id: ClusterId, group: GroupId, key: ObjectKey) -> Path {
     let ObjectKey { epoch, term, attempt } = key;
-    Path::from(format!("{cluster_id}/{epoch}/{group}/{term:016x}-{attempt:016x}"))
+    Path::from(format!("{cluster_id}/{epoch}/{group}/{:016x}-{attempt:016x}", term.0))
 }
 
 /// Reverses [`format_object_path`]. Returns `None` for any path that it does not produce.
@@ -37,7 +37,7 @@ pub fn parse_object_path(path: &Path) -> Option<(ClusterId, GroupId, ObjectKey)>
     };
     let (term, attempt) = name.split_once('-')?;
     let (term, attempt) = (parse_hexadecimal(term)?, parse_hexadecimal(attempt)?);
-    let key = ObjectKey { epoch: epoch.parse().ok()?, term, attempt };
+    let key = ObjectKey { epoch: epoch.parse().ok()?, term: Term(term), attempt };
     let (cluster_id, group) = (ClusterId(parse_hexadecimal(cluster_id)?), GroupId(group.parse().ok()?));
     (format_object_path(cluster_id, group, key) == *path).then_some((cluster_id, group, key))
 }

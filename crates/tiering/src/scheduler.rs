@@ -34,7 +34,7 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
 async fn schedule_jobs(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let uploader = Uploader::new(context.clone());
     let maintenance = Maintenance::new(context.clone());
-    let mut scheduler = Scheduler::new(context, Duration::from_millis(host.get_time().earliest));
+    let mut scheduler = Scheduler::new(context, host.get_time().earliest.to_duration());
     let mut running_jobs = FuturesUnordered::new();
     loop {
         let mut listing = pin!(async {

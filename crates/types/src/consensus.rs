@@ -4,12 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{NodeId, RunId};
+use crate::{LogIndex, NodeId, RunId, Term};
 
-/// A Raft term.
-pub type Term = u64;
-/// Index of a Raft log entry. The first entry has index 1.
-pub type LogIndex = u64;
 /// The index of the entry that last verified a replica; zero for a group's initial voters.
 pub type Generation = LogIndex;
 /// The nodes of one group.
@@ -56,7 +52,11 @@ pub struct Generations {
 impl Generations {
     /// Returns `None` if `node` has no generation, and so must rejoin.
     pub fn find_member(&self, node: NodeId) -> Option<MemberGeneration> {
-        let initial = self.members.is_empty().then_some(MemberGeneration { node, current: 0, confirmed: 0 });
+        let initial = self.members.is_empty().then_some(MemberGeneration {
+            node,
+            current: Generation::ZERO,
+            confirmed: Generation::ZERO,
+        });
         self.members.iter().copied().find(|member| member.node == node).or(initial)
     }
 }

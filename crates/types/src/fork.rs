@@ -161,24 +161,27 @@ mod tests {
     use super::*;
 
     fn build_token(stream_id: u64, offset: u64) -> OffsetToken {
-        OffsetToken { stream_id: StreamId(stream_id), offset }
+        OffsetToken { stream_id: StreamId(stream_id), offset: StreamOffset(offset) }
     }
 
     #[test]
     fn keep_ancestor_tokens_up_to_each_fork_offset() {
-        let lineage = Lineage::EMPTY.derive_fork(StreamId(1), 5).derive_fork(StreamId(2), 9);
-        let tokens = [0, 5, 6, 9, 10].map(|offset| lineage.build_token(StreamId(3), offset));
+        let lineage = Lineage::EMPTY
+            .derive_fork(StreamId(1), StreamOffset(5))
+            .derive_fork(StreamId(2), StreamOffset(9));
+        let tokens = [0, 5, 6, 9, 10].map(|offset| lineage.build_token(StreamId(3), StreamOffset(offset)));
         assert_eq!(tokens.map(|token| token.stream_id.0), [1, 1, 2, 2, 3]);
         assert!(tokens.iter().all(|&token| lineage.accepts_token(StreamId(3), token)));
         assert!(!lineage.accepts_token(StreamId(3), build_token(1, 6)));
         assert!(!lineage.accepts_token(StreamId(3), build_token(2, 10)));
-        assert_eq!(lineage.derive_fork(StreamId(3), 4).get_ancestors(), [build_token(1, 4)]);
+        assert_eq!(lineage.derive_fork(StreamId(3), StreamOffset(4)).get_ancestors(), [build_token(1, 4)]);
     }
 
     #[test]
     fn keep_only_nearest_ancestors() {
-        let lineage = (1..=100).fold(Lineage::EMPTY, |lineage, id| lineage.derive_fork(StreamId(id), id));
+        let lineage =
+            (1..=100).fold(Lineage::EMPTY, |lineage, id| lineage.derive_fork(StreamId(id), StreamOffset(id)));
         assert_eq!(lineage.get_ancestors().len(), MAX_ANCESTOR_COUNT);
-        assert!(lineage.accepts_token(StreamId(101), lineage.build_token(StreamId(101), 1)));
+        assert!(lineage.accepts_token(StreamId(101), lineage.build_token(StreamId(101), StreamOffset(1))));
     }
 }

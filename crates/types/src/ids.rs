@@ -45,10 +45,6 @@ define_id!(
 
 /// Index of a worker thread within its node.
 pub type WorkerIndex = u8;
-/// Byte position in a stream.
-pub type StreamOffset = u64;
-/// Wall-clock time in milliseconds since the Unix epoch.
-pub type UnixMillis = u64;
 
 impl std::str::FromStr for ClusterId {
     type Err = &'static str;

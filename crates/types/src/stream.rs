@@ -176,11 +176,12 @@ impl OffsetToken {
             digits.parse::<u64>().ok().filter(|_| is_valid)
         };
         match text.split_once('_') {
-            None => Some(Self { stream_id: StreamId(0), offset: parse_number(text)? }),
+            None => Some(Self { stream_id: StreamId(0), offset: StreamOffset(parse_number(text)?) }),
             Some(_) if text.len() != Self::BYTE_COUNT => None,
-            Some((incarnation, offset)) => {
-                Some(Self { stream_id: StreamId(parse_number(incarnation)?), offset: parse_number(offset)? })
-            }
+            Some((incarnation, offset)) => Some(Self {
+                stream_id: StreamId(parse_number(incarnation)?),
+                offset: StreamOffset(parse_number(offset)?),
+            }),
         }
     }
 
@@ -188,7 +189,8 @@ impl OffsetToken {
     pub fn to_ascii(self) -> [u8; Self::BYTE_COUNT] {
         let mut text = [b'0'; Self::BYTE_COUNT];
         text[Self::DIGIT_COUNT] = b'_';
-        for (mut number, mut end) in [(self.stream_id.0, Self::DIGIT_COUNT), (self.offset, Self::BYTE_COUNT)]
+        for (mut number, mut end) in
+            [(self.stream_id.0, Self::DIGIT_COUNT), (self.offset.0, Self::BYTE_COUNT)]
         {
             debug_assert!(
                 number <= crate::limits::MAX_TOKEN_NUMBER,
@@ -216,10 +218,13 @@ mod tests {
 
     #[test]
     fn parse_formatted_token_and_plain_position() {
-        let token = OffsetToken { stream_id: StreamId(7), offset: 1234 };
+        let token = OffsetToken { stream_id: StreamId(7), offset: StreamOffset(1234) };
         assert_eq!(token.to_string(), "0000000000000007_0000000000001234");
         assert_eq!(OffsetToken::parse(&token.to_string()), Some(token));
-        assert_eq!(OffsetToken::parse("12"), Some(OffsetToken { stream_id: StreamId(0), offset: 12 }));
+        assert_eq!(
+            OffsetToken::parse("12"),
+            Some(OffsetToken { stream_id: StreamId(0), offset: StreamOffset(12) })
+        );
     }
 
     #[test]

@@ -14,14 +14,14 @@ impl Message {
             Self::Raft { message, .. } => is_raft_message_valid(message),
             Self::Request { worker, request, .. } => is_worker(*worker) && is_request_valid(request),
             Self::Reply { worker, reply, .. } => is_worker(*worker) && is_reply_valid(reply),
-            Self::Push { event: TailEvent::Appended { offset, .. }, .. } => *offset <= MAX_TOKEN_NUMBER,
+            Self::Push { event: TailEvent::Appended { offset, .. }, .. } => offset.0 <= MAX_TOKEN_NUMBER,
             Self::Unsubscribe { worker, .. } | Self::Ping { worker } | Self::Pong { worker, .. } => {
                 is_worker(*worker)
             }
             Self::Heartbeat(heartbeat) => {
                 heartbeat.worker < heartbeat.worker_count
                     && usize::from(heartbeat.worker_count) <= MAX_WORKER_COUNT
-                    && is_counter(heartbeat.wall_time)
+                    && is_counter(heartbeat.wall_time.0)
             }
             _ => true,
         }
@@ -42,7 +42,7 @@ fn is_name_valid(name: &StreamName) -> bool {
 }
 
 fn is_raft_message_valid(message: &RaftMessage) -> bool {
-    is_counter(message.term)
+    is_counter(message.term.0)
         && match &message.body {
             RaftBody::Append { previous, entries, .. } => {
                 let terms = entries.iter().map(|entry| entry.term);
@@ -50,17 +50,17 @@ fn is_raft_message_valid(message: &RaftMessage) -> bool {
                     Payload::Membership(membership) => !membership.voters.is_empty(),
                     Payload::Command(_) | Payload::Empty | Payload::Generations(_) => true,
                 };
-                is_counter(previous.index)
+                is_counter(previous.index.0)
                     && [previous.term].into_iter().chain(terms).chain([message.term]).is_sorted()
                     && entries.iter().all(has_voter)
             }
             RaftBody::AppendResponse { index, rejected_index, .. } => {
-                is_counter(*index) && rejected_index.is_none_or(is_counter)
+                is_counter(index.0) && rejected_index.is_none_or(|index| is_counter(index.0))
             }
             RaftBody::Verify { index, .. }
             | RaftBody::SnapshotRequired { index }
             | RaftBody::Removed { index }
-            | RaftBody::Corrupt { index } => is_counter(*index),
+            | RaftBody::Corrupt { index } => is_counter(index.0),
             _ => true,
         }
 }
@@ -87,7 +87,7 @@ fn is_operation_valid(operation: &Operation) -> bool {
 
 fn is_reply_valid(reply: &Reply) -> bool {
     match reply {
-        Reply::Read(Ok(page)) => page.offset.max(page.info.tail_offset) <= MAX_TOKEN_NUMBER,
+        Reply::Read(Ok(page)) => page.offset.max(page.info.tail_offset).0 <= MAX_TOKEN_NUMBER,
         _ => true,
     }
 }

@@ -7,7 +7,7 @@
 
 use stateright::{Model, Property};
 use tailwater_raft::get_epoch;
-use tailwater_types::NodeId;
+use tailwater_types::{LogIndex, NodeId};
 
 use crate::cluster::{Cluster, DuplicateDisk, Envelope, Fault, Weakness};
 
@@ -314,7 +314,7 @@ impl Model for RestartModel {
             SwitchProcess(id) => cluster.switch_process(id),
             TrustDisk(id) => cluster.trust_disk(id).then_some(())?,
             BackUp(id) => cluster.back_up_disk(id),
-            Checkpoint(id) => cluster.write_checkpoint(id, u64::MAX),
+            Checkpoint(id) => cluster.write_checkpoint(id, LogIndex::MAX),
             ForceRecovery(first, second) => {
                 last_epoch += 1;
                 let reachable_nodes: Vec<_> =

@@ -19,7 +19,7 @@ use crate::random::{draw_chance, draw_duration, draw_range, draw_seed};
 use crate::run_state::{add_path_count, count_path, get_elapsed_time, verify};
 
 /// The true time at the start of every run.
-const START_TIME: UnixMillis = 1_800_000_000_000;
+const START_TIME: UnixMillis = UnixMillis(1_800_000_000_000);
 pub(crate) const STORE_URL: &str = "s3://simulated";
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -210,7 +210,7 @@ impl Host {
             executor: start_executor(machine, process),
             control_transport: start_control_transport(cluster, process),
             wall_clock: Arc::new(move || {
-                get_true_time().saturating_add_signed(clock_offset_ms.load(Ordering::Relaxed))
+                UnixMillis(get_true_time().0.saturating_add_signed(clock_offset_ms.load(Ordering::Relaxed)))
             }),
             run_id: process.run_id,
             seed: draw_seed(),

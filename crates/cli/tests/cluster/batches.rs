@@ -46,7 +46,7 @@ fn store_pipelined_appends_once_and_in_order_through_node_failure() {
         let end = producer.append_and_close("", CloseReason::Completed).await.unwrap();
         let expected: String = (0..APPEND_COUNT).map(|sequence| format!("{index}:{sequence}\n")).collect();
         let page = get_stream(index).open_reader(ReadStart::Beginning).read_page().await.unwrap().unwrap();
-        assert_eq!((&page.data[..], end.offset), (expected.as_bytes(), expected.len() as u64));
+        assert_eq!((&page.data[..], end.offset.0), (expected.as_bytes(), expected.len() as u64));
     })));
 }
 

@@ -6,6 +6,7 @@ use std::sync::Barrier;
 use std::thread;
 
 use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster, wait_until};
+use tailwater_types::StreamOffset;
 
 use crate::support::{
     BINARY_TYPE, EventReader, assert_problem, create_stream_per_group, get_next_offset, send_once,
@@ -148,7 +149,7 @@ fn agree_on_offsets_of_concurrent_writers_through_every_node() {
         assert_eq!(responses[0].get_text(), expected);
         assert_eq!(responses.each_ref().map(get_next_offset), [appends[149].0; 2]);
     }
-    assert!(appends.iter().all(|(end, record)| expected[..end.offset as usize].ends_with(record)));
+    assert!(appends.iter().all(|(end, record)| expected[..end.offset.0 as usize].ends_with(record)));
 }
 
 #[test]
@@ -161,7 +162,7 @@ fn store_one_copy_of_tuple_sent_through_all_nodes() {
         let mut answers: Vec<_> =
             responses.iter().map(|response| (response.status, get_next_offset(response).offset)).collect();
         answers.sort_unstable();
-        assert_eq!(answers, [200, 204, 204].map(|status| (status, sequence + 1)));
+        assert_eq!(answers, [200, 204, 204].map(|status| (status, StreamOffset(sequence + 1))));
     }
     assert_eq!(read_stream(&urls[0], "offset=-1").body, [b'x'; 20]);
 }

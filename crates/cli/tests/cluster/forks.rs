@@ -4,6 +4,7 @@ use std::thread;
 
 use serde_json::{Value, json};
 use tailwater_testkit::{ClusterOptions, HttpResponse, TestCluster, send_request, wait_until};
+use tailwater_types::StreamOffset;
 
 use crate::support::{
     BINARY_TYPE, EventReader, MIB, RecordedStream, assert_bytes_equal, assert_problem, build_tiering_options,
@@ -53,7 +54,10 @@ fn continue_copy_of_cold_bytes_after_every_node_is_killed() {
     (0..3).for_each(|index| cluster.restart_node(index));
     cluster.wait_until_ready();
     assert_eq!(send_to_stream(&cluster, "HEAD", "fork").status, 404);
-    assert_eq!(get_next_offset(&create_fork(&cluster, "source", "fork", b"")).offset, 5 * MIB as u64);
+    assert_eq!(
+        get_next_offset(&create_fork(&cluster, "source", "fork", b"")).offset,
+        StreamOffset(5 * MIB as u64)
+    );
     assert_eq!(send_to_stream(&cluster, "DELETE", "source").status, 204);
     assert_bytes_equal(&send_to_stream(&cluster, "GET", "fork").body, source.get_content(), "fork");
     assert_eq!(send_to_stream(&cluster, "DELETE", "fork").status, 204);

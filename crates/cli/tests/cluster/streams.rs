@@ -1,6 +1,7 @@
 //! The stream operations, each through a different node.
 
 use tailwater_testkit::ClusterOptions;
+use tailwater_types::StreamOffset;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
 use crate::support::{
@@ -19,7 +20,7 @@ fn create_append_close_delete_and_recreate() {
     stream.close_stream(0);
     let metadata = send_with_retries("HEAD", stream.get_url(1), &[], &[]);
     let old_token = get_next_offset(&metadata);
-    assert_eq!((old_token.offset, metadata.get_header("stream-closed")), (12, Some("true")));
+    assert_eq!((old_token.offset, metadata.get_header("stream-closed")), (StreamOffset(12), Some("true")));
     assert_problem(&send_with_retries("POST", stream.get_url(2), &[BINARY_TYPE], b"!"), 409, "stream_closed");
     stream.assert_retries_deduplicated(0);
 
@@ -56,7 +57,7 @@ fn fence_producer_with_newer_epoch() {
             [BINARY_TYPE, ("producer-id", "model"), ("producer-epoch", "1"), ("producer-seq", sequence)];
         send_with_retries("POST", stream.get_url(1), &headers, b"second")
     };
-    assert_eq!(get_next_offset(&send_append("0")).offset, 12);
+    assert_eq!(get_next_offset(&send_append("0")).offset, StreamOffset(12));
     assert_problem(&send_append("5"), 409, "producer_seq_gap");
     assert_problem(&stream.try_append_bytes(2, b"fenced").unwrap(), 403, "stale_epoch");
     assert_eq!(send_with_retries("GET", stream.get_url(0), &[], &[]).body, b"first second");

@@ -3,6 +3,7 @@
 use std::thread;
 
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
+use tailwater_types::StreamOffset;
 
 use crate::support::{
     EventReader, RecordedStream, append_to_streams, create_stream_per_group, get_next_offset, send_once,
@@ -56,7 +57,7 @@ fn answer_waiting_long_poll_with_next_append() {
     stream.append_bytes(2, b", world");
     let response = long_poll.join().unwrap();
     assert_eq!((response.status, response.get_text()), (200, ", world".into()));
-    assert_eq!(get_next_offset(&response).offset, 12);
+    assert_eq!(get_next_offset(&response).offset, StreamOffset(12));
 }
 
 #[test]
@@ -65,5 +66,5 @@ fn answer_idle_long_poll_without_content() {
     let mut stream = RecordedStream::create(&cluster, 0, "chat");
     stream.append_bytes(0, b"Hello");
     let response = send_once("GET", &format!("{}?offset=now&live=long-poll", stream.get_url(1)), &[], &[]);
-    assert_eq!((response.status, get_next_offset(&response).offset), (204, 5));
+    assert_eq!((response.status, get_next_offset(&response).offset), (204, StreamOffset(5)));
 }

@@ -21,7 +21,8 @@ pub fn format_entity_tag(cluster_id: ClusterId, info: &StreamInfo, range: &Range
     };
     let [mut cluster, mut id, mut start, mut end] = [itoa::Buffer::new(); 4];
     let (cluster, id) = (cluster.format(cluster_id.0), id.format(info.stream_id.0));
-    ["\"", cluster, ":", id, ":", start.format(range.start), ":", end.format(range.end), state, "\""].concat()
+    ["\"", cluster, ":", id, ":", start.format(range.start.0), ":", end.format(range.end.0), state, "\""]
+        .concat()
 }
 
 /// Returns the version at which `tag` was issued, if it is this cluster's and reached the tail.
@@ -31,7 +32,11 @@ fn parse_version(cluster_id: ClusterId, tag: &[u8]) -> Option<StreamVersion> {
     let numbers: Option<Vec<u64>> =
         closed_text.unwrap_or(text).split(':').map(|part| part.parse().ok()).collect();
     let [cluster, id, _, tail_offset] = numbers?[..] else { return None };
-    let version = StreamVersion { stream_id: StreamId(id), tail_offset, is_closed: closed_text.is_some() };
+    let version = StreamVersion {
+        stream_id: StreamId(id),
+        tail_offset: StreamOffset(tail_offset),
+        is_closed: closed_text.is_some(),
+    };
     (cluster == cluster_id.0).then_some(version)
 }
 

@@ -2,7 +2,7 @@
 
 use chrono::DateTime;
 use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER};
-use tailwater_types::{CloseReason, Expiry, ProducerTuple};
+use tailwater_types::{CloseReason, Expiry, ProducerTuple, UnixMillis};
 
 use super::entity_tag::ConditionalHeaders;
 use super::problem::{ErrorCode, Problem};
@@ -114,7 +114,7 @@ impl<'a> RequestHeaders<'a> {
                 parse_canonical_number("Stream-TTL", ttl, MAX_TTL_SECONDS).map(Expiry::IdleSeconds)
             }
             (None, Some(time)) => DateTime::parse_from_rfc3339(parse_text("Stream-Expires-At", time)?)
-                .map(|time| Expiry::At(time.timestamp_millis().try_into().unwrap_or(0)))
+                .map(|time| Expiry::At(UnixMillis(time.timestamp_millis().try_into().unwrap_or(0))))
                 .map_err(|_| reject_header("Stream-Expires-At", "must be an RFC 3339 timestamp")),
         }
     }

@@ -254,7 +254,7 @@ impl ResponseHead {
 
 /// Returns `time` in RFC 3339 format, unless it is out of range.
 pub fn format_time(time: tailwater_types::UnixMillis) -> Option<String> {
-    let time = DateTime::from_timestamp_millis(time.try_into().ok()?)?;
+    let time = DateTime::from_timestamp_millis(time.0.try_into().ok()?)?;
     Some(time.to_rfc3339_opts(SecondsFormat::AutoSi, true))
 }
 

@@ -76,7 +76,7 @@ impl StreamService {
         let _reservation = self.reserve_tail()?;
         let mut tail = run_with_open_timeout(self.open_tail(query)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
-        let item = match info.tail_offset.saturating_sub(offset) as usize {
+        let item = match info.tail_offset.saturating_distance_from(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
             0 => match timeout_at(self.get_poll_deadline(query), wait_for_item(&mut tail)).await {
                 Err(_) | Ok(TailItem::Draining) => return Ok(build_empty_poll_response(info, offset)),

@@ -30,7 +30,7 @@ pub struct TailReader {
 
 impl TailReader {
     pub fn new(tail: Tail, client: Rc<Client>, first_chunk: Option<Rc<Chunk>>) -> Self {
-        Self { tail, client, first_chunk, pages: None, divided_chunk_end: 0 }
+        Self { tail, client, first_chunk, pages: None, divided_chunk_end: StreamOffset::ZERO }
     }
 
     pub fn get_client(&self) -> &Client {

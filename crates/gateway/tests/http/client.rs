@@ -105,7 +105,7 @@ impl Reply {
     }
 
     pub fn get_next_offset(&self) -> u64 {
-        OffsetToken::parse(self.get_header("stream-next-offset").unwrap()).unwrap().offset
+        OffsetToken::parse(self.get_header("stream-next-offset").unwrap()).unwrap().offset.0
     }
 
     pub async fn try_read_body(self) -> hyper::Result<Bytes> {
@@ -152,6 +152,6 @@ impl Reply {
     pub async fn read_frame(&mut self) -> (String, u64) {
         let data = self.read_event_data("data").await;
         let control = self.read_control().await;
-        (data, OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap().offset)
+        (data, OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap().offset.0)
     }
 }

@@ -11,6 +11,7 @@ use tailwater_gateway::{AdminRequest, AdminResponse, Gateway, GatewayConfig};
 use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
 use tailwater_streams::{ApplyResult, Command, LogRecord, MachineConfig, ReadPlan, RowMiss, StateMachines};
 use tailwater_types::*;
+use tailwater_types::{LogIndex, Term};
 use tokio::net::TcpListener;
 use tokio::task::{LocalSet, spawn_local};
 use tokio::time::Instant;
@@ -97,7 +98,7 @@ async fn run_leader(
 ) {
     let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 64 << 20 });
     machines.open_group(GROUP, None);
-    let mut leader = Leader { machines, index: 0, refusal, read_limits, output: Vec::new() };
+    let mut leader = Leader { machines, index: LogIndex::ZERO, refusal, read_limits, output: Vec::new() };
     let (start, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
     poll_fn(|context| {
         router.set_waker(context.waker().clone());
@@ -161,7 +162,7 @@ impl Leader {
 
     fn apply_command(&mut self, command: StreamCommand) -> Reply {
         self.index += 1;
-        let position = LogPosition { term: 1, index: self.index };
+        let position = LogPosition { term: Term(1), index: self.index };
         let record = LogRecord { time: QuorumTime::default().into(), command: Command::Stream(command) };
         let applied = self.retry_row_misses(|machines| machines.apply_record(GROUP, position, &record));
         if let Some((stream_id, event)) = applied.event {

@@ -94,7 +94,7 @@ impl Node {
     /// Returns when `term` has ended.
     async fn coordinate_cluster(&self, term: Term) {
         let map = self.get_map();
-        tracing::info!(term, map_version = map.version, "coordinating the cluster");
+        tracing::info!(%term, map_version = map.version, "coordinating the cluster");
         *self.cluster.coordination.lock() = Some(Coordination {
             term,
             planner: Planner::new(self.config.tuning.planner, &map, Duration::ZERO),

@@ -63,8 +63,8 @@ mod tests {
     use super::*;
 
     const TIMEOUT: Duration = Duration::from_secs(10);
-    const DEPOSED: Coordinator = Coordinator { node: NodeId(57), term: 4 };
-    const CURRENT: Coordinator = Coordinator { node: NodeId(8), term: 5 };
+    const DEPOSED: Coordinator = Coordinator { node: NodeId(57), term: Term(4) };
+    const CURRENT: Coordinator = Coordinator { node: NodeId(8), term: Term(5) };
 
     #[tokio::test(start_paused = true)]
     async fn ignore_late_announcement_of_deposed_coordinator() {

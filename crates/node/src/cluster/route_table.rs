@@ -168,15 +168,15 @@ mod tests {
     #[test]
     fn send_only_changes_and_repair_a_copy_that_missed_some() {
         let (mut table, mut copy) = (RouteTable::default(), RouteTable::default());
-        table.begin_term(1);
-        (0..10).for_each(|id| table.set_leader(GroupId(id), 1, NodeId(1)));
+        table.begin_term(Term(1));
+        (0..10).for_each(|id| table.set_leader(GroupId(id), Term(1), NodeId(1)));
         copy.apply_changes(table.get_changes_since(copy.version).unwrap());
         assert!(table.get_changes_since(copy.version).is_none());
 
-        table.set_leader(GroupId(3), 2, NodeId(2));
+        table.set_leader(GroupId(3), Term(2), NodeId(2));
         let lost_version = table.version;
-        table.set_leader(GroupId(3), 1, NodeId(1));
-        table.set_leader(GroupId(4), 2, NodeId(3));
+        table.set_leader(GroupId(3), Term(1), NodeId(1));
+        table.set_leader(GroupId(4), Term(2), NodeId(3));
         copy.apply_changes(table.get_changes_since(lost_version).unwrap());
         let changes = table.get_changes_since(copy.version).unwrap();
         assert_eq!(changes.leaders.len(), 2);

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::get_epoch;
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
-use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
+use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep};
 
 pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
@@ -133,7 +133,10 @@ impl Node {
             {
                 record.group_epochs.insert(group, epoch);
                 // An empty group shares no stream with its earlier objects, so a restore may use them.
-                if !plan.groups.iter().any(|planned| planned.group == group && planned.last_entry.index == 0)
+                if !plan
+                    .groups
+                    .iter()
+                    .any(|planned| planned.group == group && planned.last_entry.index == LogIndex::ZERO)
                 {
                     record.epoch_starts.entry(group).or_default().push(EpochStart { epoch, first_segment });
                 }

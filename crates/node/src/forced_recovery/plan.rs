@@ -74,7 +74,7 @@ impl RecoveryPlan {
         unreachable_nodes.hash(&mut hasher);
         // A leader that has lost its quorum may still extend its log, which does not change the plan.
         for GroupRecovery { group, survivor, last_entry, missing_voters, .. } in &groups {
-            (group, survivor, last_entry.index == 0, missing_voters).hash(&mut hasher);
+            (group, survivor, last_entry.index == LogIndex::ZERO, missing_voters).hash(&mut hasher);
         }
         Self { plan_id: format!("{:016x}", hasher.finish()), unreachable_nodes, groups }
     }
@@ -88,7 +88,7 @@ fn plan_group(
     own_node: NodeId,
 ) -> Option<GroupRecovery> {
     let replicas = reports.iter().filter_map(|(node, replicas)| Some((*node, replicas.get(&group)?)));
-    let best = (replicas.filter(|(_, replica)| replica.last.index > 0))
+    let best = (replicas.filter(|(_, replica)| replica.last.index > LogIndex::ZERO))
         .max_by_key(|(_, replica)| (replica.last, !replica.is_corrupt, std::cmp::Reverse(replica.trust)));
     let Some((survivor, best)) = best else {
         let survivor =

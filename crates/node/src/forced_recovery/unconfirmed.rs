@@ -136,7 +136,7 @@ impl Node {
                     .map(|(position, command)| format_operation(group, *position, command))
                     .collect();
                 let LogPosition { term, index } = page.end;
-                let name = format!("{:010}-{after_index:016x}-{index:016x}-{term:016x}", group.0);
+                let name = format!("{:010}-{:016x}-{:016x}-{:016x}", group.0, after_index.0, index.0, term.0);
                 let path = self.build_unconfirmed_prefix()?.join(name);
                 let store = &self.environment.object_store;
                 call_store(async {

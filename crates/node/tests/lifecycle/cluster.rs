@@ -14,7 +14,7 @@ use tailwater_node::*;
 use tailwater_router::RouterHandle;
 use tailwater_storage::{MemoryDisk, MemoryMarker, MemoryRowStore};
 use tailwater_tiering::LifecycleConfig;
-use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId};
+use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId, UnixMillis};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
@@ -206,7 +206,9 @@ impl Launcher {
             object_store: self.node_stores.get(&id).cloned().unwrap_or(self.object_store.clone()),
             executor: Arc::new(FaultyExecutor { node_id: id, network: self.network.clone() }),
             control_transport: Arc::new(self.network.clone()),
-            wall_clock: Arc::new(move || 1_800_000_000_000 + start_time.elapsed().as_millis() as u64),
+            wall_clock: Arc::new(move || {
+                UnixMillis(1_800_000_000_000) + start_time.elapsed().as_millis() as u64
+            }),
             run_id: RunId(self.run_count),
             seed: self.run_count,
         };

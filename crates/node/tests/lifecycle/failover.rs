@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::{join_all, poll_fn};
 use tailwater_node::Dispatcher;
 use tailwater_router::{RouteError, RouterHandle, TailItem};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -29,7 +30,7 @@ async fn write_stream(router: &RouterHandle, name: StreamName, is_done: &Cell<bo
         content.extend(data.as_bytes());
         let result = router.submit_write(name.clone(), build_append(data)).await;
         assert!(
-            matches!(&result, Ok(Outcome::Appended(ack)) if ack.end.offset == content.len() as u64),
+            matches!(&result, Ok(Outcome::Appended(ack)) if ack.end.offset == StreamOffset(content.len() as u64)),
             "{result:?}"
         );
         max_duration = max_duration.max(start_time.elapsed());
@@ -50,7 +51,7 @@ async fn tail_stream(router: &RouterHandle, name: StreamName) -> Vec<u8> {
         let TailItem::Chunk(chunk) = poll_fn(|context| tail.poll_next(context)).await else {
             panic!("the tail ended")
         };
-        assert_eq!(chunk.offset, content.len() as u64);
+        assert_eq!(chunk.offset, StreamOffset(content.len() as u64));
         content.extend(&chunk.data);
         if chunk.close_reason.is_some() {
             return content;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use tailwater_node::{RECOVERY_CHALLENGE_DURATION, RecoveryError};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -74,7 +75,7 @@ async fn check_streams_closed(process: &Process, indexes: Range<usize>) {
     for name in indexes.map(build_name) {
         let result = router.submit_write(name.clone(), build_append("other")).await;
         let Ok(Outcome::Rejected(StreamError::Closed { end, reason })) = result else { panic!("{result:?}") };
-        assert_eq!((end.offset, reason), (name.as_str().len() as u64, CloseReason::Failed));
+        assert_eq!((end.offset.0, reason), (name.as_str().len() as u64, CloseReason::Failed));
     }
 }
 
@@ -92,7 +93,7 @@ async fn wait_until_replicated(processes: &[&Process]) {
             is_replicated &= statuses.len() == GROUP_COUNT
                 && statuses.iter().all(|status| {
                     let voters = (status.membership.voters.len(), status.membership.outgoing_voters.len());
-                    status.term >> 32 > 0 && status.trust == Trust::Verified && voters == (3, 0)
+                    status.term.0 >> 32 > 0 && status.trust == Trust::Verified && voters == (3, 0)
                 });
         }
         is_replicated
@@ -161,7 +162,7 @@ fn keep_most_complete_log_when_majority_of_disks_is_lost() {
         recover_groups(&launcher, &processes[0]).await;
         wait_until_replicated(&processes.iter().collect::<Vec<_>>()).await;
         let expected_length = build_name(0).as_str().len() + "lost".len();
-        assert_eq!(get_stream_info(&processes[2], 0).await.tail_offset, expected_length as u64);
+        assert_eq!(get_stream_info(&processes[2], 0).await.tail_offset, StreamOffset(expected_length as u64));
         check_streams_closed(&processes[2], STREAM_COUNT..2 * STREAM_COUNT).await;
     });
 }
@@ -249,7 +250,7 @@ fn keep_uncommitted_entries_of_lone_survivor_only_on_request() {
             let mut has_stale_bytes = false;
             for index in 0..STREAM_COUNT {
                 let tail_offset = get_stream_info(&processes[0], index).await.tail_offset;
-                has_stale_bytes |= tail_offset > build_name(index).as_str().len() as u64;
+                has_stale_bytes |= tail_offset.0 > build_name(index).as_str().len() as u64;
             }
             assert_eq!(has_stale_bytes, keeps_uncommitted);
         });
@@ -303,7 +304,7 @@ fn keep_or_export_every_append_that_rebooted_survivor_holds() {
         for index in 0..STREAM_COUNT {
             let name = build_name(index);
             let acknowledged = format!("{name}{}", appends.concat());
-            let kept_length = get_stream_info(&survivor, index).await.tail_offset as usize;
+            let kept_length = get_stream_info(&survivor, index).await.tail_offset.0 as usize;
             let exported_bytes = exported.get(name.as_str()).map_or(Vec::new(), |appends| appends.concat());
             assert_eq!(exported_bytes, acknowledged.as_bytes()[kept_length..]);
         }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use cluster::{Machine, Process, run_test, wait_until};
 use tailwater_node::{InitError, NodeError};
 use tailwater_storage::{Disk, DiskOperation};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -203,7 +204,7 @@ fn acknowledge_overwritten_append_only_after_its_retry() {
         for (name, result) in (0..).map(build_name).zip(results) {
             let Ok(Outcome::Appended(acknowledgement)) = result else { panic!("{result:?}") };
             let (expected_data, start) = (format!("{name}firstsecond"), ReadStart::Beginning);
-            assert_eq!(acknowledgement.end.offset, expected_data.len() as u64);
+            assert_eq!(acknowledgement.end.offset, StreamOffset(expected_data.len() as u64));
             let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
             assert_eq!(router.submit_read(request).await.unwrap().unwrap().data, expected_data);
         }

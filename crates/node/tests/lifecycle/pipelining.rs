@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 use tokio::time::{Instant, sleep};
 
@@ -40,7 +41,7 @@ fn replicate_reordered_appends_once() {
         let end_offset = build_name(0).as_str().len() as u64 + 200;
         for (index, result) in (0..).zip(join_all(writes).await) {
             assert!(
-                matches!(&result, Ok(Outcome::Appended(ack)) if ack.end.offset == end_offset - index),
+                matches!(&result, Ok(Outcome::Appended(ack)) if ack.end.offset.0 == end_offset - index),
                 "{result:?}"
             );
         }
@@ -73,7 +74,9 @@ fn park_thousands_of_appends_of_many_producers_on_one_stream() {
         let end_offsets: BTreeSet<_> = results.into_iter().map(get_end_offset).collect();
         let start_offset = build_name(0).as_str().len() as u64;
         assert!(
-            end_offsets.into_iter().eq(start_offset + 1..=start_offset + PRODUCER_COUNT * PIPELINE_LENGTH)
+            end_offsets
+                .into_iter()
+                .eq((1..=PRODUCER_COUNT * PIPELINE_LENGTH).map(|count| StreamOffset(start_offset + count)))
         );
     });
 }

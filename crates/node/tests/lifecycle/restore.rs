@@ -85,7 +85,10 @@ fn ignore_put_that_completes_after_its_streams_are_erased() {
         sleep(Duration::from_secs(10)).await;
         for index in STREAM_COUNT..2 * STREAM_COUNT {
             let info = get_stream_info(&processes[0], index).await;
-            assert_eq!((info.start_offset, info.tail_offset), (0, build_name(index).as_str().len() as u64));
+            assert_eq!(
+                (info.start_offset.0, info.tail_offset.0),
+                (0, build_name(index).as_str().len() as u64)
+            );
         }
     });
 }
@@ -180,7 +183,7 @@ fn wait_for_first_middle_or_last_object() {
             paths.retain(|path| parse_object_path(path).unwrap().1 == build_name(0).get_group(8));
             let path = &paths[index * (paths.len() - 1) / 2];
             let info = get_stream_info(&restore_with_delayed_object(&mut launcher, path).await[0], 0).await;
-            assert_eq!((info.start_offset, info.tail_offset), (0, "stream-0moremore".len() as u64));
+            assert_eq!((info.start_offset.0, info.tail_offset.0), (0, "stream-0moremore".len() as u64));
         });
     }
 }
@@ -222,7 +225,7 @@ fn skip_lost_object_or_end_at_overtaken_upload_on_request() {
             processes[1].node.restore_cluster_with_loss(None, None).await.unwrap();
             sleep(UPLOAD_DELAY).await;
             let info = get_stream_info(&processes[0], 0).await;
-            assert_eq!(info.start_offset as usize..info.tail_offset as usize, expected_range);
+            assert_eq!(info.start_offset.0 as usize..info.tail_offset.0 as usize, expected_range);
         });
     }
 }
@@ -235,7 +238,7 @@ fn continue_restore_after_object_that_was_replaced_with_empty_one() {
         }
         let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
         let gap_end = (build_name(0).as_str().len() + "more".len()) as u64;
-        assert_eq!((info.start_offset, info.tail_offset), (gap_end, gap_end + "more".len() as u64));
+        assert_eq!((info.start_offset.0, info.tail_offset.0), (gap_end, gap_end + "more".len() as u64));
     });
 }
 
@@ -256,7 +259,7 @@ fn restore_objects_that_are_listed_out_of_order() {
             connect_store(&mut launcher, id, objects).state.lock().is_listing_rotated = true;
         }
         let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
-        assert_eq!((info.start_offset, info.tail_offset), (0, "stream-0moremore".len() as u64));
+        assert_eq!((info.start_offset.0, info.tail_offset.0), (0, "stream-0moremore".len() as u64));
     });
 }
 

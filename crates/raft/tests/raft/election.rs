@@ -1,6 +1,7 @@
 //! Elections and leadership transfer.
 
 use tailwater_model_check::cluster::{Cluster, Fault};
+use tailwater_types::{LogIndex, Term};
 
 use crate::support::*;
 
@@ -12,7 +13,7 @@ fn elect_single_voter_only_after_sync() {
     cluster.sync_node(A);
     cluster.deliver_all();
     assert!(cluster.get_replica(A).is_leader());
-    assert_eq!(cluster.get_replica(A).get_commit_index(), 0);
+    assert_eq!(cluster.get_replica(A).get_commit_index(), LogIndex::ZERO);
     cluster.sync_node(A);
     assert!(cluster.get_replica(A).is_established_leader());
 }
@@ -21,7 +22,7 @@ fn elect_single_voter_only_after_sync() {
 fn require_majority_for_election() {
     let mut cluster = Cluster::create(5, 5);
     assert!(!run_election(&mut cluster, A, &[A, B]));
-    assert_eq!(cluster.get_replica(A).get_term(), 1, "a failed pre-vote keeps the term");
+    assert_eq!(cluster.get_replica(A).get_term(), Term(1), "a failed pre-vote keeps the term");
     assert!(run_election(&mut cluster, A, &[A, B, C]));
 }
 
@@ -37,7 +38,7 @@ fn refuse_pre_vote_while_leader_is_alive() {
     }
     cluster.deliver_all();
     assert_eq!(cluster.find_leader(), Some(A));
-    assert_eq!(cluster.get_replica(C).get_term(), 2);
+    assert_eq!(cluster.get_replica(C).get_term(), Term(2));
 }
 
 #[test]

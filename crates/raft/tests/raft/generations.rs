@@ -1,7 +1,7 @@
 //! Second disks and processes with one node ID, and disks that an operator trusts.
 
 use tailwater_model_check::cluster::{Cluster, DuplicateDisk, Fault};
-use tailwater_types::{NodeId, RaftBody, Trust};
+use tailwater_types::{Generation, LogIndex, NodeId, RaftBody, Trust};
 
 use crate::support::*;
 
@@ -21,7 +21,7 @@ fn refuse_vote_of_superseded_disk() {
     let mut cluster = create_cluster(3, 3);
     move_follower(&mut cluster, B);
     assert!(commit_command(&mut cluster, A, "x", &[A, B]));
-    cluster.write_checkpoint(C, u64::MAX);
+    cluster.write_checkpoint(C, LogIndex::MAX);
     cluster.restart_node(C, Fault::Crash);
     cluster.switch_process(B);
     assert!(!run_election(&mut cluster, B, &[B, C]));
@@ -56,7 +56,7 @@ fn supersede_disk_in_unanimous_election() {
 fn receive_generations_in_snapshot() {
     let mut cluster = create_cluster(3, 3);
     move_follower(&mut cluster, B);
-    cluster.write_checkpoint(A, u64::MAX);
+    cluster.write_checkpoint(A, LogIndex::MAX);
     cluster.restart_node(C, Fault::Wipe);
     cluster.send_heartbeat(A);
     cluster.deliver_matching(
@@ -120,7 +120,7 @@ fn resume_beside_dead_voter_with_trusted_disk() {
         for &id in rebooted_nodes {
             assert_eq!(list_commands(&cluster, id), ["x", "y"]);
             assert_eq!(get_trust(&cluster, id), Trust::Verified);
-            assert!(cluster.get_replica(id).get_hard_state().generation > 0);
+            assert!(cluster.get_replica(id).get_hard_state().generation > Generation::ZERO);
         }
         assert_recovery(&mut cluster, &[A, B, C]);
     }

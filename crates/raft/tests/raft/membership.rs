@@ -1,7 +1,7 @@
 //! Joint consensus, removal and tombstones.
 
 use tailwater_model_check::cluster::{Cluster, Envelope, Fault};
-use tailwater_types::{NodeId, Payload, RaftBody, RaftMessage};
+use tailwater_types::{LogIndex, NodeId, Payload, RaftBody, RaftMessage, Term};
 
 use crate::support::*;
 
@@ -115,7 +115,7 @@ fn elect_outgoing_voter_with_longest_log() {
 
 /// Sends the notice of a removal that precedes the membership which added the receiver.
 fn deliver_outdated_removal(cluster: &mut Cluster, destination: NodeId) {
-    let message = RaftMessage { term: 2, body: RaftBody::Removed { index: 1 } };
+    let message = RaftMessage { term: Term(2), body: RaftBody::Removed { index: LogIndex(1) } };
     cluster.deliver_message(Envelope { source: B, destination, message });
 }
 
@@ -153,8 +153,8 @@ fn elect_learner_with_longest_log() {
     cluster.sync_node(D);
     cluster.network.clear();
     lose_power(&mut cluster);
-    assert!([A, B, C].iter().all(|&id| cluster.get_replica(id).get_log().get_last().term == 2));
-    assert_eq!(cluster.get_replica(D).get_log().get_last().term, 3);
+    assert!([A, B, C].iter().all(|&id| cluster.get_replica(id).get_log().get_last().term == Term(2)));
+    assert_eq!(cluster.get_replica(D).get_log().get_last().term, Term(3));
     assert_recovery(&mut cluster, &[B, C, D]);
 }
 

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tailwater_model_check::cluster::{Cluster, DuplicateDisk, Envelope, Fault, Weakness};
-use tailwater_types::NodeId;
+use tailwater_types::{LogIndex, NodeId};
 
 const STEP_COUNT: usize = 3000;
 const DEFAULT_SEED_COUNT: u64 = 400;
@@ -206,7 +206,7 @@ impl Simulation {
     }
 
     /// Returns the number of entries committed during the faults, or a description of the failure.
-    fn run(mut self) -> Result<u64, String> {
+    fn run(mut self) -> Result<LogIndex, String> {
         (0..STEP_COUNT).for_each(|_| self.run_step());
         let commit_index = self.cluster.history.get_commit_index();
         self.cluster.network.extend(self.delayed_messages);
@@ -230,7 +230,7 @@ fn check_seeds(topology: Topology, has_operator: bool) {
     let (mut committed_count, mut failures) = (0, Vec::new());
     for seed in 0..seed_count {
         match (Simulation { has_operator, ..Simulation::create(topology, seed) }).run() {
-            Ok(commit_index) => committed_count += commit_index,
+            Ok(commit_index) => committed_count += commit_index.0,
             Err(failure) => failures.push(format!("seed {seed}, has_operator {has_operator}: {failure}")),
         }
     }

@@ -1,7 +1,7 @@
 //! Replication, conflicts, reads and snapshots.
 
 use tailwater_model_check::cluster::{Cluster, Fault};
-use tailwater_types::RaftBody;
+use tailwater_types::{LogIndex, RaftBody, Term};
 
 use crate::support::*;
 
@@ -47,7 +47,7 @@ fn commit_earlier_term_only_through_current_term() {
     cluster.start_campaign(A);
     let mut first_destinations = std::collections::BTreeSet::new();
     cluster.deliver_matching(|envelope| match &envelope.message.body {
-        RaftBody::Append { entries, .. } if entries.iter().any(|entry| entry.term > 2) => {
+        RaftBody::Append { entries, .. } if entries.iter().any(|entry| entry.term > Term(2)) => {
             // Only the first attempt is delivered. It is rejected, which starts the catch-up.
             first_destinations.insert(envelope.destination)
         }
@@ -67,7 +67,7 @@ fn resume_after_losing_full_window() {
     assert!(cluster.network.len() < 2 * 17_000, "{} appends are in flight", cluster.network.len());
     cluster.network.clear();
     exchange_heartbeat(&mut cluster, A, &[A, B, C]);
-    assert_eq!(cluster.get_replica(A).get_commit_index(), 20_002);
+    assert_eq!(cluster.get_replica(A).get_commit_index(), LogIndex(20_002));
 }
 
 #[test]
@@ -111,7 +111,7 @@ fn delay_read_until_first_commit_of_term() {
 fn catch_up_by_snapshot_after_compaction() {
     let mut cluster = create_cluster(3, 3);
     assert!(commit_command(&mut cluster, A, "compacted", &[A, B]));
-    cluster.write_checkpoint(A, u64::MAX);
+    cluster.write_checkpoint(A, LogIndex::MAX);
     exchange_heartbeat(&mut cluster, A, &[A, C]);
     assert!(commit_command(&mut cluster, A, "x", &[A, C]));
     assert_eq!(cluster.get_replica(C).get_log().get_base(), cluster.get_replica(A).get_log().get_base());
@@ -125,9 +125,12 @@ fn keep_matching_suffix_after_snapshot() {
     cluster.propose_command(A, "after snapshot");
     cluster.deliver_all();
     let mut replica = cluster.get_replica(B).clone();
-    let snapshot = cluster.get_replica(A).build_saved_state(3);
+    let snapshot = cluster.get_replica(A).build_saved_state(LogIndex(3));
     assert!(replica.restore_snapshot(snapshot.clone()));
-    assert_eq!((replica.get_log().get_base().index, replica.get_log().get_last().index), (3, 4));
+    assert_eq!(
+        (replica.get_log().get_base().index, replica.get_log().get_last().index),
+        (LogIndex(3), LogIndex(4))
+    );
     assert!(!replica.restore_snapshot(snapshot), "a snapshot must advance the commit index");
 }
 
@@ -141,7 +144,7 @@ fn reject_deposed_leader_after_snapshot() {
     cluster.deliver_matching(|envelope| envelope.destination != A && !is_append(envelope));
     exchange_heartbeat(&mut cluster, A, &[A, C]);
     assert!(run_election(&mut cluster, A, &[A, C, D]));
-    let snapshot = cluster.get_replica(A).build_saved_state(3);
+    let snapshot = cluster.get_replica(A).build_saved_state(LogIndex(3));
     let mut replica = cluster.get_replica(E).clone();
     assert!(replica.restore_snapshot(snapshot));
     assert!(replica.get_term() > cluster.get_replica(B).get_term(), "B could extend a prefix that it lacks");

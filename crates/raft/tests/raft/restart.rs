@@ -1,7 +1,7 @@
 //! Restarts with a current, old or empty disk.
 
 use tailwater_model_check::cluster::{Cluster, Fault};
-use tailwater_types::{RaftBody, Trust, VotePhase};
+use tailwater_types::{LogIndex, RaftBody, Trust, VotePhase};
 
 use crate::support::*;
 
@@ -53,7 +53,7 @@ fn rejoin_only_after_other_voters_commit() {
 fn rejoin_by_snapshot() {
     let mut cluster = restart_second_holder(Fault::Wipe);
     assert!(commit_command(&mut cluster, A, "y", &[A, C]));
-    cluster.write_checkpoint(A, u64::MAX);
+    cluster.write_checkpoint(A, LogIndex::MAX);
     assert_recovery(&mut cluster, &[A, B, C]);
     assert_eq!(list_commands(&cluster, B), ["recovery"]);
     assert_eq!(cluster.history.count_elections(), 1);
@@ -91,7 +91,7 @@ fn recover_from_power_loss_before_wiped_voter_catches_up() {
     lose_power(&mut cluster);
     cluster.start_campaign(A);
     cluster.deliver_matching(|envelope| {
-        !matches!(&envelope.message.body, RaftBody::Append { previous, .. } if previous.index == 0)
+        !matches!(&envelope.message.body, RaftBody::Append { previous, .. } if previous.index == LogIndex::ZERO)
     });
     assert!(commit_command(&mut cluster, A, "y", &[A, C]));
     assert!(!cluster.get_replica(B).is_verified());

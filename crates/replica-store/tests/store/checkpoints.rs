@@ -9,7 +9,9 @@ use tailwater_replica_store::{
 };
 use tailwater_storage::{DiskOperation, LocalDisk, LsmConfig, LsmRowStore, RowStore};
 use tailwater_streams::RowLoad;
-use tailwater_types::{Bytes, GroupId, ProducerTuple, SegmentId, StreamId};
+use tailwater_types::{
+    Bytes, GroupId, LogIndex, ProducerTuple, SegmentId, StreamId, StreamOffset, UnixMillis,
+};
 
 use crate::harness::*;
 use crate::model::{GroupModel, build_payload};
@@ -26,7 +28,7 @@ fn keep_rows_of_groups_separate() {
     let raft_only = GroupCheckpoint {
         group: GROUP,
         raft_state: "vote".into(),
-        applied_index: 0,
+        applied_index: LogIndex::ZERO,
         action: GroupAction::Update(None),
     };
     write_groups(&store, vec![raft_only], 0);
@@ -45,7 +47,9 @@ fn split_large_runs_and_large_fragments() {
     let view = store.open_view(GROUP);
     model.assert_matches(&view);
     for range in [1..2, 131_071..131_073, 262_144..900_001] {
-        let data = view.read_hot_range(SegmentId(0), StreamId(7), range.clone()).unwrap();
+        let data = view
+            .read_hot_range(SegmentId(0), StreamId(7), StreamOffset(range.start)..StreamOffset(range.end))
+            .unwrap();
         assert_eq!(data, Some(build_payload(7, range)));
     }
 }
@@ -73,7 +77,11 @@ fn skip_compression_only_at_high_rate_without_backlog() {
         write_groups(&store, vec![checkpoint], wall_time);
         let stored_bytes = store.get_stats().untiered_bytes - previous_bytes;
         assert_eq!(stored_bytes < BYTE_COUNT, is_compressed, "{stored_bytes} bytes at {wall_time} ms");
-        let data = store.open_view(GROUP).read_hot_range(SegmentId(0), StreamId(stream), 0..BYTE_COUNT);
+        let data = store.open_view(GROUP).read_hot_range(
+            SegmentId(0),
+            StreamId(stream),
+            StreamOffset::ZERO..StreamOffset(BYTE_COUNT),
+        );
         assert!(data.unwrap() == Some(text.clone()), "wrong bytes at {wall_time} ms");
     }
 }
@@ -89,7 +97,7 @@ fn find_receipts_of_a_split_run() {
         store.open_view(GROUP).find_hot_receipt(SegmentId(0), StreamId(1), &producer).unwrap()
     };
     for sequence in [0, 16_383, 16_384, 39_999] {
-        assert_eq!(find_receipt(sequence), HotReceipt::Found(sequence + 1));
+        assert_eq!(find_receipt(sequence), HotReceipt::Found(StreamOffset(sequence + 1)));
     }
     assert_eq!(find_receipt(40_000), HotReceipt::Absent);
 }
@@ -104,7 +112,8 @@ fn read_only_the_fragments_that_hold_the_range() {
         write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
     }
     let view = store.open_view(GROUP);
-    let read_range = || view.read_hot_range(SegmentId(0), StreamId(2), 1985..2000);
+    let read_range =
+        || view.read_hot_range(SegmentId(0), StreamId(2), StreamOffset(1985)..StreamOffset(2000));
     read_range().unwrap();
     storage.disk.inject_error(DiskOperation::Read, 2);
     assert_eq!(read_range().unwrap(), Some(build_payload(2, 1985..2000)));
@@ -118,7 +127,11 @@ fn report_missing_bytes_of_a_local_segment_as_corruption() {
     model.append(1, 10);
     write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
     assert!(
-        store.open_view(GROUP).read_hot_range(SegmentId(0), StreamId(1), 5..11).unwrap_err().is_corruption()
+        store
+            .open_view(GROUP)
+            .read_hot_range(SegmentId(0), StreamId(1), StreamOffset(5)..StreamOffset(11))
+            .unwrap_err()
+            .is_corruption()
     );
 }
 
@@ -133,10 +146,13 @@ fn refuse_writes_after_a_failed_sync() {
     model.append(1, 10);
     storage.disk.inject_error(DiskOperation::Sync, 0);
     let checkpoint = Checkpoint { groups: vec![model.take_checkpoint(GROUP)], ..Checkpoint::default() };
-    assert!(matches!(store.write_checkpoint(checkpoint, 0), Err(StoreError::Io(_))));
+    assert!(matches!(store.write_checkpoint(checkpoint, UnixMillis::ZERO), Err(StoreError::Io(_))));
     storage.disk.clear_errors();
     assert!(store.has_write_failed());
-    assert!(matches!(store.write_checkpoint(Checkpoint::default(), 0), Err(StoreError::Failed(_))));
+    assert!(matches!(
+        store.write_checkpoint(Checkpoint::default(), UnixMillis::ZERO),
+        Err(StoreError::Failed(_))
+    ));
     saved_model.assert_matches(&store.open_view(GROUP));
 }
 
@@ -162,7 +178,7 @@ fn reopen_on_real_disk_and_row_store() {
                 groups.push(model.take_checkpoint(GroupId(index)));
             }
             let checkpoint = Checkpoint { wal_replay_from: step, minimum_next_sequence: step * 2, groups };
-            store.write_checkpoint(checkpoint, step * 1000).unwrap();
+            store.write_checkpoint(checkpoint, UnixMillis(step * 1000)).unwrap();
         }
     }
     std::fs::remove_dir_all(directory.path().join("rows")).unwrap();

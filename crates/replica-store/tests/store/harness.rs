@@ -9,7 +9,9 @@ use tailwater_replica_store::{
     StagedSnapshot, StoreConfig, StoreError,
 };
 use tailwater_storage::{Disk, MemoryDisk, MemoryRowStore, RowChange, RowSnapshot, RowStore};
-use tailwater_types::{Bytes, GroupId, InlineExecutor, Message, NodeId, RunId, SegmentId};
+use tailwater_types::{
+    Bytes, GroupId, InlineExecutor, LogIndex, Message, NodeId, RunId, SegmentId, UnixMillis,
+};
 use tokio::task::JoinSet;
 
 pub const GROUP: GroupId = GroupId(0);
@@ -82,13 +84,13 @@ pub fn confirm_all_segments(store: &ReplicaStore, groups: impl Iterator<Item = G
 
 pub fn write_groups(store: &ReplicaStore, groups: Vec<GroupCheckpoint>, wall_time: u64) {
     confirm_all_segments(store, groups.iter().map(|checkpoint| checkpoint.group));
-    store.write_checkpoint(Checkpoint { groups, ..Checkpoint::default() }, wall_time).unwrap();
+    store.write_checkpoint(Checkpoint { groups, ..Checkpoint::default() }, UnixMillis(wall_time)).unwrap();
 }
 
 pub fn finish_maintenance(store: &ReplicaStore, wall_time: u64) {
     confirm_all_segments(store, std::iter::empty());
     for _ in 0..1000 {
-        if !store.is_maintenance_due(wall_time) {
+        if !store.is_maintenance_due(UnixMillis(wall_time)) {
             return;
         }
         write_groups(store, Vec::new(), wall_time);
@@ -101,13 +103,18 @@ pub fn build_install(snapshot: StagedSnapshot) -> GroupCheckpoint {
         group: snapshot.group,
         raft_state: snapshot.raft_state.clone(),
         // The model's Raft state is its applied index.
-        applied_index: str::from_utf8(&snapshot.raft_state).unwrap().parse().unwrap_or(0),
+        applied_index: str::from_utf8(&snapshot.raft_state).unwrap().parse().map_or(LogIndex::ZERO, LogIndex),
         action: GroupAction::Install(snapshot),
     }
 }
 
 pub fn build_removal(group: GroupId) -> GroupCheckpoint {
-    GroupCheckpoint { group, raft_state: "removed".into(), applied_index: 0, action: GroupAction::Remove }
+    GroupCheckpoint {
+        group,
+        raft_state: "removed".into(),
+        applied_index: LogIndex::ZERO,
+        action: GroupAction::Remove,
+    }
 }
 
 /// Connects [`SOURCE`] and [`RECEIVER`] until it is dropped.

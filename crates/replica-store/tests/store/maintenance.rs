@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_replica_store::{Checkpoint, ReplicaStore, StoreConfig, StoreStats};
-use tailwater_types::{GroupId, SegmentId};
+use tailwater_types::{GroupId, SegmentId, UnixMillis};
 
 use crate::harness::*;
 use crate::model::GroupModel;
@@ -17,7 +17,7 @@ fn upload_segment(storage: &Storage, config: StoreConfig) -> (Arc<ReplicaStore>,
     model.seal_segment();
     write_groups(&store, vec![model.take_checkpoint(GROUP)], 0);
     assert!((8000..8200).contains(&store.get_stats().untiered_bytes));
-    assert!(!store.is_maintenance_due(u64::MAX), "a segment that is in no object must stay");
+    assert!(!store.is_maintenance_due(UnixMillis::MAX), "a segment that is in no object must stay");
     model.commit_sealed_segments();
     write_groups(&store, vec![model.take_checkpoint(GROUP)], 1000);
     assert_eq!(store.get_stats().untiered_bytes, 0);
@@ -41,7 +41,7 @@ fn trim_idle_group_after_retention_and_restart() {
     let storage = Storage::default();
     let (_, model) = upload_segment(&storage, build_retaining_config());
     let store = storage.open(build_retaining_config());
-    assert!(!store.is_maintenance_due(60_999));
+    assert!(!store.is_maintenance_due(UnixMillis(60_999)));
     write_groups(&store, Vec::new(), 60_999);
     assert!(store.open_view(GROUP).is_segment_local(SegmentId(0)));
     model.assert_matches(&store.open_view(GROUP));
@@ -54,9 +54,11 @@ fn trim_idle_group_after_retention_and_restart() {
 fn keep_unconfirmed_segment_through_restart() {
     let storage = Storage::default();
     let (_, model) = upload_segment(&storage, build_retaining_config());
-    storage.open(build_config()).write_checkpoint(Checkpoint::default(), 2000).unwrap();
+    storage.open(build_config()).write_checkpoint(Checkpoint::default(), UnixMillis(2000)).unwrap();
     let store = storage.open(build_config());
-    assert!(store.open_view(GROUP).is_segment_local(SegmentId(0)) && !store.is_maintenance_due(2000));
+    assert!(
+        store.open_view(GROUP).is_segment_local(SegmentId(0)) && !store.is_maintenance_due(UnixMillis(2000))
+    );
     assert_eq!(store.list_unconfirmed_groups(), [GROUP]);
     finish_maintenance(&store, 2000);
     assert!(storage.list_hot_files().is_empty());
@@ -84,7 +86,10 @@ fn keep_files_until_their_views_are_dropped() {
     assert_eq!((store.get_stats().hot_file_count, storage.list_hot_files().len()), (0, 1));
     assert!(view.is_segment_local(SegmentId(0)));
     model.assert_matches(&view);
-    assert!(!store.is_maintenance_due(61_000), "a pinned file must not cause continuous checkpoints");
+    assert!(
+        !store.is_maintenance_due(UnixMillis(61_000)),
+        "a pinned file must not cause continuous checkpoints"
+    );
     drop(view);
     finish_maintenance(&store, 61_000);
     assert!(storage.list_hot_files().is_empty());

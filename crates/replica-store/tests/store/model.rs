@@ -7,7 +7,8 @@ use tailwater_replica_store::{GroupAction, GroupCheckpoint, GroupView, HotReceip
 use tailwater_segment::merge_runs;
 use tailwater_streams::{GroupChanges, GroupHeader, RowSource};
 use tailwater_types::{
-    Bytes, Fragment, GroupId, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamRun,
+    Bytes, Fragment, GroupId, LogIndex, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName,
+    StreamOffset, StreamRun,
 };
 
 #[derive(Debug, Clone, Default)]
@@ -39,13 +40,13 @@ impl GroupModel {
         let run = StreamRun {
             stream_id: StreamId(stream),
             name: StreamName::parse(&format!("stream-{stream}")).unwrap(),
-            start_offset: *tail,
+            start_offset: StreamOffset(*tail),
             data: build_payload(stream, *tail..*tail + byte_count),
             receipts: vec![ReceiptRun {
                 producer_id: "p".into(),
                 epoch: 0,
                 first_sequence: *sequence,
-                end_offsets,
+                end_offsets: end_offsets.into_iter().map(StreamOffset).collect(),
             }],
             descriptor: sequence.to_string().into(),
         };
@@ -103,7 +104,7 @@ impl GroupModel {
         GroupCheckpoint {
             group,
             raft_state: self.get_raft_state(),
-            applied_index: self.checkpoint_count,
+            applied_index: LogIndex(self.checkpoint_count),
             action: GroupAction::Update(Some(changes)),
         }
     }

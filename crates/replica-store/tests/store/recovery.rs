@@ -8,7 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tailwater_replica_store::{Checkpoint, ReplicaStore, StoreConfig, StoreError, StoreStats};
 use tailwater_storage::{Disk, DiskOperation, RowStore};
-use tailwater_types::{GroupId, SegmentId, StreamId};
+use tailwater_types::{GroupId, SegmentId, StreamId, StreamOffset, UnixMillis};
 
 use crate::harness::*;
 use crate::model::GroupModel;
@@ -51,7 +51,7 @@ async fn run_workload(store: &Arc<ReplicaStore>, seed: u64, history: &mut Histor
         let index = history.states.len() as u64;
         history.states.push(models);
         let checkpoint = Checkpoint { wal_replay_from: index, minimum_next_sequence: index, groups };
-        store.write_checkpoint(checkpoint, index * 1000).ok()?;
+        store.write_checkpoint(checkpoint, UnixMillis(index * 1000)).ok()?;
         history.acknowledged_index += 1;
     }
     Some(())
@@ -128,7 +128,11 @@ fn assert_open_is_corrupt(storage: &Storage) {
 
 fn assert_reads_are_corrupt(store: &ReplicaStore) {
     let view = store.open_view(GROUP);
-    assert!(view.read_hot_range(SegmentId(0), StreamId(1), 0..100).unwrap_err().is_corruption());
+    assert!(
+        view.read_hot_range(SegmentId(0), StreamId(1), StreamOffset::ZERO..StreamOffset(100))
+            .unwrap_err()
+            .is_corruption()
+    );
     assert!(view.read_segment(SegmentId(0)).unwrap_err().is_corruption());
 }
 

@@ -39,5 +39,5 @@ fn include_pause_in_upper_time_bound() {
     cluster.advance_time(Duration::from_secs(60));
     cluster[1].is_paused = false;
     cluster.send_request(1, 1, build_append(0, 10));
-    assert!(cluster[1].shard.get_time().get_latest() >= cluster.get_wall_time_ms());
+    assert!(cluster[1].shard.get_time().get_latest() >= cluster.get_wall_time());
 }

@@ -5,11 +5,12 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use tailwater_replication::*;
+use tailwater_types::UnixMillis;
 use tailwater_types::*;
 
 pub const GROUP: GroupId = GroupId(0);
 pub const NODES: [u32; 3] = [1, 2, 3];
-const START_WALL_TIME_MS: u64 = 1_800_000_000_000;
+const START_WALL_TIME: UnixMillis = UnixMillis(1_800_000_000_000);
 const WAIT_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
@@ -217,8 +218,8 @@ impl TestCluster {
         assert!(matches!(reply, Reply::Applied { outcome: Outcome::Created(_), .. }), "{reply:?}");
     }
 
-    pub fn get_wall_time_ms(&self) -> u64 {
-        START_WALL_TIME_MS + self.now.as_millis() as u64
+    pub fn get_wall_time(&self) -> UnixMillis {
+        START_WALL_TIME + self.now.as_millis() as u64
     }
 
     /// Replaces the filter for the messages between two nodes that are lost.
@@ -291,7 +292,7 @@ impl TestCluster {
 
     fn run_tick(&mut self) {
         self.now += TICK_INTERVAL;
-        let (now, wall_time) = (self.now, self.get_wall_time_ms());
+        let (now, wall_time) = (self.now, self.get_wall_time());
         let running_nodes = self.nodes.iter_mut().filter(|node| !node.is_paused);
         running_nodes.for_each(|node| node.shard.handle_tick(now, wall_time + node.clock_offset_ms));
         self.deliver_packets();

@@ -1,5 +1,6 @@
 //! A committed entry that panics would stop every replica, and again at each restart.
 
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 
 use crate::cluster::{TestCluster, build_name};
@@ -10,7 +11,7 @@ fn reject_fork_of_stream_id_that_leaves_no_higher_one() {
     let begin = BeginFork {
         source: Incarnation { name: build_name("stream"), stream_id: StreamId(limits::MAX_TOKEN_NUMBER) },
         lineage: Lineage::EMPTY,
-        range: 0..0,
+        range: StreamOffset::ZERO..StreamOffset::ZERO,
         is_offset_explicit: false,
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,

@@ -25,7 +25,7 @@ fn start_timer(timer: Timer) -> TestCluster {
     cluster.call_node(1, build_write(Operation::Delete));
     let expiry = match timer {
         Timer::Ttl => Expiry::IdleSeconds(TIMEOUT.as_secs()),
-        Timer::ExpiresAt => Expiry::At(cluster.get_wall_time_ms() + TIMEOUT.as_millis() as u64),
+        Timer::ExpiresAt => Expiry::At(cluster.get_wall_time() + TIMEOUT.as_millis() as u64),
         Timer::Retention | Timer::WriterTimeout => Expiry::Retention,
     };
     cluster.create_stream(expiry, (timer == Timer::WriterTimeout).then_some(TIMEOUT_SECONDS));

@@ -17,7 +17,7 @@ use slab::Slab;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
     GroupId, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Reply, Request, SessionTag,
-    StreamCommand, StreamName,
+    StreamCommand, StreamName, UnixMillis,
 };
 
 pub use self::credits::ClientClass;
@@ -151,7 +151,7 @@ impl Requests {
         let mut requests = Self {
             config,
             now: 0,
-            wall_time: 0,
+            wall_time: UnixMillis::ZERO,
             peers: Peers::default(),
             outgoing: Vec::new(),
             abandoned_subscribes: BTreeMap::new(),

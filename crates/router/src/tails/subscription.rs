@@ -212,7 +212,7 @@ impl Tails {
             Expiry::Retention => return,
             Expiry::IdleSeconds(seconds) => (seconds.saturating_mul(1000) / 3).max(MIN_RENEWAL_INTERVAL),
             Expiry::At(deadline) => {
-                deadline.saturating_sub(self.requests.wall_time).max(EXPIRY_CHECK_INTERVAL)
+                deadline.saturating_distance_from(self.requests.wall_time).max(EXPIRY_CHECK_INTERVAL)
             }
         };
         self.schedule_refresh(slot, delay);

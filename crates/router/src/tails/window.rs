@@ -102,7 +102,7 @@ impl Window {
 
     /// Evicts the appends that end at or before `offset`.
     pub fn evict_before(&mut self, offset: StreamOffset) {
-        while self.appends.front().is_some_and(|(start, data)| start + data.len() as u64 <= offset) {
+        while self.appends.front().is_some_and(|(start, data)| *start + data.len() as u64 <= offset) {
             self.evict_oldest();
         }
     }
@@ -136,10 +136,10 @@ impl Window {
     /// reader of the chunk would keep a much larger append in memory.
     fn read_bytes(&self, offset: StreamOffset) -> Option<Bytes> {
         let index = self.appends.partition_point(|(start, _)| *start <= offset).checked_sub(1)?;
-        let available_bytes = self.end_offset.checked_sub(offset).filter(|count| *count > 0)?;
+        let available_bytes = self.end_offset.checked_distance_from(offset).filter(|count| *count > 0)?;
         let byte_count = available_bytes.min(MAX_CHUNK_BYTES as u64) as usize;
         let (start, first) = &self.appends[index];
-        let skip_count = (offset - start) as usize;
+        let skip_count = (offset - *start) as usize;
         if skip_count + byte_count <= first.len() && first.len() <= MAX_CHUNK_BYTES {
             return Some(first.slice(skip_count..skip_count + byte_count));
         }

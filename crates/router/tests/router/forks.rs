@@ -2,6 +2,7 @@
 
 use tailwater_router::{ForkRequest, ProcedureError};
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset};
 
 use crate::harness::*;
 
@@ -9,19 +10,22 @@ const SOURCE_BYTES: u64 = 1 << 20;
 
 fn answer_step(step: &ForkStep) -> Outcome {
     let build_progress = |offset| {
-        Outcome::Fork(ForkOutcome::Copying { fork_id: StreamId(2), remaining: offset..SOURCE_BYTES })
+        Outcome::Fork(ForkOutcome::Copying {
+            fork_id: StreamId(2),
+            remaining: offset..StreamOffset(SOURCE_BYTES),
+        })
     };
     match step {
-        ForkStep::Begin(_) => build_progress(0),
+        ForkStep::Begin(_) => build_progress(StreamOffset::ZERO),
         ForkStep::Pin { .. } => Outcome::Fork(ForkOutcome::Done),
-        ForkStep::Copy { offset, data, .. } => build_progress(offset + data.len() as u64),
-        ForkStep::Complete { .. } => Outcome::Created(build_info(2, SOURCE_BYTES)),
+        ForkStep::Copy { offset, data, .. } => build_progress(*offset + data.len() as u64),
+        ForkStep::Complete { .. } => Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES))),
         other => panic!("unexpected step {other:?}"),
     }
 }
 
 fn answer_request(request: &Request) -> Reply {
-    let info = build_info(1, SOURCE_BYTES);
+    let info = build_info(1, StreamOffset(SOURCE_BYTES));
     match request {
         Request::Query(_) => {
             let source = SourceState { info, is_soft_deleted: false, pin_fence: 0 };
@@ -35,7 +39,7 @@ fn answer_request(request: &Request) -> Reply {
             }))
         }
         Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) => {
-            Reply::Applied { outcome: answer_step(step), index: 1, feedback: Default::default() }
+            Reply::Applied { outcome: answer_step(step), index: LogIndex(1), feedback: Default::default() }
         }
         other => panic!("unexpected request {other:?}"),
     }
@@ -55,5 +59,5 @@ fn copy_source_when_the_budget_holds_fewer_than_two_pages() {
         assert!(!requests.is_empty(), "the fork waits without a request");
         requests.iter().for_each(|sent| harness.send_reply(sent, answer_request(&sent.request)));
     };
-    assert_eq!(result, Ok(Outcome::Created(build_info(2, SOURCE_BYTES))));
+    assert_eq!(result, Ok(Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES)))));
 }

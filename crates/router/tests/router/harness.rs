@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL, Tail, TailItem};
 use tailwater_types::*;
+use tailwater_types::{StreamOffset, Term};
 
 pub const GROUP: GroupId = GroupId(0);
 pub const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
@@ -175,7 +176,11 @@ impl Harness {
         for probe in self.take_requests() {
             assert_eq!((probe.get_read().max_bytes, probe.get_read().subscribes), (0, false));
             let is_leader = probe.node == leader;
-            let reply = if is_leader { Reply::Read(Err(StreamError::NotFound)) } else { build_hint(None, 0) };
+            let reply = if is_leader {
+                Reply::Read(Err(StreamError::NotFound))
+            } else {
+                build_hint(None, Term::ZERO)
+            };
             self.send_reply(&probe, reply);
         }
     }
@@ -217,7 +222,7 @@ pub fn build_info(stream_id: u64, tail_offset: StreamOffset) -> StreamInfo {
         lineage: tailwater_types::Lineage::EMPTY,
         stream_id: StreamId(stream_id),
         content_type: "text/plain".into(),
-        start_offset: 0,
+        start_offset: StreamOffset::ZERO,
         tail_offset,
         close_reason: None,
         expiry: Expiry::Retention,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset, Term};
 
 use crate::harness::*;
 
@@ -26,7 +27,12 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new(stream_count: usize) -> Self {
-        Self { streams: vec![Vec::new(); stream_count], leader_index: Some(0), term: 1, ..Self::default() }
+        Self {
+            streams: vec![Vec::new(); stream_count],
+            leader_index: Some(0),
+            term: Term(1),
+            ..Self::default()
+        }
     }
 
     pub fn has_no_leader(&self) -> bool {
@@ -60,10 +66,10 @@ impl Cluster {
         let offset = self.streams[stream_index].len() as u64;
         self.streams[stream_index].extend_from_slice(&data);
         if let Some(index) = self.leader_index.filter(|_| self.subscriptions.contains(&stream_index)) {
-            let event = TailEvent::Appended { offset, data, close_reason: None };
+            let event = TailEvent::Appended { offset: StreamOffset(offset), data, close_reason: None };
             self.outbound[index].push_back(build_push(GROUP, stream_index as u64 + 1, event));
         }
-        self.streams[stream_index].len() as u64
+        StreamOffset(self.streams[stream_index].len() as u64)
     }
 
     pub fn process_messages(&mut self, random: &mut SmallRng) {
@@ -132,7 +138,7 @@ impl Cluster {
         if random.random_bool(0.05) {
             Reply::Unknown
         } else {
-            Reply::Applied { outcome, index: 1, feedback: Default::default() }
+            Reply::Applied { outcome, index: LogIndex(1), feedback: Default::default() }
         }
     }
 
@@ -142,7 +148,7 @@ impl Cluster {
         let offset = match read.start {
             ReadStart::Beginning => 0,
             ReadStart::Tail => bytes.len(),
-            ReadStart::At(token) | ReadStart::Pinned(token) => token.offset as usize,
+            ReadStart::At(token) | ReadStart::Pinned(token) => token.offset.0 as usize,
         };
         let byte_count =
             (bytes.len() - offset).min(read.max_bytes as usize).min(random.random_range(1..20_000));
@@ -150,8 +156,8 @@ impl Cluster {
             self.subscriptions.insert(stream_index);
         }
         Reply::Read(Ok(ReadPage {
-            info: build_info(stream_index as u64 + 1, bytes.len() as u64),
-            offset: offset as u64,
+            info: build_info(stream_index as u64 + 1, StreamOffset(bytes.len() as u64)),
+            offset: StreamOffset(offset as u64),
             data: Bytes::copy_from_slice(&bytes[offset..offset + byte_count]),
         }))
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tailwater_router::{ClientClass, RouteError, UnavailableCause};
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset};
 
 use crate::harness::*;
 
@@ -27,9 +28,9 @@ fn acknowledge_request(harness: &Harness, request: &SentRequest) {
 }
 
 fn grant_credit(harness: &Harness, request: &SentRequest, credit: u16) {
-    let outcome = Outcome::Appended(build_acknowledgement(1));
+    let outcome = Outcome::Appended(build_acknowledgement(StreamOffset(1)));
     let feedback = LeaderFeedback { credit, commit_microseconds: 0 };
-    harness.send_reply(request, Reply::Applied { outcome, index: 1, feedback });
+    harness.send_reply(request, Reply::Applied { outcome, index: LogIndex(1), feedback });
 }
 
 /// A leader that acknowledges 100 writes in each tick.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tailwater_router::{RouteError, RouterHandle, RouterStats, TICK_INTERVAL, Tail, TailItem};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 
 use crate::harness::*;
@@ -73,7 +74,8 @@ impl Simulation {
                 self.cluster.append_bytes(stream_index, data.into());
             }
             90..130 => {
-                let position = ReadStart::At(build_token(0, random.random_range(0..=length_at_join)));
+                let position =
+                    ReadStart::At(build_token(0, StreamOffset(random.random_range(0..=length_at_join))));
                 let start = [ReadStart::Beginning, ReadStart::Tail, position][random.random_range(0..3)];
                 let task: BoxedTask<_> = Task::new(Box::new(self.router.open_tail(name, start)));
                 self.joins.push(Reader { stream_index, length_at_join, task });
@@ -127,7 +129,10 @@ impl Simulation {
             let Some(result) = task.poll_output() else { return true };
             if let Ok(result) = result {
                 let tail = result.expect("start is valid");
-                assert!(tail.get_info().tail_offset >= *length_at_join, "join is not linearizable");
+                assert!(
+                    tail.get_info().tail_offset >= StreamOffset(*length_at_join),
+                    "join is not linearizable"
+                );
                 let (stream_index, length_at_join) = (*stream_index, *length_at_join);
                 self.tails.push(Reader { stream_index, length_at_join, task: Task::new(tail) });
             }
@@ -141,9 +146,9 @@ impl Simulation {
             let Some(item) = tail.task.poll_item() else { continue };
             let TailItem::Chunk(chunk) = item else { panic!("tail ended with {item:?}") };
             let expected_bytes =
-                &self.cluster.streams[tail.stream_index][offset as usize..][..chunk.data.len()];
+                &self.cluster.streams[tail.stream_index][offset.0 as usize..][..chunk.data.len()];
             assert!(!chunk.data.is_empty() && chunk.offset == offset && chunk.data == expected_bytes);
-            assert!(!chunk.is_up_to_date || chunk.get_end_offset() >= tail.length_at_join);
+            assert!(!chunk.is_up_to_date || chunk.get_end_offset() >= StreamOffset(tail.length_at_join));
         }
     }
 
@@ -159,7 +164,7 @@ impl Simulation {
             );
             match &write.result {
                 Some(Ok(Outcome::Appended(acknowledgement))) => {
-                    assert_eq!(end_offsets, [acknowledgement.end.offset])
+                    assert_eq!(end_offsets, [acknowledgement.end.offset.0])
                 }
                 Some(Err(RouteError::Unavailable(_))) => {
                     assert!(end_offsets.is_empty(), "{pattern} was stored")
@@ -186,7 +191,7 @@ fn run_simulation(seed: u64) {
         assert!(simulation.joins.is_empty());
         for tail in &simulation.tails {
             let length = simulation.cluster.streams[tail.stream_index].len() as u64;
-            assert_eq!(tail.task.inner.get_offset(), length, "tail is stuck");
+            assert_eq!(tail.task.inner.get_offset(), StreamOffset(length), "tail is stuck");
         }
         (0..STREAM_COUNT).for_each(|index| _ = simulation.cluster.append_bytes(index, "end".into()));
     }

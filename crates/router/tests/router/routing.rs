@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tailwater_router::{RouteError, RouterStats, UnavailableCause};
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset, Term};
 
 use crate::harness::*;
 
@@ -47,11 +48,11 @@ fn follow_and_cache_hint_with_higher_term() {
     let mut harness = Harness::new();
     let mut write = start_write(&harness, Some(0));
     let first = harness.take_request();
-    harness.send_reply(&first, build_hint(Some(NODES[2]), 5));
+    harness.send_reply(&first, build_hint(Some(NODES[2]), Term(5)));
     let second = harness.take_request();
     assert_eq!((first.node, second.node, &second.request), (NODES[0], NODES[2], &first.request));
-    let outcome = Outcome::Appended(build_acknowledgement(3));
-    harness.send_reply(&second, build_applied(outcome.clone(), 1));
+    let outcome = Outcome::Appended(build_acknowledgement(StreamOffset(3)));
+    harness.send_reply(&second, build_applied(outcome.clone(), LogIndex(1)));
     assert_eq!(write.poll_output(), Some(Ok(outcome)));
 
     let _next_write = start_write(&harness, Some(1));
@@ -63,7 +64,8 @@ fn probe_voters_learned_from_hint() {
     let mut harness = Harness::new();
     let _write = start_write(&harness, None);
     let first = harness.take_request();
-    harness.send_reply(&first, Reply::NotLeader { leader: None, term: 2, voters: [NodeId(7)][..].into() });
+    harness
+        .send_reply(&first, Reply::NotLeader { leader: None, term: Term(2), voters: [NodeId(7)][..].into() });
     harness.answer_probes(NodeId(7));
     assert_eq!(harness.take_request().node, NodeId(7));
 }
@@ -72,13 +74,13 @@ fn probe_voters_learned_from_hint() {
 fn limit_probes_when_hints_form_cycle_and_report_unavailable() {
     let mut harness = Harness::new();
     let mut writes: Vec<_> = (0..1000).map(|sequence| start_write(&harness, Some(sequence))).collect();
-    harness.take_requests().iter().for_each(|request| harness.send_reply(request, build_hint(None, 3)));
+    harness.take_requests().iter().for_each(|request| harness.send_reply(request, build_hint(None, Term(3))));
     let mut probe_count = 0;
     while harness.now < Duration::from_millis(20_100) {
         let probes = harness.take_requests();
         for probe in &probes {
             assert_eq!(probe.get_read().max_bytes, 0);
-            harness.send_reply(probe, build_hint(Some(NODES[probe.node.0 as usize % 3]), 3));
+            harness.send_reply(probe, build_hint(Some(NODES[probe.node.0 as usize % 3]), Term(3)));
             probe_count += 1;
         }
         if probes.is_empty() {
@@ -112,8 +114,8 @@ fn keep_duplicate_outcome_and_ignore_reply_to_earlier_attempt() {
     let retry = fail_over(&mut harness);
     harness.send_reply(&first, Reply::Refused(Unavailability::Overloaded));
     assert_eq!(write.poll_output(), None);
-    let outcome = Outcome::Duplicate(build_acknowledgement(3));
-    harness.send_reply(&retry, build_applied(outcome.clone(), 1));
+    let outcome = Outcome::Duplicate(build_acknowledgement(StreamOffset(3)));
+    harness.send_reply(&retry, build_applied(outcome.clone(), LogIndex(1)));
     assert_eq!(write.poll_output(), Some(Ok(outcome)));
 }
 
@@ -123,8 +125,8 @@ fn report_unknown_instead_of_not_stored_after_ambiguous_attempt() {
     let expired = Outcome::Rejected(StreamError::SessionExpired);
     for (producer_sequence, reply) in [
         (Some(0), Reply::Refused(Unavailability::HotBudgetExhausted)),
-        (Some(0), build_applied(fenced, 1)),
-        (None, build_applied(expired, 1)),
+        (Some(0), build_applied(fenced, LogIndex(1))),
+        (None, build_applied(expired, LogIndex(1))),
     ] {
         let mut harness = Harness::new();
         let mut write = start_write(&harness, producer_sequence);
@@ -145,10 +147,10 @@ fn retry_expired_session_as_new_request() {
     assert_eq!(first.get_session().low_water, older_tag.sequence);
 
     drop(older_write);
-    harness.send_reply(&first, build_applied(Outcome::Rejected(StreamError::SessionExpired), 77));
+    harness.send_reply(&first, build_applied(Outcome::Rejected(StreamError::SessionExpired), LogIndex(77)));
     let tag = harness.take_request().get_session();
     assert!(tag.sequence > first.get_session().sequence);
-    assert_eq!((tag.known_index, tag.low_water), (77, tag.sequence));
+    assert_eq!((tag.known_index, tag.low_water), (LogIndex(77), tag.sequence));
 }
 
 #[test]
@@ -256,7 +258,7 @@ fn repeat_procedure_step_while_leader_is_overloaded() {
                 &request,
                 Reply::Applied {
                     outcome: Outcome::Fork(ForkOutcome::Done),
-                    index: 1,
+                    index: LogIndex(1),
                     feedback: Default::default(),
                 },
             );
@@ -274,11 +276,16 @@ fn report_unknown_when_retry_of_producer_meets_closed_stream() {
     harness.send_reply(&first_attempt, Reply::Unknown);
     harness.answer_probes(NODES[1]);
     // The first attempt may be stored in an earlier stream with the same name.
-    let rejection = StreamError::Closed { end: build_token(2, 0), reason: CloseReason::Completed };
+    let rejection =
+        StreamError::Closed { end: build_token(2, StreamOffset::ZERO), reason: CloseReason::Completed };
     let second_attempt = harness.take_request();
     harness.send_reply(
         &second_attempt,
-        Reply::Applied { outcome: Outcome::Rejected(rejection), index: 1, feedback: Default::default() },
+        Reply::Applied {
+            outcome: Outcome::Rejected(rejection),
+            index: LogIndex(1),
+            feedback: Default::default(),
+        },
     );
     assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));
 }

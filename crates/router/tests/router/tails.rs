@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use tailwater_router::{Chunk, RouterStats, Tail, TailItem};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 
 use crate::harness::*;
@@ -33,7 +34,7 @@ fn open_tails(harness: &mut Harness, name: &str, info: &StreamInfo, count: usize
 }
 
 fn open_tail(harness: &mut Harness) -> Task<Tail> {
-    open_tails(harness, "s", &build_info(1, 0), 1).remove(0)
+    open_tails(harness, "s", &build_info(1, StreamOffset::ZERO), 1).remove(0)
 }
 
 #[track_caller]
@@ -52,14 +53,16 @@ fn answer_join_only_with_read_issued_after_its_arrival() {
         (0..4).map(|_| Task::new(router.open_tail(build_name("s"), ReadStart::Tail))).collect();
     let early_reads = harness.take_requests();
     assert_eq!(early_reads.len(), 2);
-    early_reads.iter().for_each(|read| harness.send_reply(read, build_page(build_info(1, 3), 3, "")));
+    early_reads.iter().for_each(|read| {
+        harness.send_reply(read, build_page(build_info(1, StreamOffset(3)), StreamOffset(3), ""))
+    });
     assert!(joins[2].poll_output().is_none() && joins[3].poll_output().is_none());
 
     let shared_read = harness.take_request();
-    harness.send_reply(&shared_read, build_page(build_info(1, 8), 8, ""));
+    harness.send_reply(&shared_read, build_page(build_info(1, StreamOffset(8)), StreamOffset(8), ""));
     let offsets: Vec<_> =
         joins.iter_mut().map(|join| join.poll_output().unwrap().unwrap().unwrap().get_offset()).collect();
-    assert_eq!(offsets, [3, 3, 8, 8]);
+    assert_eq!(offsets, [3, 3, 8, 8].map(StreamOffset));
     assert_eq!(router.get_stats().subscription_count, 1);
 }
 
@@ -67,15 +70,14 @@ fn answer_join_only_with_read_issued_after_its_arrival() {
 fn let_leader_reject_start_of_shared_join() {
     let mut harness = Harness::new();
     let _first_join = harness.router.open_tail(build_name("s"), ReadStart::Tail);
-    let start = ReadStart::At(build_token(1, 99));
+    let start = ReadStart::At(build_token(1, StreamOffset(99)));
     let mut join = Task::new(harness.router.open_tail(build_name("s"), start));
-    harness
-        .take_requests()
-        .iter()
-        .for_each(|read| harness.send_reply(read, build_page(build_info(1, 3), 3, "")));
+    harness.take_requests().iter().for_each(|read| {
+        harness.send_reply(read, build_page(build_info(1, StreamOffset(3)), StreamOffset(3), ""))
+    });
     let read = harness.take_request();
     assert_eq!(read.get_read().start, start);
-    let rejection = StreamError::OffsetBeyondTail(build_token(1, 3));
+    let rejection = StreamError::OffsetBeyondTail(build_token(1, StreamOffset(3)));
     harness.send_reply(&read, Reply::Read(Err(rejection.clone())));
     assert_eq!(join.poll_output().unwrap().unwrap().unwrap_err(), rejection);
 }
@@ -83,11 +85,11 @@ fn let_leader_reject_start_of_shared_join() {
 #[test]
 fn share_chunks_and_coalesce_for_slow_reader() {
     let mut harness = Harness::new();
-    let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 3);
-    push_bytes(&harness, 0, "abc");
+    let mut tails = open_tails(&mut harness, "s", &build_info(1, StreamOffset::ZERO), 3);
+    push_bytes(&harness, StreamOffset::ZERO, "abc");
     assert!(Rc::ptr_eq(&take_chunk(&mut tails[0]), &take_chunk(&mut tails[1])));
-    push_bytes(&harness, 0, "abc");
-    push_bytes(&harness, 3, "de");
+    push_bytes(&harness, StreamOffset::ZERO, "abc");
+    push_bytes(&harness, StreamOffset(3), "de");
     let chunk = take_chunk(&mut tails[2]);
     assert_eq!((&chunk.data[..], chunk.is_up_to_date), (&b"abcde"[..], true));
     assert_eq!(take_chunk(&mut tails[0]).data, "de");
@@ -98,7 +100,7 @@ fn deliver_burst_from_window_only_if_budget_has_capacity() {
     for (budget_bytes, expects_fetch) in [(64 << 20, false), (2 << 20, true)] {
         let mut harness = Harness::with_config(1, budget_bytes, 1);
         let mut tail = open_tail(&mut harness);
-        (0..10_000).for_each(|offset| push_bytes(&harness, offset, "x"));
+        (0..10_000).for_each(|offset| push_bytes(&harness, StreamOffset(offset), "x"));
         assert_eq!(tail.poll_item().is_none(), expects_fetch, "budget_bytes is {budget_bytes}");
         assert_eq!(harness.take_requests().len(), usize::from(expects_fetch));
         assert!(harness.router.get_stats().window_bytes <= budget_bytes / 8);
@@ -108,12 +110,12 @@ fn deliver_burst_from_window_only_if_budget_has_capacity() {
 #[test]
 fn fill_gap_with_one_shared_read() {
     let mut harness = Harness::new();
-    let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 3);
-    push_bytes(&harness, 3, "de");
+    let mut tails = open_tails(&mut harness, "s", &build_info(1, StreamOffset::ZERO), 3);
+    push_bytes(&harness, StreamOffset(3), "de");
     assert!(tails.iter_mut().all(|tail| tail.poll_item().is_none()));
     let fetch = harness.take_request();
-    assert_eq!(fetch.get_read().start, ReadStart::At(build_token(1, 0)));
-    harness.send_reply(&fetch, build_page(build_info(1, 5), 0, "abc"));
+    assert_eq!(fetch.get_read().start, ReadStart::At(build_token(1, StreamOffset::ZERO)));
+    harness.send_reply(&fetch, build_page(build_info(1, StreamOffset(5)), StreamOffset::ZERO, "abc"));
     for tail in &mut tails {
         let (first, second) = (take_chunk(tail), take_chunk(tail));
         assert_eq!((&first.data[..], first.is_up_to_date), (&b"abc"[..], false));
@@ -126,32 +128,34 @@ fn resubscribe_when_push_precedes_first_reply() {
     let mut harness = Harness::new();
     let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Beginning));
     let read = harness.take_request();
-    push_bytes(&harness, 3, "de");
+    push_bytes(&harness, StreamOffset(3), "de");
     assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
-    harness.send_reply(&read, build_page(build_info(1, 3), 0, "abc"));
+    harness.send_reply(&read, build_page(build_info(1, StreamOffset(3)), StreamOffset::ZERO, "abc"));
     let mut tail = Task::new(join.poll_output().unwrap().unwrap().unwrap());
     assert_eq!(take_chunk(&mut tail).data, "abc");
 
     let refresh = harness.take_request();
     assert!(refresh.get_read().subscribes);
-    harness.send_reply(&refresh, build_page(build_info(1, 5), 3, ""));
+    harness.send_reply(&refresh, build_page(build_info(1, StreamOffset(5)), StreamOffset(3), ""));
     assert!(tail.poll_item().is_none());
     let fetch = harness.take_request();
-    harness.send_reply(&fetch, build_page(build_info(1, 5), 3, "de"));
+    harness.send_reply(&fetch, build_page(build_info(1, StreamOffset(5)), StreamOffset(3), "de"));
     assert_eq!(take_chunk(&mut tail).data, "de");
 }
 
 #[test]
 fn learn_closure_or_recreation_by_resubscribing() {
-    let closed_info = StreamInfo { close_reason: Some(CloseReason::Cancelled), ..build_info(1, 0) };
-    for (reply, is_recreated) in
-        [(build_page(closed_info, 0, ""), false), (Reply::Read(Err(StreamError::IncarnationMismatch)), true)]
-    {
+    let closed_info =
+        StreamInfo { close_reason: Some(CloseReason::Cancelled), ..build_info(1, StreamOffset::ZERO) };
+    for (reply, is_recreated) in [
+        (build_page(closed_info, StreamOffset::ZERO, ""), false),
+        (Reply::Read(Err(StreamError::IncarnationMismatch)), true),
+    ] {
         let mut harness = Harness::new();
         let mut tail = open_tail(&mut harness);
         harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
         let refresh = harness.take_request();
-        assert_eq!(refresh.get_read().start, ReadStart::At(build_token(1, 0)));
+        assert_eq!(refresh.get_read().start, ReadStart::At(build_token(1, StreamOffset::ZERO)));
         harness.send_reply(&refresh, reply);
         if is_recreated {
             assert!(matches!(tail.poll_item(), Some(TailItem::Deleted)));
@@ -168,11 +172,15 @@ fn report_trimmed_position_after_resubscribing() {
     harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
     for _ in 0..2 {
         let read = harness.take_request();
-        harness.send_reply(&read, Reply::Read(Err(StreamError::OffsetTrimmed(build_token(1, 7)))));
+        harness
+            .send_reply(&read, Reply::Read(Err(StreamError::OffsetTrimmed(build_token(1, StreamOffset(7))))));
         if let Some(item) = tail.poll_item() {
             assert!(matches!(item, TailItem::Trimmed));
             harness.advance_time(20);
-            assert_eq!(harness.take_request().get_read().start, ReadStart::At(build_token(1, 7)));
+            assert_eq!(
+                harness.take_request().get_read().start,
+                ReadStart::At(build_token(1, StreamOffset(7)))
+            );
             return;
         }
     }
@@ -197,7 +205,7 @@ fn send_keepalives_while_busy_and_free_window_when_idle() {
     let mut harness = Harness::new();
     let _blocked_tail = open_tail(&mut harness);
     for offset in 0..100 {
-        push_bytes(&harness, offset, "x");
+        push_bytes(&harness, StreamOffset(offset), "x");
         harness.advance_time(100);
     }
     assert_eq!(harness.ping_counts, [0, 2, 0, 0]);
@@ -209,22 +217,23 @@ fn send_keepalives_while_busy_and_free_window_when_idle() {
 #[test]
 fn renew_ttl_while_attached() {
     let mut harness = Harness::new();
-    let info = StreamInfo { expiry: Expiry::IdleSeconds(3), ..build_info(1, 0) };
+    let info = StreamInfo { expiry: Expiry::IdleSeconds(3), ..build_info(1, StreamOffset::ZERO) };
     let _tails = open_tails(&mut harness, "s", &info, 1);
     for _ in 0..3 {
         harness.advance_time(1_000);
         let renewal = harness.take_request();
         assert!(renewal.get_read().renews_ttl);
-        harness.send_reply(&renewal, build_page(info.clone(), 0, ""));
+        harness.send_reply(&renewal, build_page(info.clone(), StreamOffset::ZERO, ""));
     }
 }
 
 #[test]
 fn wake_large_stream_in_slices_and_small_stream_at_once() {
     let mut harness = Harness::new();
-    let mut tails = open_tails(&mut harness, "s", &build_info(1, 0), 5_000);
-    let small_stream_tail = open_tails(&mut harness, "small", &build_info(2, 0), 1).remove(0);
-    push_bytes(&harness, 0, "abc");
+    let mut tails = open_tails(&mut harness, "s", &build_info(1, StreamOffset::ZERO), 5_000);
+    let small_stream_tail =
+        open_tails(&mut harness, "small", &build_info(2, StreamOffset::ZERO), 1).remove(0);
+    push_bytes(&harness, StreamOffset::ZERO, "abc");
     harness.flush_router();
     assert!((1..64).contains(&tails.iter().filter(|tail| tail.is_woken()).count()));
     harness.deliver_message(NODES[0], build_push(GROUP, 2, TailEvent::Deleted));
@@ -242,10 +251,10 @@ fn pace_resubscription_with_active_streams_first() {
     let mut harness = Harness::new();
     let _tails: Vec<_> = (1..=3_000)
         .rev()
-        .map(|id| open_tails(&mut harness, &format!("s{id}"), &build_info(id, 0), 1))
+        .map(|id| open_tails(&mut harness, &format!("s{id}"), &build_info(id, StreamOffset::ZERO), 1))
         .collect();
     harness.advance_time(11_000);
-    push_bytes(&harness, 0, "abc");
+    push_bytes(&harness, StreamOffset::ZERO, "abc");
     harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
     for tick in 0..3 {
         let refreshes: Vec<_> = (0..50).flat_map(|_| harness.take_requests()).collect();
@@ -258,8 +267,9 @@ fn pace_resubscription_with_active_streams_first() {
 #[test]
 fn resubscribe_other_groups_while_one_has_no_leader() {
     let mut harness = Harness::with_config(1024, 64 << 20, 1);
-    let _tails: Vec<_> =
-        (1..=10_000).map(|id| open_tails(&mut harness, &format!("s{id}"), &build_info(id, 0), 1)).collect();
+    let _tails: Vec<_> = (1..=10_000)
+        .map(|id| open_tails(&mut harness, &format!("s{id}"), &build_info(id, StreamOffset::ZERO), 1))
+        .collect();
     (0..1024).for_each(|group| {
         harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GroupId(group) })
     });
@@ -267,7 +277,10 @@ fn resubscribe_other_groups_while_one_has_no_leader() {
     for _ in 0..100 {
         for refresh in harness.take_requests().iter().filter(|refresh| refresh.group.0 % 2 == 0) {
             let ReadStart::At(token) = refresh.get_read().start else { panic!("stream ID is not pinned") };
-            harness.send_reply(refresh, build_page(build_info(token.stream_id.0, 0), 0, ""));
+            harness.send_reply(
+                refresh,
+                build_page(build_info(token.stream_id.0, StreamOffset::ZERO), StreamOffset::ZERO, ""),
+            );
             refresh_count += 1;
         }
         harness.advance_time(20);
@@ -296,9 +309,9 @@ fn resubscribe_when_late_unsubscribe_ends_newer_subscription() {
     harness.deliver_message(NODES[0], build_push(GROUP, 1, TailEvent::Unsubscribed));
     let refresh = harness.take_request();
     assert!(refresh.get_read().subscribes);
-    harness.send_reply(&refresh, build_page(build_info(1, 0), 0, ""));
+    harness.send_reply(&refresh, build_page(build_info(1, StreamOffset::ZERO), StreamOffset::ZERO, ""));
     assert!(harness.take_messages().is_empty());
-    push_bytes(&harness, 0, "abc");
+    push_bytes(&harness, StreamOffset::ZERO, "abc");
     harness.flush_router();
     assert_eq!(take_chunk(&mut tail).data, "abc");
 }

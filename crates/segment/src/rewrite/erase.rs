@@ -9,7 +9,7 @@ use tailwater_types::{SegmentId, StreamId, StreamOffset, codec};
 
 use super::{RewriteOutput, Rewriter, StoredSegment};
 use crate::footer::BlockEntry;
-use crate::record::{Record, add_checked, visit_records};
+use crate::record::{Record, advance_offset, visit_records};
 use crate::{SegmentError, SegmentWriter};
 
 /// What to remove of one stream.
@@ -113,16 +113,16 @@ impl Eraser {
             ErasureScope::AllButMarker(_) | ErasureScope::All => return Ok(None),
         };
         let count_erased_bytes =
-            |offset, byte_count: u64| byte_count.min(first_offset.saturating_sub(offset));
+            |offset, byte_count: u64| byte_count.min(first_offset.saturating_distance_from(offset));
         Ok(match record {
             Record::Data { offset, data } => {
                 let erased_count = count_erased_bytes(offset, data.len() as u64);
-                let (offset, data) = (add_checked(offset, erased_count)?, &data[erased_count as usize..]);
+                let (offset, data) = (advance_offset(offset, erased_count)?, &data[erased_count as usize..]);
                 (!data.is_empty()).then_some(Record::Data { offset, data })
             }
             Record::End { start_offset, byte_count, name, descriptor } => {
                 let erased_count = count_erased_bytes(start_offset, byte_count);
-                let start_offset = add_checked(start_offset, erased_count)?;
+                let start_offset = advance_offset(start_offset, erased_count)?;
                 Some(Record::End { start_offset, byte_count: byte_count - erased_count, name, descriptor })
             }
             record => keeps_receipts.then_some(record),

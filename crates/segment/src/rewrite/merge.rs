@@ -7,7 +7,7 @@ use tailwater_types::{ReceiptRun, StreamId, StreamOffset, codec};
 use super::{RewriteOutput, Rewriter, StoredSegment};
 use crate::merge::combine_receipts;
 use crate::reader::decode_receipts;
-use crate::record::{Record, add_checked};
+use crate::record::{Record, add_checked, advance_offset};
 use crate::{SegmentError, SegmentIdentity, SegmentWriter, WriterOptions};
 
 /// Receipts follow their run's bytes, so they are buffered. A run that has this many is not extended.
@@ -85,7 +85,7 @@ impl RunJoiner {
                 if !mem::replace(&mut self.has_data, true) {
                     self.start_input_run(stream_id, offset)?;
                 }
-                let end_offset = add_checked(offset, data.len() as u64)?;
+                let end_offset = advance_offset(offset, data.len() as u64)?;
                 self.get_run(stream_id, offset)?.end_offset = end_offset;
                 self.writer.add_data(stream_id, offset, data);
             }
@@ -97,7 +97,7 @@ impl RunJoiner {
                     self.start_input_run(stream_id, start_offset)?;
                 }
                 let receipts = mem::take(&mut self.input_receipts);
-                let run = self.get_run(stream_id, add_checked(start_offset, byte_count)?)?;
+                let run = self.get_run(stream_id, advance_offset(start_offset, byte_count)?)?;
                 run.receipt_count += receipts.iter().map(|part| part.end_offsets.len()).sum::<usize>();
                 run.receipts.extend(receipts);
                 name.clone_into(&mut run.name);

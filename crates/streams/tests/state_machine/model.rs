@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tailwater_streams::{Applied, ApplyResult, Command, GroupTime, LogRecord, ReadPlan};
+use tailwater_types::StreamOffset;
 use tailwater_types::*;
 
 pub struct ModelStream {
@@ -97,7 +98,7 @@ impl ModelStream {
 
     fn store_append(&mut self, append: &Append, time: GroupTime) {
         self.data.extend_from_slice(&append.data);
-        self.info.tail_offset = self.data.len() as u64;
+        self.info.tail_offset = StreamOffset(self.data.len() as u64);
         self.info.close_reason = append.close;
         self.stream_sequence = append.stream_sequence.clone().or(self.stream_sequence.take());
         self.last_append_time = self.last_append_time.max(time.get_timer_bounds().get_latest());
@@ -163,7 +164,7 @@ impl Model {
                 return Err(StreamError::OffsetTrimmed(stream.build_token(stream.info.start_offset)));
             }
             let data =
-                stream.data[offset as usize..].iter().take(request.max_bytes as usize).copied().collect();
+                stream.data[offset.0 as usize..].iter().take(request.max_bytes as usize).copied().collect();
             Ok(ReadPage { info: stream.info.clone(), offset, data })
         }))
     }
@@ -235,8 +236,8 @@ impl Model {
             lineage: tailwater_types::Lineage::EMPTY,
             stream_id: StreamId(self.last_stream_id),
             content_type: create.content_type.clone(),
-            start_offset: 0,
-            tail_offset: create.data.len() as u64,
+            start_offset: StreamOffset::ZERO,
+            tail_offset: StreamOffset(create.data.len() as u64),
             close_reason: create.close,
             expiry: create.expiry,
         };

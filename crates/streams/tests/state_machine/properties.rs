@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use tailwater_streams::*;
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset, UnixMillis};
 
 use crate::commands::*;
 use crate::model::{Model, ModelStream};
@@ -42,9 +43,9 @@ impl Generator {
 
     fn generate_token(&mut self, name: &str) -> OffsetToken {
         let info = self.find_stream(name).map(|stream| &stream.info);
-        let (stream_id, tail_offset) = info.map_or((1, 0), |info| (info.stream_id.0, info.tail_offset));
+        let (stream_id, tail_offset) = info.map_or((1, 0), |info| (info.stream_id.0, info.tail_offset.0));
         let stream_id = StreamId(*[0, stream_id, stream_id, stream_id + 1].choose(&mut self.random).unwrap());
-        OffsetToken { stream_id, offset: self.random.random_range(0..=tail_offset + 2) }
+        OffsetToken { stream_id, offset: StreamOffset(self.random.random_range(0..=tail_offset + 2)) }
     }
 
     fn generate_producer(&mut self, name: &str) -> ProducerTuple {
@@ -109,7 +110,7 @@ impl Generator {
             _ => {
                 let operation = self.generate_operation(&name);
                 let (session_id, low_water) = (self.random.random_range(0..5), sequence.saturating_sub(30));
-                let tag = SessionTag { session_id, sequence, low_water, known_index: 0 };
+                let tag = SessionTag { session_id, sequence, low_water, known_index: LogIndex::ZERO };
                 build_command(&name, operation.get_producer().is_none().then_some(tag), operation)
             }
         }
@@ -149,8 +150,8 @@ fn apply_log(replica: &mut Replica, log: &[LogRecord], checkpoint_rate: f64, ran
             replica.machines.prefetch_rows(GROUP, &log.choose(random).unwrap().command);
             replica.start_loads();
         }
-        let applied = replica.apply_record(&log[replica.applied_index as usize]);
-        if replica.applied_index as usize == log.len() {
+        let applied = replica.apply_record(&log[replica.applied_index.0 as usize]);
+        if replica.applied_index.0 as usize == log.len() {
             return applied;
         }
     }
@@ -177,8 +178,9 @@ fn check_saved_state(saved: &SavedState, model: &Model) {
             assert_eq!(list_tombstone_segments(&saved.rows, tombstone).unwrap(), expected_segments);
         }
     }
-    let list_index =
-        |index| list_expiry_candidates(&saved.rows, index, Default::default(), u64::MAX, usize::MAX).unwrap();
+    let list_index = |index| {
+        list_expiry_candidates(&saved.rows, index, Default::default(), UnixMillis::MAX, usize::MAX).unwrap()
+    };
     let candidates =
         [ExpiryIndex::Deadline, ExpiryIndex::Idle, ExpiryIndex::Retention].into_iter().flat_map(list_index);
     let mut indexed_names: Vec<_> = candidates.map(|(_, name)| name).collect();

@@ -6,9 +6,10 @@ use std::ops::Range;
 
 use tailwater_streams::*;
 use tailwater_types::*;
+use tailwater_types::{LogIndex, Term, UnixMillis};
 
 pub const GROUP: GroupId = GroupId(5);
-pub const TERM: Term = 3;
+pub const TERM: Term = Term(3);
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Rows(pub BTreeMap<Bytes, Bytes>);
@@ -94,8 +95,8 @@ impl Replica {
         Self {
             machines,
             saved: SavedState::default(),
-            applied_index: 0,
-            time: QuorumTime { earliest: 1_800_000_000_000, spread_ms: 0 }.into(),
+            applied_index: LogIndex::ZERO,
+            time: QuorumTime { earliest: UnixMillis(1_800_000_000_000), spread_ms: 0 }.into(),
             stored_read_count: 0,
             stored_receipt_count: 0,
             capture: None,

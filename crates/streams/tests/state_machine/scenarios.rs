@@ -2,6 +2,7 @@
 
 use tailwater_streams::*;
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset};
 
 use crate::commands::*;
 use crate::replica::{GROUP, Replica, TERM};
@@ -26,7 +27,7 @@ fn append_bytes(
 }
 
 fn append_in_session(replica: &mut Replica, session_id: u64, sequence: u64, known_index: u64) -> ApplyResult {
-    let tag = SessionTag { session_id, sequence, low_water: 0, known_index };
+    let tag = SessionTag { session_id, sequence, low_water: 0, known_index: LogIndex(known_index) };
     replica.execute_command(build_command("a", Some(tag), Operation::Append(build_append(b"x", None))))
 }
 
@@ -114,7 +115,7 @@ fn keep_rows_and_memory_bounded_with_long_history_and_many_producers() {
     assert!(replica.saved.rows.0.values().all(|value| value.len() < 300));
     for sequence in 0..1000 {
         let result = append_bytes(&mut replica, "a", b"x", Some(("first", 0, sequence)));
-        assert_eq!(get_end_offset(result), 2 * sequence + 1);
+        assert_eq!(get_end_offset(result), StreamOffset(2 * sequence + 1));
     }
     let plan = replica.read_page(&build_read("a", ReadStart::Beginning, u32::MAX));
     assert!(matches!(plan, ReadPlan::Ready(Ok(page)) if page.data == b"xy".repeat(1000)));
@@ -127,15 +128,28 @@ fn locate_trimmed_segments_and_refuse_trimmed_ranges() {
         append_bytes(&mut replica, "a", b"xy", None);
         replica.seal_segment();
     }
-    let token = OffsetToken { stream_id: StreamId(0), offset: 41 };
+    let token = OffsetToken { stream_id: StreamId(0), offset: StreamOffset(41) };
     replica.execute_command(build_command("a", None, Operation::Trim(token)));
     replica.write_checkpoint();
     let rows = &replica.saved.rows;
     let tombstone = &list_tombstones(rows, SegmentId(0)..SegmentId(u64::MAX), None, 1).unwrap()[0];
     assert_eq!(list_tombstone_segments(rows, tombstone).unwrap(), Vec::from_iter((0..=20).map(SegmentId)));
     let locate = |stream_id, range| locate_range(rows, &parse_name("a"), StreamId(stream_id), range).unwrap();
-    assert_eq!(locate(1, 41..43), Some(vec![(SegmentId(20), 41..42), (SegmentId(21), 42..43)]));
-    assert_eq!([locate(1, 40..43), locate(1, 41..81), locate(2, 41..43)], [None, None, None]);
+    assert_eq!(
+        locate(1, StreamOffset(41)..StreamOffset(43)),
+        Some(vec![
+            (SegmentId(20), StreamOffset(41)..StreamOffset(42)),
+            (SegmentId(21), StreamOffset(42)..StreamOffset(43))
+        ])
+    );
+    assert_eq!(
+        [
+            locate(1, StreamOffset(40)..StreamOffset(43)),
+            locate(1, StreamOffset(41)..StreamOffset(81)),
+            locate(2, StreamOffset(41)..StreamOffset(43))
+        ],
+        [None, None, None]
+    );
 }
 
 #[test]
@@ -165,21 +179,27 @@ fn never_execute_a_request_twice_after_session_eviction() {
     const SESSION_COUNT: u64 = 10_000;
     let mut replica = create_replica_with_stream("a", Expiry::Retention);
     for session_id in 1..=SESSION_COUNT {
-        assert_eq!(get_end_offset(append_in_session(&mut replica, session_id, 0, session_id)), session_id);
+        assert_eq!(
+            get_end_offset(append_in_session(&mut replica, session_id, 0, session_id)),
+            StreamOffset(session_id)
+        );
     }
     replica.write_checkpoint();
     let mut remembered_count = 0;
     for session_id in 1..=SESSION_COUNT {
         let result = append_in_session(&mut replica, session_id, 0, session_id);
         if result != SESSION_EXPIRED {
-            assert_eq!(get_end_offset(result), session_id);
+            assert_eq!(get_end_offset(result), StreamOffset(session_id));
             remembered_count += 1;
         }
     }
     assert_eq!(remembered_count, 4096);
     // A new request adds the evicted session again. Its old request must still be refused.
     let known_index = replica.applied_index;
-    assert_eq!(get_end_offset(append_in_session(&mut replica, 1, 1, known_index)), SESSION_COUNT + 1);
+    assert_eq!(
+        get_end_offset(append_in_session(&mut replica, 1, 1, known_index.0)),
+        StreamOffset(SESSION_COUNT + 1)
+    );
     assert_eq!(append_in_session(&mut replica, 1, 0, 1), SESSION_EXPIRED);
 }
 
@@ -190,7 +210,7 @@ fn bound_the_outcomes_of_a_session_whose_low_water_does_not_advance() {
         append_in_session(&mut replica, 1, sequence, 0);
     }
     assert_eq!(append_in_session(&mut replica, 1, 0, 0), SESSION_EXPIRED);
-    assert_eq!(get_end_offset(append_in_session(&mut replica, 1, 1, 0)), 2);
+    assert_eq!(get_end_offset(append_in_session(&mut replica, 1, 1, 0)), StreamOffset(2));
 }
 
 #[test]
@@ -259,7 +279,7 @@ fn keep_soft_deleted_bytes_while_fork_copies() {
     let pin = ForkStep::Pin { source_id: page.info.stream_id, fork, fence: 0 };
     replica.execute_command(build_command("a", None, Operation::Fork(Box::new(pin))));
     replica.execute_command(build_command("a", None, Operation::Delete));
-    let request = build_read("a", ReadStart::Pinned(page.info.build_token(0)), 1);
+    let request = build_read("a", ReadStart::Pinned(page.info.build_token(StreamOffset::ZERO)), 1);
     for (delay_ms, is_readable) in [(29_000, true), (29_000, true), (29_000, true), (30_000, false)] {
         replica.time.wall.earliest += delay_ms;
         replica.execute_command(build_command("a", None, Operation::CheckTimer));
@@ -278,7 +298,7 @@ fn abort_stalled_copy_that_began_while_one_clock_was_ahead() {
     let begin = BeginFork {
         source: Incarnation { name: parse_name("a"), stream_id: StreamId(99) },
         lineage: Lineage::EMPTY,
-        range: 0..1,
+        range: StreamOffset::ZERO..StreamOffset(1),
         is_offset_explicit: true,
         content_type: "text/plain".into(),
         expiry: Expiry::Retention,

@@ -3,8 +3,6 @@
 //! A committed entry has made each of them unreferenceable forever, and no key is reused. A DELETE may
 //! therefore be repeated, or arrive at any later time. The grace period only saves readers a new plan.
 
-use std::time::Duration;
-
 use tailwater_streams::{Command, list_queued_deletions};
 use tailwater_types::ObjectKey;
 
@@ -37,8 +35,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 .await?;
             // The distance, not the difference: a time from a clock that was far ahead must not block the queue.
             let now = self.host.get_time().earliest;
-            let due_entries =
-                entries.iter().take_while(|entry| Duration::from_millis(now.abs_diff(entry.time)) >= grace);
+            let due_entries = entries.iter().take_while(|entry| now.abs_diff(entry.time) >= grace);
             let keys: Vec<_> = due_entries.map(|entry| entry.key).collect();
             if keys.is_empty() {
                 return Ok(());

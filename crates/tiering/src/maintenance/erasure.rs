@@ -6,7 +6,6 @@
 
 use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tailwater_replica_store::GroupView;
@@ -62,7 +61,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         let tombstones = self.task.read_view(|view, _| Ok(list_tombstones(view, segments, None, 1)?)).await?;
         let Some(oldest) = tombstones.first() else { return Ok(false) };
         let (config, group) = (self.task.get_config(), self.task.led_group.group);
-        let age = Duration::from_millis(self.task.host.get_time().earliest.abs_diff(oldest.time));
+        let age = self.task.host.get_time().earliest.abs_diff(oldest.time);
         if age > config.erasure_deadline {
             self.task.context.metrics.overdue_erasures.add(1);
             if self.task.context.take_warning_permit() {
@@ -71,7 +70,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         }
         let garbage_bytes = header.removed_bytes - header.erasure.erased_bytes;
         let live_bytes = header.written_bytes.saturating_sub(header.removed_bytes);
-        Ok(age >= get_phase_delay(group, config.get_erasure_period(), Duration::from_millis(oldest.time))
+        Ok(age >= get_phase_delay(group, config.get_erasure_period(), oldest.time.to_duration())
             || garbage_bytes >= live_bytes / MAX_LIVE_BYTES_PER_GARBAGE_BYTE
             || header.object_bytes <= SMALL_GROUP_BYTES)
     }

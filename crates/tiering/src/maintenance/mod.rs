@@ -171,7 +171,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     fn start_timer(&self, period: Duration) -> Interval {
-        let now = Duration::from_millis(self.host.get_time().earliest);
+        let now = self.host.get_time().earliest.to_duration();
         let mut timer =
             interval_at(Instant::now() + get_phase_delay(self.led_group.group, period, now), period);
         timer.set_missed_tick_behavior(MissedTickBehavior::Skip);

@@ -117,7 +117,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.wait_for_inherited_manifest().await;
         let put_list = async || {
             let ObjectKey { epoch, term, attempt } = self.allocate_key();
-            let name = format!("{epoch:08x}-{term:016x}-{attempt:016x}");
+            let name = format!("{epoch:08x}-{:016x}-{attempt:016x}", term.0);
             let bytes = self.read_view(|view, header| {
                 let GroupHeader { first_uncommitted_segment, fence, epoch, .. } = *header;
                 let (referenced_keys, gaps) = (list_referenced_keys(view)?, list_gaps(view, header)?);

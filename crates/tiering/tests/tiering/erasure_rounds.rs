@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_tiering::{LifecycleConfig, TieringConfig};
-use tailwater_types::{OffsetToken, Operation, StreamId};
+use tailwater_types::{OffsetToken, Operation, StreamId, StreamOffset};
 
 use crate::node::{GROUP, TestNode, build_config};
 
@@ -22,7 +22,10 @@ async fn erase_many_trims_of_one_stream_in_few_rounds_with_little_plan_memory() 
         TestNode::start(1, TieringConfig { lifecycle, compaction_budget_bytes: 8 << 10, ..build_config() });
     node.append_bytes(TRIMMED_BYTES as usize + 8);
     for offset in 1..=TRIMMED_BYTES {
-        node.shard.apply_operation(GROUP, Operation::Trim(OffsetToken { stream_id: StreamId(0), offset }));
+        node.shard.apply_operation(
+            GROUP,
+            Operation::Trim(OffsetToken { stream_id: StreamId(0), offset: StreamOffset(offset) }),
+        );
         if offset % TRIMS_PER_SEGMENT == 0 {
             node.drain_to_store().await;
         }

@@ -10,6 +10,7 @@ use tailwater_tiering::{
     LifecycleConfig, StoredReadError, TieringConfig, format_object_path, parse_object_path,
 };
 use tailwater_types::*;
+use tailwater_types::{StreamOffset, Term};
 
 use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
 
@@ -72,7 +73,7 @@ async fn merge_objects_and_keep_bytes_and_receipts_despite_lost_replies() {
     let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, 3, "retry".into()) else {
         panic!("no query")
     };
-    let expected_outcome = query.build_outcome(4000);
+    let expected_outcome = query.build_outcome(StreamOffset(4000));
     assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
 }
 
@@ -80,7 +81,7 @@ async fn merge_objects_and_keep_bytes_and_receipts_despite_lost_replies() {
 async fn collect_late_upload_of_deposed_leader_and_reject_its_commit() {
     let mut node = start_with_object().await;
     let committed = list_objects(&node.shard.open_view(), SegmentId(0), 1).unwrap()[0];
-    node.shard.term.set(2);
+    node.shard.term.set(Term(2));
     node.run_with_checkpoints(60).await;
     node.append_bytes(100);
     let segment_id = node.shard.get_status(GROUP).open_segment;
@@ -144,7 +145,7 @@ async fn sweep_several_pages_with_failing_deletes_but_not_other_clusters_or_epoc
 #[tokio::test(start_paused = true)]
 async fn plan_again_when_the_object_is_deleted_during_a_read() {
     let mut node = start_with_object().await;
-    let (reader, read) = (node.reader.clone(), node.plan_stored_read(GROUP, 0, 100));
+    let (reader, read) = (node.reader.clone(), node.plan_stored_read(GROUP, StreamOffset::ZERO, 100));
     node.store.state.lock().latency = Duration::from_secs(2);
     let mut page = Box::pin(reader.read_stored_bytes(GROUP, read));
     assert!(futures::poll!(&mut page).is_pending());
@@ -197,14 +198,17 @@ async fn erase_trimmed_prefix_but_keep_its_receipts() {
     node.contents[0] = [SECRET, b"retained"].concat();
     node.drain_to_store().await;
     assert!(is_secret_stored(&node).await);
-    node.shard.apply_operation(GROUP, Operation::Trim(OffsetToken { stream_id: StreamId(0), offset: 16 }));
+    node.shard.apply_operation(
+        GROUP,
+        Operation::Trim(OffsetToken { stream_id: StreamId(0), offset: StreamOffset(16) }),
+    );
     node.run_with_checkpoints(20).await;
     assert!(!is_secret_stored(&node).await);
     assert_eq!(node.verify_page(GROUP, 16, 100).await, Ok(8));
     let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, 0, SECRET.into()) else {
         panic!("no query")
     };
-    let expected_outcome = query.build_outcome(16);
+    let expected_outcome = query.build_outcome(StreamOffset(16));
     assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
 }
 
@@ -300,7 +304,8 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
         node.drain_to_store().await;
     }
     for start_sequence in [0, (1 << 31) / APPEND_BYTES + 1] {
-        let start = OffsetToken { stream_id: StreamId(0), offset: start_sequence * APPEND_BYTES };
+        let start =
+            OffsetToken { stream_id: StreamId(0), offset: StreamOffset(start_sequence * APPEND_BYTES) };
         node.shard.apply_operation(GROUP, Operation::Trim(start));
         node.run_with_checkpoints(3000).await;
         let object_count = node.shard.open_view().get_header().unwrap().object_count;
@@ -308,7 +313,10 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
         for sequence in start_sequence..APPEND_COUNT {
             let page = node
                 .reader
-                .read_stored_bytes(GROUP, node.plan_stored_read(GROUP, sequence * APPEND_BYTES, 8))
+                .read_stored_bytes(
+                    GROUP,
+                    node.plan_stored_read(GROUP, StreamOffset(sequence * APPEND_BYTES), 8),
+                )
                 .await;
             assert_eq!(page.unwrap().data, sequence.to_le_bytes()[..]);
         }
@@ -317,7 +325,7 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
     let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, APPEND_COUNT - 2, "retry".into()) else {
         panic!("no query")
     };
-    let expected_outcome = query.build_outcome((APPEND_COUNT - 1) * APPEND_BYTES);
+    let expected_outcome = query.build_outcome(StreamOffset((APPEND_COUNT - 1) * APPEND_BYTES));
     assert_eq!(node.reader.find_receipt(GROUP, query).await, Ok(expected_outcome));
 }
 

@@ -15,6 +15,7 @@ use tailwater_storage::{MemoryDisk, MemoryRowStore};
 use tailwater_streams::*;
 use tailwater_tiering::*;
 use tailwater_types::*;
+use tailwater_types::{LogIndex, StreamOffset, Term, UnixMillis};
 use tokio::time::{Instant, timeout};
 
 use crate::faulty_store::{FaultyStore, take_fault};
@@ -27,7 +28,7 @@ pub struct Shard {
     replicas: Arc<ReplicaStore>,
     group_count: u32,
     start: Instant,
-    last_index: Cell<u64>,
+    last_index: Cell<LogIndex>,
     pub term: Cell<Term>,
     /// This many commits and replacements of objects are applied and answered `Unknown`.
     pub lost_reply_count: RefCell<usize>,
@@ -45,7 +46,7 @@ impl Shard {
 
     fn get_time(&self) -> QuorumTime {
         QuorumTime {
-            earliest: 1_800_000_000_000 + self.start.elapsed().as_millis() as u64,
+            earliest: UnixMillis(1_800_000_000_000) + self.start.elapsed().as_millis() as u64,
             spread_ms: self.clock_error_ms.get(),
         }
     }
@@ -93,7 +94,7 @@ impl Shard {
         let machines = &mut *self.machines.borrow_mut();
         let groups = self.list_groups().filter_map(|group| {
             let action = GroupAction::Update(Some(machines.capture_changes(group)?.encode()));
-            Some(GroupCheckpoint { group, raft_state: Bytes::new(), applied_index: 0, action })
+            Some(GroupCheckpoint { group, raft_state: Bytes::new(), applied_index: LogIndex::ZERO, action })
         });
         let checkpoint = Checkpoint { groups: groups.collect(), ..Checkpoint::default() };
         let changed_groups: Vec<_> = checkpoint.groups.iter().map(|entry| entry.group).collect();
@@ -213,8 +214,8 @@ impl TestNode {
             replicas,
             group_count,
             start: Instant::now(),
-            last_index: Cell::new(0),
-            term: Cell::new(1),
+            last_index: Cell::new(LogIndex::ZERO),
+            term: Cell::new(Term(1)),
             lost_reply_count: RefCell::new(0),
             commit_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
@@ -265,7 +266,7 @@ impl TestNode {
             let result =
                 self.send_append(GroupId(index as u32), self.end_offsets[index].len() as u64, data.into());
             assert!(matches!(result, ApplyResult::Outcome(Outcome::Appended(_))), "{result:?}");
-            self.end_offsets[index].push(self.contents[index].len() as u64);
+            self.end_offsets[index].push(StreamOffset(self.contents[index].len() as u64));
         }
     }
 
@@ -329,9 +330,9 @@ impl TestNode {
     ) -> Result<usize, StoredReadError> {
         let page = self
             .reader
-            .read_stored_bytes(group, self.plan_stored_read(group, offset as u64, max_bytes))
+            .read_stored_bytes(group, self.plan_stored_read(group, StreamOffset(offset as u64), max_bytes))
             .await?;
-        assert!(page.offset == offset as u64 && !page.data.is_empty());
+        assert!(page.offset == StreamOffset(offset as u64) && !page.data.is_empty());
         assert!(
             self.contents[group.0 as usize][offset..].starts_with(&page.data),
             "wrong bytes at offset {offset}"

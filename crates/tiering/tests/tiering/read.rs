@@ -6,7 +6,7 @@ use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use tailwater_streams::ApplyResult;
 use tailwater_tiering::{StoredReadError, TieringConfig};
-use tailwater_types::{Operation, Outcome};
+use tailwater_types::{Operation, Outcome, StreamOffset};
 use tokio::time::Instant;
 
 use crate::node::{GROUP, TestNode, build_config};
@@ -69,7 +69,7 @@ async fn follow_range_that_moves_after_planning() {
     let mut node = TestNode::start(1, build_config());
     node.append_bytes(100);
     node.shard.write_checkpoint();
-    let read = node.plan_stored_read(GROUP, 0, 1000);
+    let read = node.plan_stored_read(GROUP, StreamOffset::ZERO, 1000);
     node.drain_to_store().await;
     assert_eq!(node.reader.read_stored_bytes(GROUP, read.clone()).await.unwrap().data, node.contents[0]);
     node.shard.apply_operation(GROUP, Operation::Delete);

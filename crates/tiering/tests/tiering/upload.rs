@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailwater_tiering::TieringConfig;
-use tailwater_types::SegmentId;
+use tailwater_types::{SegmentId, Term};
 
 use crate::node::{GROUP, TestNode, build_config};
 
@@ -80,7 +80,7 @@ async fn upload_again_after_term_changes_during_put() {
     node.append_bytes(100);
     node.run_for(3000).await;
     assert_eq!(node.store.state.lock().puts.len(), 1);
-    node.shard.term.set(2);
+    node.shard.term.set(Term(2));
     node.drain_to_store().await;
     assert_eq!((node.store.state.lock().puts.len(), node.get_metrics().commits.get_value()), (2, 1));
     node.store.state.lock().latency = Duration::ZERO;

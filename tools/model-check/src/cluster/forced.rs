@@ -1,7 +1,7 @@
 //! `cluster recover`, and a shard's handling of epochs.
 
 use tailwater_raft::{EpochCheck, get_epoch, may_be_overwritten};
-use tailwater_types::{NodeId, RaftBody, RaftMessage, Trust};
+use tailwater_types::{LogIndex, NodeId, RaftBody, RaftMessage, Trust};
 
 use super::{Cluster, Weakness};
 
@@ -21,7 +21,8 @@ impl Cluster {
             let is_current = get_epoch(get_replica(id)?.get_term()) >= get_epoch(term);
             Some(if is_current { get_replica(id)?.get_hard_state().trust } else { Trust::Lost })
         };
-        let drops_entries = best.get_log().get_last().index > 0 && may_be_overwritten(membership, get_trust);
+        let drops_entries =
+            best.get_log().get_last().index > LogIndex::ZERO && may_be_overwritten(membership, get_trust);
         let replicas = reachable_nodes.iter().map(|&id| self.get_replica(id));
         let commit_indexes = replicas
             .filter(|replica| get_epoch(replica.get_term()) == get_epoch(term))

@@ -41,7 +41,7 @@ impl History {
 
     /// Returns the highest index that any replica has committed, if no recovery was forced.
     pub fn get_commit_index(&self) -> LogIndex {
-        self.get_committed_log(0).len() as LogIndex
+        LogIndex(self.get_committed_log(Term::ZERO).len() as u64)
     }
 
     /// Returns what is committed in the epoch of `term`.
@@ -53,16 +53,16 @@ impl History {
     pub(super) fn start_epoch(&mut self, survivor: &Replica, previous_term: Term, must_keep_all: bool) {
         let (log, mut entries) = (survivor.get_log(), self.get_committed_log(previous_term).to_vec());
         // The forced generations, membership and command are the last three entries.
-        let kept_count = log.get_last().index as usize - 3;
+        let kept_count = log.get_last().index.0 as usize - 3;
         let is_replaced = |(index, (entry, _)): (LogIndex, &(Entry, Term))| {
             log.get_term(index).is_some_and(|term| term != entry.term)
         };
-        if (1..).zip(&entries).take(kept_count).any(is_replaced) {
+        if (1..).map(LogIndex).zip(&entries).take(kept_count).any(is_replaced) {
             self.report_violation(Violation::ReplacedCommit);
         } else if must_keep_all && kept_count < entries.len() {
             self.report_violation(Violation::AvoidableLoss);
         }
-        entries.truncate(survivor.get_commit_index() as usize);
+        entries.truncate(survivor.get_commit_index().0 as usize);
         self.committed_logs.insert(get_epoch(survivor.get_term()), entries);
     }
 
@@ -82,10 +82,10 @@ impl History {
         if replica.is_leader() && !self.is_complete(replica) {
             self.report_violation(Violation::IncompleteLeader);
         }
-        for index in previous_commit_index + 1..=replica.get_commit_index() {
+        for index in (previous_commit_index + 1).iter_through(replica.get_commit_index()) {
             let entry = replica.get_log().get_entry(index).expect("a newly committed entry is in the log");
             let committed_entries = self.committed_logs.entry(get_epoch(replica.get_term())).or_default();
-            match committed_entries.get(index as usize - 1) {
+            match committed_entries.get(index.0 as usize - 1) {
                 None => committed_entries.push((entry.clone(), replica.get_term())),
                 Some((committed, _)) if committed != entry => {
                     self.report_violation(Violation::DivergentCommit)
@@ -94,9 +94,10 @@ impl History {
             }
         }
         // Only a change of epoch can make an earlier commit wrong.
-        if let Some(position) = (replica.get_commit_index() as usize).checked_sub(1) {
+        if let Some(position) = (replica.get_commit_index().0 as usize).checked_sub(1) {
             let committed = self.get_committed_log(replica.get_term()).get(position);
-            if committed.map(|(entry, _)| entry.term) != replica.get_log().get_term(position as LogIndex + 1)
+            if committed.map(|(entry, _)| entry.term)
+                != replica.get_log().get_term(LogIndex(position as u64 + 1))
             {
                 self.report_violation(Violation::DivergentCommit);
             }
@@ -108,7 +109,7 @@ impl History {
         let is_earlier = |(_, commit_term): &(Entry, Term)| *commit_term < leader.get_term();
         let committed_entries = self.get_committed_log(leader.get_term());
         let Some(position) = committed_entries.iter().rposition(is_earlier) else { return true };
-        let (log, index) = (leader.get_log(), position as LogIndex + 1);
+        let (log, index) = (leader.get_log(), LogIndex(position as u64 + 1));
         index < log.get_base().index || log.get_term(index) == Some(committed_entries[position].0.term)
     }
 }

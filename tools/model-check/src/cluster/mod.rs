@@ -268,7 +268,7 @@ impl Cluster {
     /// Starts a read on a leader. It must observe everything committed so far, if it completes.
     pub fn start_read(&mut self, id: NodeId) {
         let required_index =
-            self.history.get_committed_log(self.get_replica(id).get_term()).len() as LogIndex;
+            LogIndex(self.history.get_committed_log(self.get_replica(id).get_term()).len() as u64);
         self.get_node_mut(id).start_read(required_index);
         self.call_replica(id, |_, _| ());
     }

@@ -1,6 +1,6 @@
 //! Switches off one rule of the restart protocol by rewriting messages, so the core needs no test hooks.
 
-use tailwater_types::{RaftBody, RaftMessage};
+use tailwater_types::{LogIndex, RaftBody, RaftMessage};
 
 use super::{Cluster, Envelope};
 
@@ -77,7 +77,8 @@ impl Weakness {
             )
             | (Self::IgnoreConfirmedGeneration, RaftBody::VoteResponse { generation, rejoin: Some(_), .. })
             | (Self::CountSupersededAcknowledgements, RaftBody::AppendResponse { generation, .. }) => {
-                *generation = generations.find_member(envelope.source).map_or(0, |member| member.current);
+                *generation =
+                    generations.find_member(envelope.source).map_or(LogIndex::ZERO, |member| member.current);
             }
             _ => {}
         }

@@ -24,7 +24,8 @@ pub(super) struct Agreement {
 }
 
 fn get_checkpointed_index(view: &GroupView) -> LogIndex {
-    view.get_raft_state().map_or(0, |state| decode_applied_position(state).expect("Raft state decodes").index)
+    view.get_raft_state()
+        .map_or(LogIndex::ZERO, |state| decode_applied_position(state).expect("Raft state decodes").index)
 }
 
 impl Agreement {

@@ -74,18 +74,18 @@ impl Invariant for Consensus {
             RaftBody::Append { previous, entries, commit_index, .. } => {
                 self.check_leader(sender, group, term);
                 // A sole voter sends its first append only when it gets a learner.
-                let last_inherited_index = if previous.term < term { previous.index } else { 0 };
+                let last_inherited_index = if previous.term < term { previous.index } else { LogIndex::ZERO };
                 let inherited_indexes = self
                     .inherited_indexes
                     .entry((group, term))
-                    .or_insert(commit_index + 1..=last_inherited_index);
+                    .or_insert(*commit_index + 1..=last_inherited_index);
                 verify!(
                     "commit only in the own term",
                     !inherited_indexes.contains(commit_index),
                     "the leader of group {group} in term {term} committed index {commit_index} of an earlier term"
                 );
                 let terms = std::iter::once(previous.term).chain(entries.iter().map(|entry| entry.term));
-                (previous.index..=*commit_index).zip(terms).for_each(|(index, term)| {
+                previous.index.iter_through(*commit_index).zip(terms).for_each(|(index, term)| {
                     self.check_committed(group, get_epoch(message.term), index, term)
                 });
                 if sender.distrust_count.get() > 0 {

@@ -39,7 +39,7 @@ impl Incarnation {
 
     /// Returns the first offset at which `data` differs from what an earlier response showed.
     pub fn find_conflict(&self, offset: StreamOffset, data: &[u8]) -> Option<StreamOffset> {
-        let start = (offset as usize).min(self.bytes.len());
+        let start = (offset.0 as usize).min(self.bytes.len());
         if self.bytes[start..].starts_with(data) {
             return None;
         }
@@ -49,7 +49,7 @@ impl Incarnation {
     }
 
     pub fn add_bytes(&mut self, check: &'static str, name: &str, offset: StreamOffset, data: &[u8]) {
-        let range = offset as usize..offset as usize + data.len();
+        let range = offset.0 as usize..offset.0 as usize + data.len();
         let conflict_offset = self.find_conflict(offset, data);
         verify!(
             check,

@@ -177,7 +177,10 @@ impl StreamModel {
 
     /// Checks that a client has asked to discard the bytes before `offset`.
     pub fn check_trim(&self, stream_id: StreamId, offset: StreamOffset) {
-        let limit = self.incarnations.get(&stream_id).map_or(0, |incarnation| incarnation.max_trim_offset);
+        let limit = self
+            .incarnations
+            .get(&stream_id)
+            .map_or(StreamOffset::ZERO, |incarnation| incarnation.max_trim_offset);
         verify!(
             DURABILITY,
             offset <= limit,
@@ -204,7 +207,7 @@ impl StreamModel {
             _ => start_time + self.retention_ms,
         };
         count_path("stream expired");
-        let early_ms = deadline.saturating_sub(get_true_time());
+        let early_ms = deadline.saturating_distance_from(get_true_time());
         verify!(
             DURABILITY,
             early_ms <= CLOCK_TOLERANCE_MS,

@@ -18,7 +18,7 @@ pub(super) struct Outages {
 impl Outages {
     /// Returns the length of the finished outages after `time`.
     pub fn get_duration_ms_after(&self, time: UnixMillis) -> u64 {
-        self.periods.iter().map(|period| period.end.saturating_sub(period.start.max(time))).sum()
+        self.periods.iter().map(|period| period.end.saturating_distance_from(period.start.max(time))).sum()
     }
 }
 
@@ -30,7 +30,7 @@ pub(crate) fn record_availability(cluster: &Cluster, sample: &Sample) {
         if sample.groups.iter().any(|status| status.group == group && status.is_available) {
             let outages = &mut stream.model.borrow_mut().outages;
             let period = std::mem::replace(&mut outages.next_start, now + margin_ms)..now - margin_ms;
-            if period.start > 0 && !period.is_empty() {
+            if period.start > UnixMillis::ZERO && !period.is_empty() {
                 outages.periods.push(period);
             }
         }

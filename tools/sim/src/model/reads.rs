@@ -12,7 +12,8 @@ impl StreamModel {
     pub fn observe_page(&mut self, invocation: &Invocation, request: &ReadRequest, page: &ReadPage) {
         let ReadPage { info, offset, data } = page;
         self.observe_start(invocation, request.start, info, *offset);
-        let max_byte_count = u64::from(request.max_bytes).min(info.tail_offset.saturating_sub(*offset));
+        let max_byte_count =
+            u64::from(request.max_bytes).min(info.tail_offset.saturating_distance_from(*offset));
         verify!(
             ORDER,
             (max_byte_count.min(1)..=max_byte_count).contains(&(data.len() as u64)),
@@ -92,7 +93,7 @@ impl StreamModel {
                 self.check_trim(token.stream_id, start.offset.max(token.offset + 1))
             }
             (StreamError::OffsetTrimmed(start), None) => {
-                self.check_trim(start.stream_id, start.offset.max(1))
+                self.check_trim(start.stream_id, start.offset.max(StreamOffset(1)))
             }
             (StreamError::OffsetBeyondTail(tail), Some(token)) => {
                 report_violation(

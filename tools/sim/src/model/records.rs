@@ -92,9 +92,11 @@ impl StreamModel {
     /// Returns the records in the known bytes, in order, and whether no bytes had to be skipped.
     fn parse_records(&self, incarnation: &Incarnation) -> (Vec<usize>, bool) {
         let boundaries: BTreeSet<StreamOffset> = incarnation.record_offsets.values().copied().collect();
-        let (name, mut indexes, mut offset, mut is_complete) = (&self.name, Vec::new(), 0, true);
+        let (name, mut indexes, mut offset, mut is_complete) =
+            (&self.name, Vec::new(), StreamOffset::ZERO, true);
         while offset < incarnation.max_tail_offset {
-            let Some(header) = incarnation.get_bytes(offset as usize..offset as usize + HEADER_BYTES) else {
+            let Some(header) = incarnation.get_bytes(offset.0 as usize..offset.0 as usize + HEADER_BYTES)
+            else {
                 is_complete = false;
                 offset =
                     boundaries.range(offset + 1..).next().copied().unwrap_or(incarnation.max_tail_offset);

@@ -1,7 +1,7 @@
 //! Checks the outcomes of writes.
 
 use tailwater_router::RouteError;
-use tailwater_types::{Append, OffsetToken, Operation, Outcome, StreamError};
+use tailwater_types::{Append, OffsetToken, Operation, Outcome, StreamError, StreamOffset, UnixMillis};
 
 use super::{FRESHNESS, IDEMPOTENCE, Invocation, ORDER, PROTOCOL, StreamModel, Version};
 use crate::run_state::{count_path, report_violation, verify};
@@ -51,7 +51,7 @@ impl StreamModel {
                 let is_new = info.stream_id > invocation.floor.version.stream_id;
                 verify!(
                     ORDER,
-                    is_new && info.tail_offset == create.data.len() as u64,
+                    is_new && info.tail_offset == StreamOffset(create.data.len() as u64),
                     "{}: created {info:?}",
                     self.name
                 );
@@ -72,7 +72,11 @@ impl StreamModel {
             (Operation::Append(Append { producer: Some(_), .. }), Outcome::Duplicate(acknowledgement)) => {
                 count_path("duplicate append");
                 let OffsetToken { stream_id, offset } = acknowledgement.end;
-                self.check_version(invocation, Version::create_live(stream_id, u64::MAX, true), FRESHNESS);
+                self.check_version(
+                    invocation,
+                    Version::create_live(stream_id, StreamOffset::MAX, true),
+                    FRESHNESS,
+                );
                 self.raise_floor(invocation, Version::create_live(stream_id, offset, false));
                 self.set_record_end(record, acknowledgement.end);
             }
@@ -87,9 +91,9 @@ impl StreamModel {
         }
     }
 
-    fn get_write_time(&self, invocation: &Invocation, stream_id: tailwater_types::StreamId) -> u64 {
+    fn get_write_time(&self, invocation: &Invocation, stream_id: tailwater_types::StreamId) -> UnixMillis {
         let is_current = self.floor.version.stream_id == stream_id;
-        self.floor.write_time.max(if is_current { invocation.time } else { 0 })
+        self.floor.write_time.max(if is_current { invocation.time } else { UnixMillis::ZERO })
     }
 
     fn observe_append(&mut self, invocation: &Invocation, append: &Append, end: OffsetToken) {

@@ -12,8 +12,8 @@ use tailwater_raft::get_epoch;
 use tailwater_router::RouteError;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    Bytes, Expiry, GroupId, NodeId, OffsetToken, Outcome, ReadRequest, ReadStart, StreamId, StreamInfo,
-    StreamName,
+    Bytes, Expiry, GroupId, LogIndex, NodeId, OffsetToken, Outcome, ReadRequest, ReadStart, StreamId,
+    StreamInfo, StreamName,
 };
 use tokio::time::{Instant, sleep};
 
@@ -51,7 +51,7 @@ impl History {
         let create_stream = || Observed { name: name.clone(), bytes: BTreeMap::new() };
         let stream = streams.entry(start.stream_id).or_insert_with(create_stream);
         verify!(CHECK, stream.name == *name, "{name} has the ID of {}", stream.name);
-        for (offset, &byte) in (start.offset..).zip(data) {
+        for (offset, &byte) in (start.offset.0..).zip(data) {
             let first_byte = *stream.bytes.entry(offset).or_insert(byte);
             verify!(CHECK, first_byte == byte, "offset {offset} of {name} has had two values");
         }
@@ -130,8 +130,10 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
         if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
             continue;
         }
-        let lossy_groups =
-            plan.groups.iter().filter(|group| group.committed_index.is_some() || group.last_entry.index == 0);
+        let lossy_groups = plan
+            .groups
+            .iter()
+            .filter(|group| group.committed_index.is_some() || group.last_entry.index == LogIndex::ZERO);
         let lossy_groups: Vec<_> = lossy_groups.map(|planned| planned.group).collect();
         // An interrupted command does not tell its epoch.
         history.lossy_epochs.borrow_mut().extend(lossy_groups.iter().map(|&group| (group, u32::MAX)));
@@ -219,7 +221,7 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
         let is_open = info.as_ref().is_some_and(|info| info.close_reason.is_none());
         verify!(CHECK, !is_open || epoch == epochs[&group], "{name} of epoch {epoch} is still open");
         let tail_offset = info.map(|info| info.tail_offset);
-        if tail_offset.is_none_or(|offset| offset < observed_end) {
+        if tail_offset.is_none_or(|offset| offset.0 < observed_end) {
             let is_announced = history.lossy_epochs.borrow().get(&group).is_some_and(|&lossy| epoch < lossy);
             verify!(
                 DURABILITY,

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tailwater_router::{ForkRequest, ProcedureError, RouteError, RouterHandle, UnavailableCause};
 use tailwater_types::{
     Bytes, Create, Expiry, OffsetToken, Operation, Outcome, ReadRequest, ReadStart, StreamError, StreamId,
-    StreamName, StreamReport, Visibility,
+    StreamName, StreamOffset, StreamReport, Visibility,
 };
 use tokio::time::{Instant, sleep, timeout};
 
@@ -156,7 +156,12 @@ impl ForkClient {
         let result = self.send_request(async move |router| send_creation(&router, &sent_entry).await).await;
         let path = match &result {
             Ok(Outcome::Created(info) | Outcome::Exists(info)) => {
-                verify!(CHECK, info.tail_offset == entry.content.len() as u64, "{}: {info:?}", entry.name);
+                verify!(
+                    CHECK,
+                    info.tail_offset == StreamOffset(entry.content.len() as u64),
+                    "{}: {info:?}",
+                    entry.name
+                );
                 entry.is_created.set(true);
                 "fork or source created"
             }
@@ -187,7 +192,10 @@ impl ForkClient {
 
     async fn read_entry(&self, entry: &Entry) -> Result<()> {
         let (name, was_created, was_deleted) = (&entry.name, entry.is_created.get(), entry.is_deleted.get());
-        let start = OffsetToken { stream_id: StreamId(0), offset: draw_range(0..entry.content.len() as u64) };
+        let start = OffsetToken {
+            stream_id: StreamId(0),
+            offset: StreamOffset(draw_range(0..entry.content.len() as u64)),
+        };
         let request = ReadRequest {
             name: name.clone(),
             start: ReadStart::At(start),
@@ -219,8 +227,12 @@ impl ForkClient {
         };
         let may_exist = entry.is_created.get() || entry.open_creation_count.get() > 0;
         verify!(CHECK, may_exist && !was_deleted, "{name} exists after a refusal or a deletion");
-        verify!(CHECK, page.info.tail_offset == entry.content.len() as u64, "{name} is incomplete");
-        let expected = entry.content.get(start.offset as usize..).unwrap_or_default();
+        verify!(
+            CHECK,
+            page.info.tail_offset == StreamOffset(entry.content.len() as u64),
+            "{name} is incomplete"
+        );
+        let expected = entry.content.get(start.offset.0 as usize..).unwrap_or_default();
         verify!(CHECK, expected.starts_with(&page.data), "{name} has wrong bytes after {}", start.offset);
         // A single replica has no quorum of clocks.
         if page.info.close_reason.is_some() && self.client.cluster.settings.replica_count > 1 {
@@ -288,7 +300,7 @@ async fn send_creation(router: &RouterHandle, entry: &Entry) -> Result<Outcome> 
         return Ok(router.submit_write(entry.name.clone(), Operation::Create(create)).await?);
     };
     let request = ForkRequest {
-        offset: Some(OffsetToken { stream_id: StreamId(0), offset: entry.fork_offset as u64 }),
+        offset: Some(OffsetToken { stream_id: StreamId(0), offset: StreamOffset(entry.fork_offset as u64) }),
         writer_timeout_seconds,
         copy_timeout_seconds: draw_range(1..4),
         ..ForkRequest::new(entry.name.clone(), source.name.clone())

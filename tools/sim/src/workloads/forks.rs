@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailwater_router::{ForkRequest, ProcedureError, RouterHandle};
 use tailwater_types::{
     Bytes, Expiry, OffsetToken, Operation, Outcome, ProducerTuple, ReadRequest, ReadStart, StreamError,
-    StreamId, StreamName,
+    StreamId, StreamName, StreamOffset,
 };
 use tokio::time::{Instant, sleep};
 
@@ -116,8 +116,7 @@ impl Tree {
         branch.content.extend(data);
         branch.next_sequence += 1;
         let length = branch.content.len() as u64;
-        let is_expected =
-            matches!(outcome, Outcome::Appended(ack) | Outcome::Duplicate(ack) if ack.end.offset == length);
+        let is_expected = matches!(outcome, Outcome::Appended(ack) | Outcome::Duplicate(ack) if ack.end.offset == StreamOffset(length));
         verify!(ORDER, is_expected, "{}: append to length {length} gave {outcome:?}", branch.name);
     }
 
@@ -126,7 +125,7 @@ impl Tree {
         let (source, length) = (source.clone(), draw_range(0..=content.len()));
         let branch = self.allocate_branch(content[..length].to_vec());
         let request = ForkRequest {
-            offset: Some(OffsetToken { stream_id: StreamId(0), offset: length as u64 }),
+            offset: Some(OffsetToken { stream_id: StreamId(0), offset: StreamOffset(length as u64) }),
             copy_timeout_seconds: COPY_TIMEOUT_SECONDS,
             ..ForkRequest::new(branch.name.clone(), source)
         };
@@ -151,7 +150,7 @@ impl Tree {
             return self.abandoned_branches.push(branch);
         }
         let result = self.retry_request(send_fork).await;
-        let is_expected = matches!(&result, Ok(Outcome::Created(info) | Outcome::Exists(info)) if info.tail_offset == length as u64);
+        let is_expected = matches!(&result, Ok(Outcome::Created(info) | Outcome::Exists(info)) if info.tail_offset == StreamOffset(length as u64));
         verify!(CHECK, is_expected, "{request:?} gave {result:?}");
         count_path("fork created");
         self.live_branches.push(branch);
@@ -166,7 +165,8 @@ impl Tree {
     async fn verify_content(&self, branch: &Branch, must_exist: bool) {
         let (name, mut offset) = (&branch.name, 0);
         loop {
-            let start = ReadStart::At(OffsetToken { stream_id: StreamId(0), offset: offset as u64 });
+            let start =
+                ReadStart::At(OffsetToken { stream_id: StreamId(0), offset: StreamOffset(offset as u64) });
             let request = ReadRequest {
                 name: name.clone(),
                 start,
@@ -186,7 +186,7 @@ impl Tree {
                     return;
                 }
             };
-            let is_intact = page.info.tail_offset == branch.content.len() as u64
+            let is_intact = page.info.tail_offset == StreamOffset(branch.content.len() as u64)
                 && branch.content[offset..].starts_with(&page.data);
             verify!(
                 DURABILITY,

@@ -18,9 +18,9 @@ pub(crate) async fn run_reader(client: Client) {
 pub(super) fn draw_token(stream: &Stream) -> Option<OffsetToken> {
     let version = stream.model.borrow().floor.version;
     let distance = if draw_chance(0.5) {
-        draw_range(0..=version.tail_offset)
+        draw_range(0..=version.tail_offset.0)
     } else {
-        draw_magnitude(0, version.tail_offset)
+        draw_magnitude(0, version.tail_offset.0)
     };
     let token = OffsetToken { stream_id: version.stream_id, offset: version.tail_offset - distance };
     (version.stream_id.0 > 0).then_some(token)

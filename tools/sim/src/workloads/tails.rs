@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::poll_fn;
 use tailwater_router::{RouterHandle, Tail, TailItem};
-use tailwater_types::{ReadStart, StreamId};
+use tailwater_types::{ReadStart, StreamId, StreamOffset};
 use tokio::time::{sleep, timeout};
 
 use super::reads::draw_start;
@@ -52,7 +52,7 @@ pub(crate) struct TailReader {
     invocation: Invocation,
     /// The latest floor of the tail's own incarnation.
     floor: Floor,
-    next_offset: u64,
+    next_offset: StreamOffset,
 }
 
 impl TailReader {
@@ -67,7 +67,7 @@ impl TailReader {
         let tail =
             result.inspect_err(|rejection| model.check_read_rejection(&invocation, start, rejection)).ok()?;
         let (info, next_offset) = (tail.get_info(), tail.get_offset());
-        tracing::debug!(name = %stream.name, ?start, next_offset, ?info, "tail opened");
+        tracing::debug!(name = %stream.name, ?start, %next_offset, ?info, "tail opened");
         model.observe_start(&invocation, start, &info, next_offset);
         let floor =
             if model.floor.version.stream_id == info.stream_id { model.floor } else { Floor::default() };
@@ -80,9 +80,9 @@ impl TailReader {
         let (name, mut model) = (&self.stream.name, self.stream.model.borrow_mut());
         match item {
             TailItem::Chunk(chunk) => {
-                tracing::debug!(%name, chunk.offset, byte_count = chunk.data.len(), "tail chunk");
+                tracing::debug!(%name, %chunk.offset, byte_count = chunk.data.len(), "tail chunk");
                 count_path("tail chunk");
-                extend_trace(&chunk.get_end_offset().to_le_bytes());
+                extend_trace(&chunk.get_end_offset().0.to_le_bytes());
                 let is_empty = chunk.data.is_empty() && chunk.close_reason.is_none();
                 verify!(
                     ORDER,

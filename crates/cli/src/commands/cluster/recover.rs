@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use tailwater_server::RecoveryPlan;
-use tailwater_types::NodeId;
+use tailwater_types::{LogIndex, NodeId};
 
 use super::{ClusterClient, read_body};
 
@@ -113,7 +113,7 @@ fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
         let mut missing_voters = group.missing_voters.clone();
         missing_voters.sort_unstable();
         let loss = match (group.last_entry.index, group.unconfirmed.operation_count) {
-            (0, _) => "ALL STREAMS: no replica survives",
+            (LogIndex::ZERO, _) => "ALL STREAMS: no replica survives",
             (_, 1..) if !keeps_uncommitted => "changes that the survivor lacks, and unconfirmed operations",
             _ => "changes that the survivor lacks",
         };

@@ -12,6 +12,7 @@ use anyhow::Context;
 use tailwater_client::{
     Client, ClientConfig, CloseReason, CreateOptions, Expiry, ForkOptions, OffsetToken, Stream, StreamName,
 };
+use tailwater_types::UnixMillis;
 
 use crate::credentials::CredentialArgs;
 
@@ -174,7 +175,9 @@ fn parse_ttl(text: &str) -> anyhow::Result<Expiry> {
 }
 
 fn parse_expiry_time(text: &str) -> anyhow::Result<Expiry> {
-    Ok(Expiry::At(humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_millis().try_into()?))
+    Ok(Expiry::At(UnixMillis(
+        humantime::parse_rfc3339(text)?.duration_since(UNIX_EPOCH)?.as_millis().try_into()?,
+    )))
 }
 
 /// Arguments of `tailwater close`.

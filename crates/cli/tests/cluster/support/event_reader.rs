@@ -58,7 +58,7 @@ impl EventReader {
                 None => self.receive_events(),
                 Some(SseEvent::Data(data)) => self.received.extend(data),
                 Some(SseEvent::Control { next_offset, is_closed, .. }) => {
-                    let offset = OffsetToken::parse(&next_offset).unwrap().offset as usize;
+                    let offset = OffsetToken::parse(&next_offset).unwrap().offset.0 as usize;
                     assert_eq!(offset, self.start_offset + self.received.len(), "{}", self.url);
                     self.is_closed = is_closed;
                     return;

@@ -4,6 +4,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 
 use tailwater_testkit::{HttpResponse, TestCluster};
+use tailwater_types::StreamOffset;
 
 use super::{BINARY_TYPE, assert_bytes_equal, generate_bytes, get_next_offset, send_once, send_with_retries};
 
@@ -25,7 +26,7 @@ impl RecordedStream {
             (0..cluster.get_node_count()).map(|index| cluster.get_stream_url(index, name)).collect();
         let response = send_with_retries("PUT", &urls[node_index], &[BINARY_TYPE], &[]);
         assert!(matches!(response.status, 200 | 201), "cannot create {name}: {}", response.get_text());
-        assert_eq!(get_next_offset(&response).offset, 0);
+        assert_eq!(get_next_offset(&response).offset, StreamOffset::ZERO);
         Self { name: name.into(), urls, content: Vec::new(), append_ranges: Vec::new() }
     }
 
@@ -76,7 +77,7 @@ impl RecordedStream {
             assert_eq!(response.status, 204, "{} sequence {sequence}: {}", self.name, response.get_text());
             assert_eq!(
                 get_next_offset(&response).offset,
-                range.end as u64,
+                StreamOffset(range.end as u64),
                 "{} sequence {sequence}",
                 self.name
             );
@@ -86,7 +87,10 @@ impl RecordedStream {
     #[track_caller]
     pub fn close_stream(&self, node_index: usize) {
         let response = send_with_retries("POST", self.get_url(node_index), &[("stream-closed", "true")], &[]);
-        assert_eq!((response.status, get_next_offset(&response).offset), (204, self.content.len() as u64));
+        assert_eq!(
+            (response.status, get_next_offset(&response).offset),
+            (204, StreamOffset(self.content.len() as u64))
+        );
     }
 
     #[track_caller]
@@ -102,7 +106,7 @@ impl RecordedStream {
             let url = format!("{}?offset={offset}", self.get_url(node_index));
             let response = send_with_retries("GET", &url, &[], &[]);
             assert_eq!(response.status, 200, "GET {url}: {}", response.get_text());
-            let end_offset = get_next_offset(&response).offset as usize;
+            let end_offset = get_next_offset(&response).offset.0 as usize;
             assert!(end_offset <= self.content.len(), "GET {url} returned unacknowledged bytes");
             assert_bytes_equal(&response.body, &self.content[offset..end_offset], &url);
             if response.get_header("stream-up-to-date").is_some() {
@@ -130,7 +134,12 @@ impl RecordedStream {
     fn record_append(&mut self, response: &HttpResponse, data: &[u8]) {
         assert!(matches!(response.status, 200 | 204), "append to {}: {}", self.name, response.get_text());
         let range = self.content.len()..self.content.len() + data.len();
-        assert_eq!(get_next_offset(response).offset, range.end as u64, "append to {}", self.name);
+        assert_eq!(
+            get_next_offset(response).offset,
+            StreamOffset(range.end as u64),
+            "append to {}",
+            self.name
+        );
         self.content.extend(data);
         self.append_ranges.push(range);
     }

@@ -4,6 +4,7 @@ use base64::Engine as _;
 use base64::engine::general_purpose::STANDARD as BASE64;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
+use tailwater_types::StreamOffset;
 
 use super::*;
 
@@ -11,7 +12,7 @@ const STREAM_ID: StreamId = StreamId(7);
 
 fn build_chunk(offset: usize, data: &[u8], is_up_to_date: bool) -> Chunk {
     Chunk {
-        offset: offset as u64,
+        offset: StreamOffset(offset as u64),
         data: Bytes::copy_from_slice(data),
         is_up_to_date,
         close_reason: None,
@@ -37,7 +38,7 @@ fn decode_frame(frame: &[u8]) -> (Option<String>, serde_json::Value) {
 }
 
 fn get_next_offset(control: &serde_json::Value) -> usize {
-    OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap().offset as usize
+    OffsetToken::parse(control["streamNextOffset"].as_str().unwrap()).unwrap().offset.0 as usize
 }
 
 /// Encodes `stored` in chunks of `chunk_size`, of which two in three continue their event. Returns each data event
