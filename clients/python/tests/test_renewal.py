@@ -3,7 +3,7 @@ import asyncio
 import pytest
 from support import HttpProxy
 
-from tailwater import AsyncClient, StreamClosedError, TailwaterError
+from tailwater import AsyncClient, Client, StreamClosedError, TailwaterError
 
 pytestmark = pytest.mark.anyio
 
@@ -26,6 +26,19 @@ async def test_keep_stream_open_only_inside_with_block(endpoints):
             await second.append("after")
         with pytest.raises(StreamClosedError):
             await streams[2].renew_writer_timeout()
+
+
+def test_keep_stream_open_inside_blocking_with_block(endpoints):
+    with Client(endpoints) as client:
+        stream, abandoned_stream = client.get_stream("blocking"), client.get_stream("blocking/abandoned")
+        stream.create(writer_timeout_seconds=8)
+        with stream.create_producer() as producer:
+            abandoned_stream.create(writer_timeout_seconds=15)
+            assert [chunk.close_reason for chunk in abandoned_stream.read_text()][-1] == "failed"
+            producer.append("after")
+        assert stream.get_info().close_reason == "completed"
+        with pytest.raises(StreamClosedError):
+            stream.renew_writer_timeout()
 
 
 async def test_stop_renewals_when_producer_fails(endpoints):

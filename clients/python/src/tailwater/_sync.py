@@ -93,6 +93,7 @@ class Producer(Generic[T]):
         return self._run_operation(lambda: self._producer.close(reason))
 
     def __enter__(self) -> Self:
+        self._run_operation(self._producer.__aenter__)
         return self
 
     def __exit__(
@@ -144,6 +145,9 @@ class Stream:
 
     def get_info(self) -> StreamInfo | None:
         return self._thread.run_operation(self._stream.get_info)
+
+    def renew_writer_timeout(self) -> None:
+        self._thread.run_operation(self._stream.renew_writer_timeout)
 
     def trim(self, offset: str | int) -> str:
         return self._thread.run_operation(lambda: self._stream.trim(offset))
