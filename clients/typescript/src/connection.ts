@@ -6,13 +6,15 @@ import type { HttpRequest, Transport } from "./transport.js";
 
 export interface RetriedRequest extends HttpRequest {
   signal?: AbortSignal | undefined;
-  /** Whether a healthy node may need more than a few seconds, so that the longest idle timeout applies. */
+  /** Whether the longest idle timeout applies, as for a request that a healthy node answers slowly. */
   isLongRunning?: boolean;
 }
 
 /** Sends the requests for one stream name or prefix, and caches its token. */
 export class Connection implements RoutedStream {
   groupIndex: number | undefined;
+  /** Known only if this handle has created the stream. */
+  writerTimeoutSeconds: number | undefined;
   token: string | undefined;
   /** Whether `loadToken` must complete before the next request. */
   needsToken: boolean;

@@ -5,7 +5,8 @@ import type { Batcher } from "./batcher.js";
 import { ResponseError, StreamClosedError } from "./errors.js";
 import { buildStreamPath } from "./protocol.js";
 
-const PROBE_INTERVAL_MS = 1000;
+const MAX_PROBE_INTERVAL_MS = 1000;
+const MIN_PROBES_PER_WRITER_TIMEOUT = 4;
 /** Without renewals, probes end after this many in a row, so that an abandoned producer is freed. */
 const MAX_PROBE_COUNT = 600;
 
@@ -75,7 +76,9 @@ export class IdleMonitor {
       this.#isScheduled = false;
       this.#scheduleProbe();
     };
-    const delayMs = Math.max(0, Math.ceil(activityTime + PROBE_INTERVAL_MS - performance.now()));
+    const writerTimeoutMs = 1000 * (this.source.connection.writerTimeoutSeconds || Number.POSITIVE_INFINITY);
+    const intervalMs = Math.min(MAX_PROBE_INTERVAL_MS, writerTimeoutMs / MIN_PROBES_PER_WRITER_TIMEOUT);
+    const delayMs = Math.max(0, Math.ceil(activityTime + intervalMs - performance.now()));
     const timer: unknown = setTimeout(handleTimer, delayMs);
     // In Node.js, probes alone must not keep the process running.
     (timer as { unref?: () => void }).unref?.();

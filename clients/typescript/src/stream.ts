@@ -61,6 +61,7 @@ export class Stream {
       "Content-Type": options.contentType ?? DEFAULT_CONTENT_TYPE,
       ...buildTimeoutHeaders(options),
     };
+    this.connection.writerTimeoutSeconds = options.writerTimeoutSeconds;
     return this.connection.sendRequest({ method: "PUT", path: this.#path, headers }, parseOffset);
   }
 
@@ -81,6 +82,7 @@ export class Stream {
     };
     if (options.offset !== undefined) headers["Stream-Fork-Offset"] = `${options.offset}`;
     if (options.subOffset !== undefined) headers["Stream-Fork-Sub-Offset"] = `${options.subOffset}`;
+    fork.connection.writerTimeoutSeconds = options.writerTimeoutSeconds;
     await fork.connection.sendRequest(
       { method: "PUT", path: fork.#path, headers, isLongRunning: true },
       parseOffset,
@@ -113,7 +115,11 @@ export class Stream {
   /** Also succeeds if the stream does not exist, which a retry cannot distinguish from its own deletion. */
   async delete(): Promise<void> {
     try {
-      await this.connection.sendRequest({ method: "DELETE", path: this.#path }, () => {});
+      // An abandoned attempt could delete a later stream of this name, so it gets the longest timeout.
+      await this.connection.sendRequest(
+        { method: "DELETE", path: this.#path, isLongRunning: true },
+        () => {},
+      );
     } catch (error) {
       const isAbsent = error instanceof ResponseError && /^stream_(not_found|soft_deleted)$/.test(error.code);
       if (!isAbsent) throw error;

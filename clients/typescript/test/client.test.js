@@ -4,6 +4,7 @@ import { Client, FencedError, RetryTimeoutError, StreamClosedError } from "@tail
 import {
   collectChunks,
   collectText,
+  createGate,
   readNextData,
   startCluster,
   TEST_OPTIONS,
@@ -223,6 +224,38 @@ test("client", TEST_OPTIONS, async (context) => {
     ]);
     assert.equal(signal.reason.closure.closeReason, "failed");
     for (const stream of streams) assert.equal(await collectText(stream.readText()), "result");
+  });
+
+  await context.test("renews a writer timeout of 1 s before it expires", async ({ mock }) => {
+    const renewal = createGate();
+    const acknowledgeRequest = async (_, { headers }) => {
+      if (headers["Stream-Keep-Alive"]) renewal.resolve();
+      return new Response(null, { headers: { "Stream-Next-Offset": "0_0" } });
+    };
+    const stream = new Client({ endpoints, fetch: acknowledgeRequest }).getStream("renewal/short");
+    await stream.create({ writerTimeoutSeconds: 1 });
+    const timerMock = mock.method(globalThis, "setTimeout").mock;
+    const completion = stream.createProducer().keepAlive(renewal);
+    const delayMs = timerMock.calls[0].arguments[1];
+    assert.ok(delayMs <= 500, `the first renewal is due after ${delayMs} ms`);
+    await completion;
+  });
+
+  await context.test("does not abandon a slow deletion, which could delete a later stream", async () => {
+    const otherTimeout = createGate();
+    let deletionCount = 0;
+    const delayRequest = async (url, request) => {
+      if (request.method === "DELETE") deletionCount++;
+      await otherTimeout;
+      return fetch(url, request);
+    };
+    const slowClient = new Client({
+      endpoints,
+      fetch: delayRequest,
+      onRetry: () => setTimeout(otherTimeout.resolve, 100),
+    });
+    await Promise.all([slowClient.getStream("slow").delete(), slowClient.getStream("slow").getMetadata()]);
+    assert.equal(deletionCount, 1);
   });
 
   await context.test("forks, trims, and returns equal metadata from HEAD and from a listing", async () => {
