@@ -7,6 +7,7 @@ import {
   type UIMessage,
   type UIMessageChunk,
 } from "ai";
+import { type Chat, inferContinuedMessage, observeResumingChat } from "./ai-sdk-chat.js";
 import { CONTINUATION_TYPE, cloneJson, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
 import type { Client } from "./client.js";
 import { raceWithSignal } from "./signals.js";
@@ -17,13 +18,15 @@ type ReconnectOptions<M extends UIMessage> = Parameters<ChatTransport<M>["reconn
 
 export type TailwaterChatTransportOptions<M extends UIMessage> = HttpChatTransportInitOptions<M> & {
   client: Client;
-  /** Returns the chat's current messages, so that a resumption keeps the tool outputs that the page has added. */
+  /** Returns the chat's current messages. Needed only if the chat and this module import different copies of `ai`. */
   getMessages?: (chatId: string) => readonly M[];
 };
 
 interface ChatResponse extends ResponseHistory {
   readonly stream: Stream;
   isClosed: boolean;
+  /** Whether an absent `continuedMessage` means that the response starts a message. */
+  isOriginKnown: boolean;
 }
 
 interface ChatState {
@@ -141,7 +144,13 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const answer = await new Response(body).json();
     if (typeof answer?.stream !== "string") throw new Error(`the answer of ${this.api} has no "stream" name`);
     const stream = this.#client.getStream(answer.stream);
-    return { stream, isClosed: false, continuedMessage: undefined, deliveredCalls: new Map() };
+    return {
+      stream,
+      isClosed: false,
+      isOriginKnown: false,
+      continuedMessage: undefined,
+      deliveredCalls: new Map(),
+    };
   }
 
   async #startResponse(chat: ChatState, options: SendOptions<M>): Promise<ChatResponse> {
@@ -151,7 +160,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const response = await this.#parseAnswer(
       await super.sendMessages({ ...options, abortSignal: undefined }),
     );
-    response.continuedMessage = continuedMessage;
+    Object.assign(response, { continuedMessage, isOriginKnown: true });
     // After `stop`, a later message can have its answer first.
     if (chat.sendOptions !== options) return response;
     saveContinuedMessage(options.chatId, response);
@@ -181,16 +190,32 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     { chatId, abortSignal }: { chatId: string; abortSignal?: AbortSignal | undefined },
     isResumption: boolean,
   ): ReadableStream<UIMessageChunk> {
+    let resumingChat: Chat | undefined;
+    if (isResumption && !this.#getMessages) {
+      observeResumingChat(chatId, (chat) => {
+        resumingChat = chat;
+      });
+    }
     const getMessages = () =>
-      this.#getMessages?.(chatId) ?? this.#getChat(chatId).sendOptions?.messages ?? [];
+      this.#getMessages?.(chatId) ?? (resumingChat ?? this.#getChat(chatId).sendOptions)?.messages ?? [];
     const replay = new ResponseReplay(response, isResumption, getMessages);
     const cancellation = new AbortController();
     const signal = AbortSignal.any([cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     const reader = response.stream.readMessages<UIMessageChunk>({ signal });
     return new ReadableStream<UIMessageChunk>({
       async pull(controller) {
+        // The chat is known once it has started to read, which precedes any response of a node.
+        let next = await reader.next();
+        if (!response.isOriginKnown) {
+          response.continuedMessage ??= await inferContinuedMessage(
+            getMessages().at(-1),
+            response.stream,
+            signal,
+          );
+          response.isOriginKnown = true;
+        }
         // The stream calls `pull` again only after a chunk has been enqueued.
-        for (let next = await reader.next(); !next.done; next = await reader.next()) {
+        for (; !next.done; next = await reader.next()) {
           const { data, offset, closeReason } = next.value;
           if (closeReason === "cancelled") data.push({ type: "abort" });
           if (closeReason === "failed") data.push({ type: "error", errorText: "The response failed." });

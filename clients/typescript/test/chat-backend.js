@@ -16,8 +16,8 @@ export class ChatBackend {
   savedMessages = [];
   responses = [];
 
-  constructor(sdk, client, { tool = {}, includesMessage = true, textAfterCall } = {}) {
-    Object.assign(this, { sdk, client, tool, includesMessage, textAfterCall });
+  constructor(sdk, client, { tool = {}, includesMessage = true, setsMessageId, textAfterCall } = {}) {
+    Object.assign(this, { sdk, client, tool, includesMessage, setsMessageId, textAfterCall });
   }
 
   fetch = async (_, { method, body }) => {
@@ -57,7 +57,8 @@ export class ChatBackend {
       abortSignal: producer.signal,
       onError() {},
     });
-    const chunks = result.toUIMessageStream();
+    const idOptions = { originalMessages: request.messages, generateMessageId: sdk.generateId };
+    const chunks = result.toUIMessageStream(this.setsMessageId ? idOptions : {});
     const source = this.includesMessage ? includeContinuedMessage(request, chunks) : chunks;
     this.responses.push({ stream, outcome: producer.pipeFrom(source).catch((error) => error) });
   }

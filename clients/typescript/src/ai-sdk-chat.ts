@@ -1,0 +1,75 @@
+/**
+ * The messages of a chat that resumes a response. A replay replaces the response's message, so it must know
+ * the parts that the stream lacks. The SDK passes no messages to `reconnectToStream`.
+ */
+
+import { AbstractChat, type UIMessage, type UIMessageChunk } from "ai";
+import { cloneJson } from "./ai-sdk-replay.js";
+import type { Stream } from "./stream.js";
+
+export interface Chat {
+  readonly id: string;
+  readonly messages: readonly UIMessage[];
+  setStatus(change: { status: string }): void;
+}
+
+let observersByChatId: Map<string, (chat: Chat) => void> | undefined;
+
+/**
+ * Calls `onChat` with the next chat of `chatId` whose status becomes `submitted`, as it does directly after
+ * `reconnectToStream`. The first call wraps the SDK's `setStatus`, without changing its behavior.
+ */
+export function observeResumingChat(chatId: string, onChat: (chat: Chat) => void): void {
+  if (!observersByChatId) {
+    observersByChatId = new Map();
+    const prototype = AbstractChat.prototype as unknown as Chat;
+    const { setStatus } = prototype;
+    prototype.setStatus = function (...parameters) {
+      if (parameters[0].status === "submitted") {
+        observersByChatId?.get(this.id)?.(this);
+        observersByChatId?.delete(this.id);
+      }
+      return setStatus.apply(this, parameters);
+    };
+  }
+  observersByChatId.set(chatId, onChat);
+}
+
+/** Waits until the stream has a message ID or any content, and returns all of its current chunks. */
+async function readStoredChunks(stream: Stream, signal: AbortSignal): Promise<UIMessageChunk[]> {
+  for await (const { data } of stream.readMessages<UIMessageChunk>({ signal })) {
+    if (data.some((chunk) => chunk.type !== "start" || chunk.messageId)) break;
+  }
+  const pages: UIMessageChunk[][] = [];
+  for await (const { data } of stream.readMessages<UIMessageChunk>({ signal, live: false })) pages.push(data);
+  return pages.flat();
+}
+
+/**
+ * Returns the steps of `message` that precede the response in `stream`, if the response has that message's ID
+ * or the output of one of its tool calls. An application may have saved `message` with later steps too.
+ */
+export async function inferContinuedMessage(
+  message: UIMessage | undefined,
+  stream: Stream,
+  signal: AbortSignal,
+): Promise<UIMessage | undefined> {
+  if (!message?.parts.some((part) => "toolCallId" in part)) return undefined;
+  const chunks = await readStoredChunks(stream, signal);
+  const collectCallIds = (typePrefix: string) =>
+    new Set(
+      chunks.map((chunk) => chunk.type.startsWith(typePrefix) && "toolCallId" in chunk && chunk.toolCallId),
+    );
+  const [inputIds, outputIds] = [collectCallIds("tool-input-"), collectCallIds("tool-output-")];
+  const { parts } = message;
+  const earlierCalls = parts.flatMap((part) =>
+    "toolCallId" in part && !inputIds.has(part.toolCallId) ? [part] : [],
+  );
+  const lastCall = earlierCalls.at(-1);
+  const hasMessageId = chunks.some((chunk) => chunk.type === "start" && chunk.messageId === message.id);
+  if (!lastCall || !(hasMessageId || earlierCalls.some(({ toolCallId }) => outputIds.has(toolCallId))))
+    return undefined;
+  const lastCallIndex = parts.indexOf(lastCall);
+  const endIndex = parts.findIndex(({ type }, index) => index > lastCallIndex && type === "step-start");
+  return cloneJson({ ...message, parts: endIndex < 0 ? parts : parts.slice(0, endIndex) });
+}
