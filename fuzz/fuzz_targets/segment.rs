@@ -24,7 +24,7 @@ fn build_run(input: &mut Input<'_>, stream_id: u64) -> StreamRun {
     }
 }
 
-/// Follows `docs/formats/segment.md`.
+/// Follows `docs/formats.md`.
 fn build_segment(input: &mut Input<'_>, segment_id: u64) -> Vec<u8> {
     let identity = SegmentIdentity::for_fragment(GroupId(0), SegmentId(segment_id));
     let valid_segment = encode_segment(identity, &[build_run(input, 1), build_run(input, 2)]);

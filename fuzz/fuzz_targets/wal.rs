@@ -20,7 +20,7 @@ fn build_options(run_id: u64) -> WalOptions {
     }
 }
 
-/// Writes a number over the headers of some sectors, or flips their bits. See `docs/formats/wal.md`.
+/// Writes a number over the headers of some sectors, or flips their bits. See `docs/formats.md`.
 fn modify_files(input: &mut Input<'_>, disk: &MemoryDisk, repairs_checksums: bool) {
     let names = disk.list_files("wal").unwrap();
     for _ in 0..input.take_byte() % 4 {

@@ -5,7 +5,7 @@
 //! longer in memory is found off the shard, through a [`RowSource`].
 //!
 //! A group's rows and [`GroupHeader`] are a function of its log alone. They never depend on checkpoint
-//! timing, cache content or local settings. `docs/formats/rows.md` describes the layout.
+//! timing, cache content or local settings. `docs/formats.md` describes the layout.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 

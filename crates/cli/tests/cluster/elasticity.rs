@@ -236,7 +236,7 @@ fn grow_heal_restart_and_shrink_under_traffic() {
 }
 
 #[test]
-#[ignore = "a measurement: run it in the release profile, as docs/operations.md describes"]
+#[ignore = "a measurement: run it in the release profile, as in journal/membership-runs.md"]
 fn measure_each_step_at_full_size() {
     run_scenario(Scale {
         group_count: 3072,

@@ -1,4 +1,4 @@
-//! The peer transport: TCP connections that carry frames of messages. See `docs/formats/wire.md`.
+//! The peer transport: TCP connections that carry frames of messages. See `docs/formats.md`.
 //!
 //! A message connection carries data in one direction, from one worker or from all workers of a node
 //! to another node. A control connection carries one request and its response.

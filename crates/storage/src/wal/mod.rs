@@ -2,7 +2,7 @@
 //!
 //! Any thread submits batches to the [`WalQueue`]. One thread drives the [`WalWriter`], which
 //! stores all pending batches as one frame with one write and one sync. A background thread calls
-//! [`WalQueue::maintain_files`]. The format and recovery rules are in `docs/formats/wal.md`.
+//! [`WalQueue::maintain_files`]. The format and recovery rules are in `docs/formats.md`.
 
 mod files;
 mod frame;
