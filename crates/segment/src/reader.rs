@@ -161,7 +161,6 @@ impl RunAssembler {
             return Err(SegmentError::Malformed("run has no end record"));
         }
         match record {
-            Record::Stream { .. } => unreachable!("visit_records consumes stream records"),
             Record::Data { offset, data } => {
                 if advance_offset(*self.data_offset.get_or_insert(offset), self.data.len() as u64)? != offset
                 {

@@ -8,11 +8,18 @@ use tailwater_types::{StreamId, StreamOffset, codec};
 
 use crate::SegmentError;
 
-/// One element of a block.
+/// The tag of a `Stream` record.
+const STREAM_TAG: u32 = 0;
+
+/// Has no value, so a match need not name the variant that holds it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Uninhabited {}
+
+/// One element of a run.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
-    /// Selects the stream of the following records, relative to the block's previous stream or zero.
-    Stream { id_delta: u64 },
+    /// Takes [`STREAM_TAG`].
+    Reserved(Uninhabited),
     /// Stream bytes.
     Data {
         offset: StreamOffset,
@@ -64,6 +71,24 @@ pub(crate) fn decode_end_offsets(mut deltas: &[u8]) -> Result<Vec<StreamOffset>,
     Ok(end_offsets)
 }
 
+/// Appends a `Stream` record. `id_delta` is relative to the block's previous stream, or zero.
+pub(crate) fn encode_stream_record(id_delta: u64, records: &mut Vec<u8>) {
+    codec::encode_into(&(STREAM_TAG, id_delta), records);
+}
+
+/// If `records` starts with a `Stream` record, consumes it and returns the stream that it selects.
+pub(crate) fn take_stream_record(
+    records: &mut &[u8],
+    previous_id: StreamId,
+) -> Result<Option<StreamId>, SegmentError> {
+    let mut remainder = *records;
+    if codec::decode_next::<u32>(&mut remainder)? != STREAM_TAG {
+        return Ok(None);
+    }
+    *records = remainder;
+    Ok(Some(StreamId(add_checked(previous_id.0, codec::decode_next(records)?)?)))
+}
+
 /// Calls `visitor` with each record of a block, other than `Stream`, and its stream.
 pub(crate) fn visit_records(
     mut records: &[u8],
@@ -71,9 +96,9 @@ pub(crate) fn visit_records(
 ) -> Result<(), SegmentError> {
     let mut stream_id = StreamId(0);
     while !records.is_empty() {
-        match codec::decode_next(&mut records)? {
-            Record::Stream { id_delta } => stream_id = StreamId(add_checked(stream_id.0, id_delta)?),
-            record => visitor(stream_id, record)?,
+        match take_stream_record(&mut records, stream_id)? {
+            Some(next_id) => stream_id = next_id,
+            None => visitor(stream_id, codec::decode_next(&mut records)?)?,
         }
     }
     Ok(())

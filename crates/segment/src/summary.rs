@@ -53,7 +53,7 @@ impl RunScanner {
                         receipts: std::mem::take(&mut self.receipts),
                         descriptor: Bytes::copy_from_slice(descriptor),
                     }),
-                    Record::Stream { .. } | Record::Data { .. } => {}
+                    Record::Data { .. } => {}
                 }
                 Ok(())
             })?;

@@ -8,7 +8,7 @@ use tailwater_types::{ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::block::{MAX_BLOCK_BYTES, compress_block};
 use crate::footer::{BlockEntry, Position, encode_footer};
-use crate::record::{Record, encode_end_offsets};
+use crate::record::{Record, encode_end_offsets, encode_stream_record};
 use crate::{RewriteOutput, SegmentIdentity};
 
 /// Bounds the size of a `Receipts` record, so that a long list spans blocks.
@@ -198,7 +198,7 @@ impl SegmentWriter {
         }
         if position.0 != previous_stream {
             let id_delta = position.0.0 - previous_stream.0;
-            codec::encode_into(&Record::Stream { id_delta }, &mut self.records);
+            encode_stream_record(id_delta, &mut self.records);
         }
         self.position = position;
     }

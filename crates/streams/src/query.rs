@@ -29,19 +29,39 @@ pub enum QueryPlan {
     Stored(Box<StoredQuery>),
 }
 
+/// What a [`StoredQuery`] makes of the rows that it scans.
+#[derive(Debug)]
+enum StoredQueryKind {
+    /// The inspected stream, with its inline extents.
+    Inspect(Box<StreamReport>, SegmentIndex),
+    ListStreams {
+        limit: usize,
+        includes_deleted: bool,
+    },
+    ListPins {
+        limit: usize,
+    },
+    ListPendingTasks {
+        release_queue: Range<u64>,
+    },
+}
+
 /// A query that must be finished off the shard, on a view that is opened after it was planned.
 #[derive(Debug)]
 pub struct StoredQuery {
-    query: Query,
+    kind: StoredQueryKind,
+    pub(crate) scan: RowScan,
+}
+
+/// The rows of a [`StoredQuery`], and the state of their group when it was planned.
+#[derive(Debug)]
+pub(crate) struct RowScan {
     time: GroupTime,
     first_uncommitted_segment: SegmentId,
-    release_queue: Range<u64>,
     /// The keys that the query scans.
     key_range: Range<RowKey>,
     /// The rows in `key_range` that were in no finished checkpoint.
     pub(crate) unsaved_rows: RowWrites,
-    /// The inspected stream, with its inline extents.
-    inspection: Option<(StreamReport, SegmentIndex)>,
 }
 
 /// Returns the range of the keys that start with `prefix`, whose next byte is below 255.
@@ -57,38 +77,39 @@ pub(crate) fn plan_query(
     header: &GroupHeader,
     time: GroupTime,
 ) -> QueryPlan {
-    let key_range = match (query, stream) {
+    let (kind, key_range) = match (query, stream) {
         (Query::DescribeSource(_), _) => {
             return QueryPlan::Ready(Answer::Source(stream.and_then(describe_source)));
         }
         (Query::Inspect(_), None) => return QueryPlan::Ready(Answer::Report(None)),
         (Query::Inspect(_), Some(stream)) => {
-            build_prefix_range(keys::build_producer_key(stream.stream_id, &[]))
+            let kind = StoredQueryKind::Inspect(Box::new(start_report(stream, time)), stream.extents.clone());
+            (kind, build_prefix_range(keys::build_producer_key(stream.stream_id, &[])))
         }
         (Query::ListStreams { includes_deleted: false, .. }, _) if header.stream_count == 0 => {
             return QueryPlan::Ready(Answer::Streams { streams: Vec::new(), last_visited: None });
         }
-        (Query::ListStreams { prefix, after, .. }, _) => {
+        (Query::ListStreams { prefix, after, limit, includes_deleted }, _) => {
             let range = build_prefix_range(RowKey::new(keys::STREAM_TAG).add_bytes(prefix.as_bytes()));
             let successor = after.as_ref().map(|name| keys::build_stream_key(name).add_bytes(&[0]));
-            successor.filter(|key| key[..] > range.start[..]).unwrap_or(range.start)..range.end
+            let kind =
+                StoredQueryKind::ListStreams { limit: (*limit).into(), includes_deleted: *includes_deleted };
+            (kind, successor.filter(|key| key[..] > range.start[..]).unwrap_or(range.start)..range.end)
         }
-        (Query::ListPins { source_id, .. }, _) => build_prefix_range(keys::build_pin_prefix(*source_id)),
+        (Query::ListPins { source_id, limit, .. }, _) => (
+            StoredQueryKind::ListPins { limit: (*limit).into() },
+            build_prefix_range(keys::build_pin_prefix(*source_id)),
+        ),
         (Query::ListPendingTasks { lookback_ms }, _) => {
             let build_bound = |time: UnixMillis| RowKey::new(keys::TIMER_TAG).add_number(time.0);
             let now = time.get_timer_bounds().earliest;
-            build_bound(now.saturating_sub(*lookback_ms))..build_bound(now + 1)
+            let kind = StoredQueryKind::ListPendingTasks { release_queue: header.release_queue.clone() };
+            (kind, build_bound(now.saturating_sub(*lookback_ms))..build_bound(now + 1))
         }
     };
-    QueryPlan::Stored(Box::new(StoredQuery {
-        query: query.clone(),
-        time,
-        first_uncommitted_segment: header.first_uncommitted_segment,
-        release_queue: header.release_queue.clone(),
-        key_range,
-        unsaved_rows: RowWrites::default(),
-        inspection: stream.map(|stream| (start_report(stream, time), stream.extents.clone())),
-    }))
+    let first_uncommitted_segment = header.first_uncommitted_segment;
+    let scan = RowScan { time, first_uncommitted_segment, key_range, unsaved_rows: RowWrites::default() };
+    QueryPlan::Stored(Box::new(StoredQuery { kind, scan }))
 }
 
 fn describe_source(stream: &StreamRow) -> Option<SourceState> {
@@ -132,34 +153,37 @@ fn decode_values<T: DeserializeOwned>(rows: &[(Bytes, Bytes)]) -> io::Result<Vec
 }
 
 impl StoredQuery {
-    pub(crate) fn covers_key(&self, key: &[u8]) -> bool {
-        (&self.key_range.start[..]..&self.key_range.end[..]).contains(&key)
-    }
-
     /// Returns the answer. `is_segment_local` tells whether the replica still holds an uploaded segment.
     pub fn execute(
-        mut self,
+        self,
         rows: &(impl RowSource + ?Sized),
         is_segment_local: impl Fn(SegmentId) -> bool,
     ) -> io::Result<Answer> {
-        match self.query {
-            Query::DescribeSource(_) => unreachable!("a source is described from memory"),
-            Query::Inspect(_) => self.finish_report(rows, is_segment_local).map(Some).map(Answer::Report),
-            Query::ListStreams { limit, includes_deleted, .. } => {
-                self.list_streams(rows, limit.into(), includes_deleted)
+        let Self { kind, mut scan } = self;
+        match kind {
+            StoredQueryKind::Inspect(report, extents) => {
+                scan.finish_report(*report, &extents, rows, is_segment_local).map(Some).map(Answer::Report)
             }
-            Query::ListPins { limit, .. } => {
-                decode_values::<Incarnation>(&self.scan_rows(rows, limit.into())?).map(Answer::Pins)
+            StoredQueryKind::ListStreams { limit, includes_deleted } => {
+                scan.list_streams(rows, limit, includes_deleted)
             }
-            Query::ListPendingTasks { .. } => {
-                let [start, end] =
-                    [self.release_queue.start, self.release_queue.end].map(keys::build_release_key);
+            StoredQueryKind::ListPins { limit } => {
+                decode_values::<Incarnation>(&scan.scan_rows(rows, limit)?).map(Answer::Pins)
+            }
+            StoredQueryKind::ListPendingTasks { release_queue } => {
+                let [start, end] = [release_queue.start, release_queue.end].map(keys::build_release_key);
                 let releases =
                     if start == end { Vec::new() } else { rows.scan(&start..&end, MAX_PENDING_TASK_COUNT)? };
-                let timers = decode_values(&self.scan_rows(rows, MAX_PENDING_TASK_COUNT)?)?;
+                let timers = decode_values(&scan.scan_rows(rows, MAX_PENDING_TASK_COUNT)?)?;
                 Ok(Answer::PendingTasks(PendingTasks { releases: decode_values(&releases)?, timers }))
             }
         }
+    }
+}
+
+impl RowScan {
+    pub(crate) fn covers_key(&self, key: &[u8]) -> bool {
+        (&self.key_range.start[..]..&self.key_range.end[..]).contains(&key)
     }
 
     /// Returns the first `limit` rows of `key_range`.
@@ -210,10 +234,11 @@ impl StoredQuery {
 
     fn finish_report(
         &mut self,
+        mut report: StreamReport,
+        extents: &SegmentIndex,
         rows: &(impl RowSource + ?Sized),
         is_segment_local: impl Fn(SegmentId) -> bool,
     ) -> io::Result<StreamReport> {
-        let (mut report, extents) = self.inspection.take().expect("an inspected stream has a report");
         let producer_rows = self.scan_rows(rows, MAX_QUERY_ENTRY_COUNT - report.producers.len())?;
         report.producers.extend(decode_values(&producer_rows)?.iter().map(describe_producer));
 
@@ -231,7 +256,7 @@ impl StoredQuery {
             add_extents(&page.entries, page.end);
             true
         })?;
-        add_extents(&extents, end.0);
+        add_extents(extents, end.0);
         (report.hot_range, report.cold_range) = (hot_start..end, start..cold_end);
         Ok(report)
     }

@@ -9,7 +9,7 @@ use tailwater_types::{SegmentId, StreamId, StreamOffset, codec};
 
 use super::{RewriteOutput, Rewriter, StoredSegment};
 use crate::footer::BlockEntry;
-use crate::record::{Record, advance_offset, visit_records};
+use crate::record::{Record, advance_offset, encode_stream_record, visit_records};
 use crate::{SegmentError, SegmentWriter};
 
 /// What to remove of one stream.
@@ -86,7 +86,7 @@ impl Eraser {
             if let Some(record) = retained_record {
                 if stream_id != previous_stream {
                     let id_delta = stream_id.0 - previous_stream.0;
-                    codec::encode_into(&Record::Stream { id_delta }, &mut output);
+                    encode_stream_record(id_delta, &mut output);
                     previous_stream = stream_id;
                 }
                 has_receipts |= matches!(record, Record::Receipts { .. });

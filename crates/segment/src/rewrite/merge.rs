@@ -7,7 +7,7 @@ use tailwater_types::{ReceiptRun, StreamId, StreamOffset, codec};
 use super::{RewriteOutput, Rewriter, StoredSegment};
 use crate::merge::combine_receipts;
 use crate::reader::decode_receipts;
-use crate::record::{Record, add_checked, advance_offset};
+use crate::record::{Record, advance_offset, take_stream_record};
 use crate::{SegmentError, SegmentIdentity, SegmentWriter, WriterOptions};
 
 /// Receipts follow their run's bytes, so they are buffered. A run that has this many is not extended.
@@ -37,12 +37,14 @@ impl RecordCursor {
                 self.input.decode_block(block, &mut self.records)?;
                 (self.next_block, self.position) = (self.next_block + 1, 0);
                 self.stream_id = Some(StreamId(0));
-            } else if let (Record::Stream { id_delta }, byte_count) = self.peek_record()? {
-                self.stream_id = Some(StreamId(add_checked(self.stream_id.unwrap_or_default().0, id_delta)?));
-                self.position += byte_count;
-            } else {
-                return Ok(());
+                continue;
             }
+            let mut remainder = &self.records[self.position..];
+            let Some(stream_id) = take_stream_record(&mut remainder, self.stream_id.unwrap_or_default())?
+            else {
+                return Ok(());
+            };
+            (self.stream_id, self.position) = (Some(stream_id), self.records.len() - remainder.len());
         }
     }
 
@@ -80,7 +82,6 @@ struct RunJoiner {
 impl RunJoiner {
     fn add_record(&mut self, stream_id: StreamId, record: Record<'_>) -> Result<(), SegmentError> {
         match record {
-            Record::Stream { .. } => unreachable!("a cursor skips stream records"),
             Record::Data { offset, data } => {
                 if !mem::replace(&mut self.has_data, true) {
                     self.start_input_run(stream_id, offset)?;

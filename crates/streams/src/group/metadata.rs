@@ -57,8 +57,8 @@ impl Group {
         if let QueryPlan::Stored(stored) = &mut plan {
             let captured_slots = self.capture.iter().flat_map(|capture| &capture.slots);
             for &slot in captured_slots.chain(&self.dirty_slots) {
-                if stored.covers_key(cache.get_key(slot)) {
-                    cache.encode_row(slot, &mut stored.unsaved_rows);
+                if stored.scan.covers_key(cache.get_key(slot)) {
+                    cache.encode_row(slot, &mut stored.scan.unsaved_rows);
                 }
             }
         }
