@@ -4,15 +4,18 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tailwater_replication::{FetchedSnapshot, Job, ReadTicket, ReceiptTicket, StoredReadFailure};
+use tailwater_replica_store::{ReplicaStore, StagedSnapshot};
+use tailwater_replication::{
+    FetchedSnapshot, Job, QueryTicket, ReadTicket, ReceiptTicket, StoredReadFailure,
+};
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
 use tailwater_tiering::{StoredReadError, StoredReader};
-use tailwater_types::{GroupId, NodeId, Priority};
+use tailwater_types::{Answer, Bytes, GroupId, NodeId, Outcome, Priority, ReadPage};
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use crate::service::Shared;
 use crate::worker::ShardContext;
-use crate::{Node, NodeError};
+use crate::{Event, Node, NodeError};
 
 /// Row loads are split into tasks of this size, so that several threads share a burst of cache misses.
 const ROW_LOADS_PER_TASK: usize = 64;
@@ -31,6 +34,44 @@ pub(crate) enum MaintenanceJob {
     },
     /// Stops the node.
     Fail(NodeError),
+}
+
+/// The result of a [`Job`].
+pub enum JobResult {
+    RowsLoaded(Vec<RowLoad>, Vec<Option<Bytes>>),
+    Read(ReadTicket, Result<ReadPage, StoredReadFailure>),
+    Receipt(ReceiptTicket, Result<Outcome, StoredReadFailure>),
+    Query(QueryTicket, Option<Answer>),
+    Snapshot(GroupId, Option<StagedSnapshot>),
+}
+
+impl JobResult {
+    /// Completes the job in the shard that has started it.
+    pub(crate) fn complete_job(self, context: &mut ShardContext, store: &ReplicaStore) {
+        let shard = &mut context.shard;
+        match self {
+            Self::RowsLoaded(loads, values) => shard.complete_row_loads(loads.into_iter().zip(values)),
+            Self::Read(ticket, result) => shard.complete_stored_read(ticket, result),
+            Self::Receipt(ticket, result) => shard.complete_receipt_lookup(ticket, result),
+            Self::Query(ticket, answer) => shard.complete_query(ticket, answer),
+            Self::Snapshot(group, staged) => {
+                // The base cannot change after this check: the shard refuses a snapshot during a replacement.
+                let staged = staged.filter(|staged| store.can_install(staged));
+                let state = staged.as_ref().map(|staged| FetchedSnapshot {
+                    raft_state: &staged.raft_state,
+                    header: staged.header.clone(),
+                    is_delta: staged.is_delta(),
+                });
+                if shard.complete_snapshot_fetch(group, state) {
+                    context.staged_snapshots.extend(staged.map(|staged| (group, staged)));
+                }
+            }
+        }
+    }
+}
+
+fn send_result(node: &Node, worker: usize, result: JobResult) {
+    node.mailboxes.push_event(worker, Event::JobResult(Box::new(result)));
 }
 
 /// Starts the jobs that the shard has queued. A closed channel means that the node is stopping.
@@ -55,7 +96,7 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
                     let answer = query.execute(&view, |segment_id| view.is_segment_local(segment_id));
                     let answer =
                         answer.inspect_err(|error| tracing::warn!(%group, %error, "query failed")).ok();
-                    task_node.notify_worker(worker, |context| context.shard.complete_query(ticket, answer));
+                    send_result(&task_node, worker, JobResult::Query(ticket, answer));
                 };
                 node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
             }
@@ -79,11 +120,7 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
 fn start_row_loads(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, loads: Vec<RowLoad>) {
     let (task_node, shared) = (node.clone(), shared.clone());
     let load_rows = move || match shared.store.load_rows(&loads) {
-        Ok(values) => {
-            task_node.notify_worker(worker, |context| {
-                context.shard.complete_row_loads(loads.into_iter().zip(values))
-            });
-        }
+        Ok(values) => send_result(&task_node, worker, JobResult::RowsLoaded(loads, values)),
         Err(error) => drop(
             shared.maintenance_jobs.send(MaintenanceJob::Fail(NodeError::wrap_io_error("load rows")(error))),
         ),
@@ -108,34 +145,30 @@ pub(crate) async fn run_jobs<T, Running: Future<Output = Result<(), NodeError>>>
 
 impl ReadJob {
     pub async fn run(self, node: &Node, reader: &StoredReader) -> Result<(), NodeError> {
-        match self {
+        let (group, result) = match self {
             Self::Read(group, read, ticket) => {
-                let mut result = reader.read_stored_bytes(group, read).await;
-                node.report_read_failure(group, result.as_mut().err())?;
-                let result = result.map_err(convert_read_error);
-                node.notify_worker(node.get_worker(group), |context| {
-                    context.shard.complete_stored_read(ticket, result)
-                });
+                let result = reader.read_stored_bytes(group, read).await;
+                (group, JobResult::Read(ticket, check_read_result(node, group, result)?))
             }
             Self::FindReceipt(group, query, ticket) => {
-                let mut result = reader.find_receipt(group, query).await;
-                node.report_read_failure(group, result.as_mut().err())?;
-                let result = result.map_err(convert_read_error);
-                node.notify_worker(node.get_worker(group), |context| {
-                    context.shard.complete_receipt_lookup(ticket, result)
-                });
+                let result = reader.find_receipt(group, query).await;
+                (group, JobResult::Receipt(ticket, check_read_result(node, group, result)?))
             }
-        }
+        };
+        send_result(node, node.get_worker(group), result);
         Ok(())
     }
 }
 
-fn convert_read_error(error: StoredReadError) -> StoredReadFailure {
-    match error {
-        StoredReadError::Replan => StoredReadFailure::Replan,
-        StoredReadError::Overloaded => StoredReadFailure::Overloaded,
-        StoredReadError::Unavailable => StoredReadFailure::Unavailable,
-        StoredReadError::Corrupt | StoredReadError::CorruptFragment => StoredReadFailure::Corrupt,
+/// The outer error stops the node; the inner one answers the read.
+fn check_read_result<T>(
+    node: &Node,
+    group: GroupId,
+    result: Result<T, StoredReadError>,
+) -> Result<Result<T, StoredReadFailure>, NodeError> {
+    match result {
+        Ok(value) => Ok(Ok(value)),
+        Err(error) => node.report_read_failure(group, error).map(Err),
     }
 }
 
@@ -157,19 +190,8 @@ async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: No
     } else {
         shared.snapshots.fetch_snapshot(source, group).await
     };
-    let store = shared.store.clone();
+
     let staged =
         result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok();
-    node.notify_worker(node.get_worker(group), move |context| {
-        // The base cannot change after this check: the shard refuses a snapshot during a replacement.
-        let staged = staged.filter(|staged| store.can_install(staged));
-        let state = staged.as_ref().map(|staged| FetchedSnapshot {
-            raft_state: &staged.raft_state,
-            header: staged.header.clone(),
-            is_delta: staged.is_delta(),
-        });
-        if context.shard.complete_snapshot_fetch(group, state) {
-            context.staged_snapshots.extend(staged.map(|staged| (group, staged)));
-        }
-    });
+    send_result(node, node.get_worker(group), JobResult::Snapshot(group, staged));
 }

@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use tailwater_types::{Message, NodeId, WorkerIndex};
 use tokio::time::Instant;
 
+use crate::jobs::JobResult;
+
 type ShardCall = Box<dyn FnOnce(&mut crate::worker::ShardContext) + Send>;
 
 /// One input of a worker.
@@ -21,6 +23,8 @@ pub enum Event {
     WalSynced(u64),
     /// A node-wide task's message to the given node.
     Send(NodeId, Message),
+    /// The result of a job that this worker has started.
+    JobResult(Box<JobResult>),
     /// Work that a node-wide task does on the worker's thread.
     Call(ShardCall),
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_replica_store::ScrubCursor;
-use tailwater_replication::REPAIR_INTERVAL;
+use tailwater_replication::{REPAIR_INTERVAL, StoredReadFailure};
 use tailwater_tiering::StoredReadError;
 use tailwater_types::{GroupId, Priority};
 use tokio::time::{Instant, sleep};
@@ -44,21 +44,27 @@ impl Node {
         result.map_err(NodeError::wrap_io_error("read rows"))
     }
 
-    /// Tells the shard about the corruption that a failed read has found, before the read is answered.
+    /// Returns the answer to a read that failed with `error`, after telling the shard about any corruption.
     pub(crate) fn report_read_failure(
         &self,
         group: GroupId,
-        error: Option<&mut StoredReadError>,
-    ) -> Result<(), NodeError> {
-        let Some(error) = error.filter(|error| **error != StoredReadError::Replan) else { return Ok(()) };
+        error: StoredReadError,
+    ) -> Result<StoredReadFailure, NodeError> {
         let shared = self.shared.get().expect("reads start after recovery");
-        if shared.store.list_corrupt_groups().contains(&group) {
-            self.request_repair(group);
-        } else if *error == StoredReadError::CorruptFragment {
+        let is_corrupt = shared.store.list_corrupt_groups().contains(&group);
+        let failure = match error {
+            StoredReadError::Replan => return Ok(StoredReadFailure::Replan),
             // A later checkpoint has an object for the fragment, or has replaced it.
-            *error = StoredReadError::Replan;
+            StoredReadError::CorruptFragment if !is_corrupt => StoredReadFailure::Replan,
+            StoredReadError::Corrupt | StoredReadError::CorruptFragment => StoredReadFailure::Corrupt,
+            StoredReadError::Overloaded => StoredReadFailure::Overloaded,
+            StoredReadError::Unavailable => StoredReadFailure::Unavailable,
+        };
+        if is_corrupt {
+            self.request_repair(group);
         }
-        self.check_rows()
+        self.check_rows()?;
+        Ok(failure)
     }
 
     fn request_repair(&self, group: GroupId) {

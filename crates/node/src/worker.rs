@@ -290,6 +290,7 @@ impl Worker {
                 self.context.shard.handle_wal_synced(sequence);
             }
             Event::Send(destination, message) => outbox.send(destination, message),
+            Event::JobResult(result) => result.complete_job(&mut self.context, &self.shared.store),
             Event::Call(call) => call(&mut self.context),
         }
     }
