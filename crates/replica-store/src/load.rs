@@ -15,7 +15,7 @@ const UNCOMPRESSED_LEVEL: i32 = -(1 << 17);
 const BACKLOG_DIVISOR: u64 = 4;
 /// A node with changes writes checkpoints more often than this. After a longer pause, it is unknown when the
 /// bytes began to arrive.
-const MAX_BUSY_INTERVAL_MS: u64 = 10_000;
+const MAX_MEASURED_INTERVAL_MS: u64 = 10_000;
 const ASSUMED_INTERVAL_MS: u64 = 1000;
 
 /// The conditions of the latest checkpoint.
@@ -36,7 +36,8 @@ impl CheckpointLoad {
 impl Writer {
     pub(crate) fn measure_load(&mut self, checkpoint: &Checkpoint, now: UnixMillis) {
         let interval_ms = self.load.time.replace(now).map(|time| now.saturating_distance_from(time));
-        let interval_ms = interval_ms.filter(|&ms| ms <= MAX_BUSY_INTERVAL_MS).unwrap_or(ASSUMED_INTERVAL_MS);
+        let interval_ms =
+            interval_ms.filter(|&ms| ms <= MAX_MEASURED_INTERVAL_MS).unwrap_or(ASSUMED_INTERVAL_MS);
         let bytes_per_second = count_stream_bytes(checkpoint) * 1000 / interval_ms.max(1);
         self.load.is_heavy = bytes_per_second > self.config.max_compression_bytes_per_second;
         let machines = self.groups.values().filter_map(|record| record.machine.as_ref());

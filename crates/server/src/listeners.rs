@@ -22,7 +22,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_STARTUP_CONNECTIONS: usize = 512;
 /// Most peer connections that are in their handshake or a control call.
 const MAX_PENDING_PEER_CONNECTIONS: usize = 1024;
-/// How long a message connection waits for this node's workers. Founders start almost together,
+/// How long a message connection waits for this node's workers. Bootstrap nodes start almost together,
 /// and refusing each other would lose their first election messages.
 const WORKER_START_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -43,7 +43,7 @@ pub struct PendingTaskRunner {
     idle_groups: BTreeMap<GroupId, GroupProgress>,
     waiting_groups: VecDeque<(GroupId, GroupProgress)>,
     /// The groups that are waiting or in `passes`.
-    busy_groups: BTreeSet<GroupId>,
+    running_groups: BTreeSet<GroupId>,
     passes: FuturesUnordered<LocalBoxFuture<'static, (GroupId, GroupProgress)>>,
 }
 
@@ -58,7 +58,7 @@ impl PendingTaskRunner {
         if now >= self.next_round_time {
             self.next_round_time = now + ROUND_INTERVAL;
             let mut idle_groups = std::mem::take(&mut self.idle_groups);
-            let groups = list_groups().into_iter().filter(|&group| self.busy_groups.insert(group));
+            let groups = list_groups().into_iter().filter(|&group| self.running_groups.insert(group));
             self.waiting_groups
                 .extend(groups.map(|group| (group, idle_groups.remove(&group).unwrap_or_default())));
         }
@@ -70,7 +70,7 @@ impl PendingTaskRunner {
         }
         let mut context = Context::from_waker(Waker::noop());
         while let Poll::Ready(Some((group, progress))) = self.passes.poll_next_unpin(&mut context) {
-            self.busy_groups.remove(&group);
+            self.running_groups.remove(&group);
             self.idle_groups.insert(group, progress);
         }
     }
