@@ -10,7 +10,7 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{GroupId, LeaderFeedback, StreamCommand};
 
 use crate::Shard;
-use crate::group::Requester;
+use crate::output::Requester;
 
 /// The credit shrinks while input waits longer than this for the worker.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
@@ -80,7 +80,7 @@ impl Shard {
     pub(crate) fn admit_write(&mut self, group: GroupId, requester: Requester, command: StreamCommand) {
         let admission = &mut self.context.admission;
         admission.write_count += 1;
-        if !self.context.is_overloaded && admission.waiting_writes.is_empty() {
+        if !self.context.memory.is_overloaded() && admission.waiting_writes.is_empty() {
             return self.execute_write(group, requester, command);
         }
         admission.waiting_bytes += WRITE_OVERHEAD_BYTES + command.operation.get_byte_count();
@@ -97,7 +97,7 @@ impl Shard {
             .min(MAX_WAITING_BYTES)
             .saturating_sub(MAX_WAITING_BYTES / 16);
         while self.context.admission.waiting_bytes > remaining_bytes
-            && self.context.admission.has_due_write(self.context.is_overloaded, self.context.now)
+            && self.context.admission.has_due_write(self.context.memory.is_overloaded(), self.context.now)
             && let Some(write) = self.context.admission.waiting_writes.pop_front()
         {
             self.context.admission.waiting_bytes -=

@@ -13,27 +13,76 @@ const PREFETCH_ENTRY_COUNT: u64 = 256;
 const MAX_PREFETCH_LOAD_COUNT: usize = 2048;
 /// Decoding a larger entry twice costs more than its row miss.
 const MAX_PREFETCH_ENTRY_BYTES: usize = 64 << 10;
+/// A replica with more committed entries to apply is lagging.
+const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 4096;
+
+/// How far a replica's state machine follows its log.
+#[derive(Debug, Default)]
+pub(crate) struct ApplyProgress {
+    /// Invariant: `log.base.index <= applied_index <= commit_index`.
+    applied_index: LogIndex,
+    /// The commit index in the last append from a leader.
+    leader_commit_index: LogIndex,
+    /// The last entry whose rows were requested ahead of its application.
+    prefetched_index: LogIndex,
+    /// Whether the leader's last append had entries. Its next heartbeat has none.
+    is_receiving_entries: bool,
+    /// Stops this replica until a restart. Skipping the entry could diverge, and a panic would stop all groups.
+    has_undecodable_entry: bool,
+}
+
+impl ApplyProgress {
+    pub(crate) fn new(applied_index: LogIndex) -> Self {
+        Self { applied_index, ..Self::default() }
+    }
+
+    pub(crate) fn note_append(&mut self, has_entries: bool, leader_commit_index: LogIndex) {
+        (self.is_receiving_entries, self.leader_commit_index) = (has_entries, leader_commit_index);
+    }
+
+    /// Notes that the state machine is being replaced by one at `applied_index`.
+    pub(crate) fn note_replacement(&mut self, applied_index: LogIndex) {
+        self.applied_index = applied_index;
+    }
+
+    pub(crate) fn end_deferral(&mut self) {
+        self.is_receiving_entries = false;
+    }
+}
 
 impl Group {
+    pub(crate) fn get_applied_index(&self) -> LogIndex {
+        self.apply.applied_index
+    }
+
+    /// Returns whether this follower lacks entries that its live leader has committed.
+    pub(crate) fn is_lagging(&self, context: &Context) -> bool {
+        let commit_index = self.replica.get_commit_index();
+        (self.is_leader_alive(context.now) || self.is_frozen())
+            && (commit_index < self.apply.leader_commit_index
+                || commit_index > self.apply.applied_index + MAX_UNAPPLIED_ENTRY_COUNT)
+    }
+
     /// No request waits for a follower's state, so it applies in batches, at the latest on the leader's
     /// next heartbeat. A batch takes each stream's CPU cache misses once instead of for every append.
     pub(crate) fn can_defer_apply(&self) -> bool {
-        self.is_receiving_entries
+        self.apply.is_receiving_entries
             && !self.replica.is_leader()
             && self.replica.get_log().get_byte_count() < FOLLOWER_BATCH_BYTES
     }
 
     /// Applies up to `max_entry_count` entries. Returns true if it stopped only because of that limit.
     pub(crate) fn apply_entries(&mut self, max_entry_count: usize, context: &mut Context) -> bool {
-        if context.is_apply_paused {
+        if context.memory.is_apply_paused() {
             return false;
         }
         let mut decoded_records = Vec::new().into_iter();
         for remaining_count in (1..=max_entry_count).rev() {
-            if self.applied_index == self.replica.get_commit_index() || self.has_undecodable_entry {
+            if self.apply.applied_index == self.replica.get_commit_index() || self.apply.has_undecodable_entry
+            {
                 return false;
             }
-            if decoded_records.len() == 0 && self.proposals.is_empty() {
+            if decoded_records.len() == 0 && self.leader.proposals.is_empty() {
                 decoded_records = self.decode_next_records(remaining_count, context).into_iter();
             }
             if self.apply_next_entry(decoded_records.next(), context).is_err() {
@@ -41,21 +90,24 @@ impl Group {
                 return false;
             }
         }
-        self.applied_index < self.replica.get_commit_index()
+        self.apply.applied_index < self.replica.get_commit_index()
     }
 
     /// Without this, a follower would wait for one row at a time. Proposals are prefetched when proposed.
     fn prefetch_later_entries(&mut self, context: &mut Context) {
         let log = self.replica.get_log();
-        let first_proposed_index = self.proposals.front().map_or(LogIndex::MAX, |proposal| proposal.index);
-        let last_index = log.get_last().index.min(self.applied_index + PREFETCH_ENTRY_COUNT);
-        for index in (self.prefetched_index.max(self.applied_index + 1) + 1).iter_through(last_index) {
+        let first_proposed_index =
+            self.leader.proposals.get_first().map_or(LogIndex::MAX, |proposal| proposal.index);
+        let last_index = log.get_last().index.min(self.apply.applied_index + PREFETCH_ENTRY_COUNT);
+        for index in
+            (self.apply.prefetched_index.max(self.apply.applied_index + 1) + 1).iter_through(last_index)
+        {
             if index >= first_proposed_index
                 || context.machines.get_pending_load_count() >= MAX_PREFETCH_LOAD_COUNT
             {
                 return;
             }
-            self.prefetched_index = index;
+            self.apply.prefetched_index = index;
             if let Some(Payload::Command(encoded_record)) = log.get_entry(index).map(|entry| &entry.payload)
                 && encoded_record.len() <= MAX_PREFETCH_ENTRY_BYTES
                 && let Ok(record) = LogRecord::decode(encoded_record)
@@ -71,11 +123,11 @@ impl Group {
         decoded_record: Option<LogRecord>,
         context: &mut Context,
     ) -> Result<(), RowMiss> {
-        let index = self.applied_index + 1;
+        let index = self.apply.applied_index + 1;
         let entry = self.replica.get_log().get_entry(index).expect("unapplied entries are retained");
         if let Payload::Command(encoded_record) = &entry.payload {
             let position = LogPosition { term: entry.term, index };
-            let proposal = self.proposals.front().filter(|proposal| proposal.index == index);
+            let proposal = self.leader.proposals.get_first().filter(|proposal| proposal.index == index);
             let is_proposed = proposal.is_some();
             let applied = match proposal {
                 Some(proposal) => context.machines.apply_record(self.id, position, &proposal.record)?,
@@ -83,20 +135,20 @@ impl Group {
                     Ok(record) => context.machines.apply_record(self.id, position, &record)?,
                     Err(error) => {
                         tracing::error!(group = %self.id, %index, %error, "the replica stops at a committed entry");
-                        self.has_undecodable_entry = true;
+                        self.apply.has_undecodable_entry = true;
                         return Ok(());
                     }
                 },
             };
             if let Some((stream_id, event)) = applied.event {
-                self.subscriptions.push_event(self.id, stream_id, event, context);
+                self.leader.subscriptions.push_event(self.id, stream_id, event, context);
             }
             if is_proposed {
                 self.answer_proposal(applied.result, context);
             }
         }
-        self.applied_index = index;
-        self.is_changed = true;
+        self.apply.applied_index = index;
+        self.checkpoint.mark_changed();
         context.stats.applied_entry_count += 1;
         Ok(())
     }

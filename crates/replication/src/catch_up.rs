@@ -100,7 +100,7 @@ impl ReservationSlot {
 impl Group {
     /// Handles the rejection of an append at or before the log's base, by a follower whose log ends at `index`.
     pub(crate) fn note_lagging_follower(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
-        let (followers, now) = (&mut self.catch_up.get_or_insert_default().followers, context.now);
+        let (followers, now) = (&mut self.leader.catch_up.get_or_insert_default().followers, context.now);
         let Some(follower) = followers.iter_mut().find(|follower| follower.node == node) else {
             return followers.push(LaggingFollower { node, index, reported_at: now, overtaken_count: 0 });
         };
@@ -110,24 +110,24 @@ impl Group {
         let transfer_time = now - std::mem::replace(&mut follower.reported_at, now);
         follower.overtaken_count = follower.overtaken_count.saturating_add(1);
         if follower.overtaken_count >= MIN_OVERTAKEN_COUNT
-            && context.reservation_slot.reserve(self.id, node, self.applied_index, transfer_time, now)
+            && context.reservation_slot.reserve(self.id, node, self.get_applied_index(), transfer_time, now)
         {
             tracing::debug!(group = %self.id, follower = %node, ?transfer_time, "reserving log memory");
             context.stats.log_reservation_count += 1;
             self.compact_log(LogPressure::Exhausted, context);
-            self.catch_up.get_or_insert_default().awaited_index = Some(self.applied_index);
+            self.leader.catch_up.get_or_insert_default().awaited_index = Some(self.get_applied_index());
         }
     }
 
     /// Forgets the followers that have caught up or left the group.
     pub(crate) fn prune_lagging_followers(&mut self) {
-        let Some(catch_up) = &mut self.catch_up else { return };
+        let Some(catch_up) = &mut self.leader.catch_up else { return };
         let base_index = self.replica.get_log().get_base().index;
         catch_up.followers.retain(|lagging| {
             let mut followers = self.replica.iter_followers();
             followers.any(|follower| follower.node == lagging.node && follower.match_index < base_index)
         });
-        self.catch_up.take_if(|catch_up| catch_up.followers.is_empty());
+        self.leader.catch_up.take_if(|catch_up| catch_up.followers.is_empty());
     }
 
     /// Returns the index to offer to a follower that needs `base_index`, or `None` until the next checkpoint.
@@ -139,8 +139,8 @@ impl Group {
         base_index: LogIndex,
         context: &mut Context,
     ) -> Option<LogIndex> {
-        let awaited_index = &mut self.catch_up.get_or_insert_default().awaited_index;
-        if *awaited_index.get_or_insert(base_index) > self.checkpointed_index {
+        let awaited_index = &mut self.leader.catch_up.get_or_insert_default().awaited_index;
+        if *awaited_index.get_or_insert(base_index) > self.checkpoint.get_index() {
             // A reservation may be refusing writes until the follower has its snapshot.
             match context.reservation_slot.get_reservation(self.id) {
                 Some(_) => context.request_checkpoint(),
@@ -149,19 +149,19 @@ impl Group {
             return None;
         }
         *awaited_index = None;
-        Some(base_index.min(self.checkpointed_index))
+        Some(base_index.min(self.checkpoint.get_index()))
     }
 
     /// Returns whether a checkpoint has just made a snapshot offer possible.
     pub(crate) fn has_due_snapshot_offer(&self) -> bool {
-        let awaited_index = self.catch_up.as_ref().and_then(|catch_up| catch_up.awaited_index);
-        awaited_index.is_some_and(|index| index <= self.checkpointed_index)
+        let awaited_index = self.leader.catch_up.as_ref().and_then(|catch_up| catch_up.awaited_index);
+        awaited_index.is_some_and(|index| index <= self.checkpoint.get_index())
     }
 
     /// Returns whether a write of `byte_count` bytes must be refused for a follower that is catching up.
     #[inline]
     pub(crate) fn exceeds_reservation(&self, byte_count: usize, context: &mut Context) -> bool {
-        self.catch_up.is_some()
+        self.leader.catch_up.is_some()
             && self.replica.get_log().get_byte_count() + byte_count > context.get_log_budget_bytes() / 2
             && context.reservation_slot.refuse_write(self.id, context.now)
     }
@@ -176,10 +176,10 @@ impl Shard {
         };
         let group = self.groups.get_mut(group).expect("groups are never dropped");
         let is_behind = |follower: tailwater_raft::FollowerStatus| {
-            follower.node == node && follower.match_index < group.applied_index
+            follower.node == node && follower.match_index < group.get_applied_index()
         };
         if context.now >= deadline
-            || !context.peers.is_responsive(node)
+            || !context.health.is_responsive(node)
             || !group.replica.iter_followers().any(is_behind)
         {
             context.reservation_slot.release(context.now);

@@ -8,6 +8,7 @@ use crate::Shard;
 use crate::group::{Context, Group};
 use crate::leadership::Timers;
 use crate::recovery::RaftState;
+use crate::snapshot_fetch::SnapshotFetch;
 
 /// What a checkpoint does with a group's rows and fragments.
 #[derive(Debug)]
@@ -48,7 +49,7 @@ pub struct FetchedSnapshot<'a> {
 
 /// The state that replaces a frozen replica's state machine.
 #[derive(Debug)]
-pub(crate) enum Replacement {
+enum Replacement {
     Snapshot(Option<GroupHeader>),
     Tombstone,
 }
@@ -74,18 +75,53 @@ impl CheckpointProgress {
     }
 }
 
+/// One group's part in checkpoints.
+#[derive(Debug)]
+pub(crate) struct CheckpointState {
+    index: LogIndex,
+    previous_index: LogIndex,
+    replacement: Option<Box<Replacement>>,
+    is_changed: bool,
+}
+
+impl CheckpointState {
+    pub(crate) fn new(index: LogIndex) -> Self {
+        Self { index, previous_index: index, replacement: None, is_changed: false }
+    }
+
+    /// Returns the applied index in the last finished checkpoint.
+    pub(crate) fn get_index(&self) -> LogIndex {
+        self.index
+    }
+
+    /// Returns the applied index in the checkpoint before that, which a follower may still be fetching.
+    pub(crate) fn get_previous_index(&self) -> LogIndex {
+        self.previous_index
+    }
+
+    /// Includes the group in the next checkpoint.
+    pub(crate) fn mark_changed(&mut self) {
+        self.is_changed = true;
+    }
+}
+
 impl Group {
+    /// Returns whether the replica ignores all input until a checkpoint replaces its state on disk.
+    pub(crate) fn is_frozen(&self) -> bool {
+        self.checkpoint.replacement.is_some()
+    }
+
     pub(crate) fn begin_removal(&mut self, context: &mut Context) {
         tracing::debug!(group = %self.id, "removing replica");
         self.begin_replacement(Replacement::Tombstone, context);
     }
 
     fn begin_replacement(&mut self, replacement: Replacement, context: &mut Context) {
-        self.applied_index = self.replica.get_commit_index();
-        self.replacement = Some(Box::new(replacement));
-        self.is_changed = true;
+        self.apply.note_replacement(self.replica.get_commit_index());
+        self.checkpoint.replacement = Some(Box::new(replacement));
+        self.checkpoint.is_changed = true;
         // Queued responses may acknowledge state that the WAL will never record.
-        context.raft_messages.retain(|(group, ..)| *group != self.id);
+        context.output.discard_raft_messages(self.id);
         context.request_checkpoint_for(context.config.node_id, self.replica.get_log().get_membership());
     }
 }
@@ -97,8 +133,8 @@ impl Shard {
     /// has committed, recovery may start there.
     pub fn begin_checkpoint(&mut self) {
         assert!(self.checkpoint.captured_groups.is_empty(), "the previous checkpoint is not finished");
-        self.context.is_checkpoint_requested = false;
-        let changed_groups = self.groups.iter().filter(|group| group.is_changed);
+        self.context.output.note_checkpoint_start();
+        let changed_groups = self.groups.iter().filter(|group| group.checkpoint.is_changed);
         self.checkpoint.remaining_groups = changed_groups.map(|group| group.id).collect();
     }
 
@@ -112,35 +148,35 @@ impl Shard {
     fn capture_group(&mut self, id: GroupId) -> GroupCapture {
         self.apply_deferred_entries(id);
         let group = self.groups.get_mut(id).expect("groups are never dropped");
-        group.is_changed = false;
-        let action = match group.replacement.as_deref() {
+        group.checkpoint.is_changed = false;
+        let action = match group.checkpoint.replacement.as_deref() {
             None => CheckpointAction::Update(self.context.machines.capture_changes(id)),
             Some(Replacement::Snapshot(_)) => CheckpointAction::Install,
             Some(Replacement::Tombstone) => CheckpointAction::Remove,
         };
         self.checkpoint.captured_groups.push(CapturedGroup {
             group: id,
-            applied_index: group.applied_index,
+            applied_index: group.get_applied_index(),
             has_changes: matches!(action, CheckpointAction::Update(Some(_))),
-            is_replaced: group.replacement.is_some(),
+            is_replaced: group.checkpoint.replacement.is_some(),
         });
         let wal_sequence = self.wal.get_last_sequence();
         let raft_state =
-            RaftState { wal_sequence, replica: group.replica.build_saved_state(group.applied_index) }
+            RaftState { wal_sequence, replica: group.replica.build_saved_state(group.get_applied_index()) }
                 .encode();
-        GroupCapture { group: id, raft_state, applied_index: group.applied_index, wal_sequence, action }
+        GroupCapture { group: id, raft_state, applied_index: group.get_applied_index(), wal_sequence, action }
     }
 
     /// Reports that everything captured is durable and visible to row loads and stored reads.
     pub fn finish_checkpoint(&mut self) {
         for captured in std::mem::take(&mut self.checkpoint.captured_groups) {
             let group = self.groups.get_mut(captured.group).expect("groups are never dropped");
-            group.previous_checkpointed_index = group.checkpointed_index.min(captured.applied_index);
-            group.checkpointed_index = captured.applied_index;
+            group.checkpoint.previous_index = group.checkpoint.index.min(captured.applied_index);
+            group.checkpoint.index = captured.applied_index;
             if captured.has_changes {
                 self.context.machines.finish_checkpoint(group.id);
             }
-            if let Some(replacement) = group.replacement.take_if(|_| captured.is_replaced) {
+            if let Some(replacement) = group.checkpoint.replacement.take_if(|_| captured.is_replaced) {
                 let header = match *replacement {
                     Replacement::Snapshot(header) => header,
                     Replacement::Tombstone => None,
@@ -164,9 +200,9 @@ impl Shard {
     /// [`CheckpointAction::Install`]; otherwise it discards it.
     pub fn complete_snapshot_fetch(&mut self, group: GroupId, snapshot: Option<FetchedSnapshot>) -> bool {
         let Some(group) = self.groups.mark_ready(group) else { return false };
-        group.snapshot_source = None;
+        group.snapshot_fetch = SnapshotFetch::default();
         let Some(FetchedSnapshot { raft_state, header, is_delta }) =
-            snapshot.filter(|_| group.replacement.is_none())
+            snapshot.filter(|_| group.checkpoint.replacement.is_none())
         else {
             return false;
         };
@@ -187,7 +223,7 @@ impl Shard {
         if is_accepted {
             self.context.stats.installed_snapshot_count += 1;
             group.begin_replacement(Replacement::Snapshot(header), &mut self.context);
-            group.applied_index = applied_index;
+            group.apply.note_replacement(applied_index);
         }
         is_accepted
     }

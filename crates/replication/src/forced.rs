@@ -169,7 +169,7 @@ impl Shard {
         }
         let group = self.groups.mark_ready(id).expect("the group is open");
         let (replica, context) = (&group.replica, &mut self.context);
-        if group.replacement.is_some()
+        if group.is_frozen()
             || replica.is_established_leader()
             || replica.get_log().get_last() < expected_last
             || (committed_index.is_some() && replica.get_log().get_last() != expected_last)
@@ -198,7 +198,7 @@ impl Shard {
     pub fn fence_replica(&mut self, group: GroupId, epoch: u32) {
         if let Some(group) = self.groups.mark_ready(group)
             && get_epoch(group.replica.get_term()) < epoch
-            && group.replacement.is_none()
+            && !group.is_frozen()
         {
             group.call_replica(&mut self.context, |replica, _| replica.fence());
         }

@@ -14,7 +14,10 @@ pub(crate) struct GroupTable {
     /// For each slot, a time at or before its group's next deadline. It is apart from the groups so
     /// that a tick reads only a few cache lines.
     wakeup_times: Vec<Duration>,
-    pub(crate) ready_groups: Vec<GroupId>,
+    /// The groups of the next flush.
+    ready_groups: Vec<GroupId>,
+    /// For each slot, whether its group awaits a flush.
+    ready_flags: Vec<bool>,
 }
 
 impl GroupTable {
@@ -25,6 +28,7 @@ impl GroupTable {
             slots: std::iter::repeat_with(|| None).take(slot_count).collect(),
             wakeup_times: vec![Duration::MAX; slot_count],
             ready_groups: Vec::new(),
+            ready_flags: vec![false; slot_count],
         }
     }
 
@@ -59,15 +63,34 @@ impl GroupTable {
     pub(crate) fn mark_ready(&mut self, id: GroupId) -> Option<&mut Group> {
         let index = self.get_slot_index(id);
         let group = self.slots.get_mut(index)?.as_deref_mut().filter(|group| group.id == id)?;
-        if !std::mem::replace(&mut group.is_ready, true) {
+        if !std::mem::replace(&mut self.ready_flags[index], true) {
             self.ready_groups.push(id);
         }
         Some(group)
     }
 
-    pub(crate) fn set_wakeup_time(&mut self, id: GroupId, wakeup_time: Duration) {
+    pub(crate) fn is_ready(&self, id: GroupId) -> bool {
+        self.ready_flags[self.get_slot_index(id)]
+    }
+
+    pub(crate) fn has_ready_groups(&self) -> bool {
+        !self.ready_groups.is_empty()
+    }
+
+    /// Returns the groups to flush, in exchange for `empty_list`. Each stays ready until [`Self::finish_flush`].
+    pub(crate) fn take_ready_groups(&mut self, empty_list: Vec<GroupId>) -> Vec<GroupId> {
+        std::mem::replace(&mut self.ready_groups, empty_list)
+    }
+
+    pub(crate) fn finish_flush(&mut self, id: GroupId, wakeup_time: Duration) {
         let index = self.get_slot_index(id);
-        self.wakeup_times[index] = wakeup_time;
+        (self.ready_flags[index], self.wakeup_times[index]) = (false, wakeup_time);
+    }
+
+    /// A flag without an entry in `ready_groups` would exclude its group from every flush.
+    pub(crate) fn assert_invariants(&self) {
+        let flag_count = self.ready_flags.iter().filter(|&&is_ready| is_ready).count();
+        assert_eq!(flag_count, self.ready_groups.len(), "ready_flags differs from ready_groups");
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Group> {
@@ -81,11 +104,12 @@ impl GroupTable {
 
     /// Like [`Self::visit_all`], for the groups whose wake-up time is not after `now`.
     pub(crate) fn visit_due(&mut self, now: Duration, mut visit: impl FnMut(&mut Group) -> bool) {
-        for (slot, _) in self.slots.iter_mut().zip(&self.wakeup_times).filter(|(_, time)| **time <= now) {
+        let slots = self.slots.iter_mut().zip(&mut self.ready_flags);
+        for ((slot, is_ready), _) in slots.zip(&self.wakeup_times).filter(|(_, time)| **time <= now) {
             if let Some(group) = slot
-                && group.replacement.is_none()
+                && !group.is_frozen()
                 && visit(group)
-                && !std::mem::replace(&mut group.is_ready, true)
+                && !std::mem::replace(is_ready, true)
             {
                 self.ready_groups.push(group.id);
             }

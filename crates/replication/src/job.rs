@@ -3,7 +3,7 @@
 use tailwater_streams::{ReceiptQuery, RowLoad, StoredRead};
 use tailwater_types::{GroupId, LogIndex, NodeId, StreamId};
 
-use crate::group::Requester;
+use crate::output::Requester;
 use crate::reads::PendingRead;
 
 /// Work for the owner of a shard. Every job with a completion method must be completed once.

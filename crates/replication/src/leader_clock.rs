@@ -13,7 +13,7 @@ use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime, UnixMillis};
 use crate::Shard;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
 use crate::group::{Context, Group};
-use crate::writes::Proposer;
+use crate::proposals::Proposer;
 
 /// A longer interval between two checks means that the leader was paused, and is not counted.
 const MAX_CHECK_INTERVAL: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
@@ -130,13 +130,13 @@ impl Group {
     pub(crate) fn start_clock(&mut self, context: &Context) {
         let log = self.replica.get_log();
         let unapplied_time =
-            (self.applied_index + 1).iter_through(log.get_last().index).rev().find_map(|index| {
+            (self.get_applied_index() + 1).iter_through(log.get_last().index).rev().find_map(|index| {
                 let Payload::Command(record) = &log.get_entry(index)?.payload else { return None };
                 LogRecord::decode(record).ok()?.time.service
             });
         let last_time = unapplied_time.or(context.machines.get_header(self.id).service_time);
-        self.clock.service = last_time.map(|time| ServiceClock::start(time, context.now));
-        self.clock.waiting_index = None;
+        self.leader.clock.service = last_time.map(|time| ServiceClock::start(time, context.now));
+        self.leader.clock.waiting_index = None;
         self.update_wall_time(context);
     }
 
@@ -144,16 +144,18 @@ impl Group {
     /// them that waits until the voters' clocks agree.
     fn update_wall_time(&mut self, context: &Context) {
         let Some(time) = self.estimate_wall_time(context) else { return };
-        (self.clock.wall_time, self.clock.estimated_at) = (time, context.now);
-        if self.clock.service.is_none() && (time.spread_ms <= MAX_CLOCK_SPREAD_MS || self.is_empty(context)) {
-            self.clock.service = Some(ServiceClock::start(time.earliest, context.now));
+        (self.leader.clock.wall_time, self.leader.clock.estimated_at) = (time, context.now);
+        if self.leader.clock.service.is_none()
+            && (time.spread_ms <= MAX_CLOCK_SPREAD_MS || self.is_empty(context))
+        {
+            self.leader.clock.service = Some(ServiceClock::start(time.earliest, context.now));
         }
     }
 
     /// Returns whether the group has no stream, and no unapplied command that could create one.
     fn is_empty(&self, context: &Context) -> bool {
         let log = self.replica.get_log();
-        let mut unapplied_entries = (self.applied_index + 1)
+        let mut unapplied_entries = (self.get_applied_index() + 1)
             .iter_through(log.get_last().index)
             .filter_map(|index| log.get_entry(index));
         context.machines.get_header(self.id).stream_count == 0
@@ -164,13 +166,15 @@ impl Group {
     pub(crate) fn check_clock(&mut self, context: &mut Context) {
         self.update_wall_time(context);
         let (now, log) = (context.now, self.replica.get_log());
-        let is_reachable =
-            |node| node == context.config.node_id || context.peers.get_silence(node, now) <= NODE_TIMEOUT / 2;
-        let is_available = self.clock.waiting_index != Some(self.applied_index)
+        let is_reachable = |node| {
+            node == context.config.node_id || context.health.get_silence(node, now) <= NODE_TIMEOUT / 2
+        };
+        let is_available = self.leader.clock.waiting_index != Some(self.get_applied_index())
             && has_quorum(log.get_membership(), is_reachable)
             && self.check_availability(true, context).is_none();
-        self.clock.waiting_index = (log.get_last().index > self.applied_index).then_some(self.applied_index);
-        let Some(clock) = &mut self.clock.service else { return };
+        self.leader.clock.waiting_index =
+            (log.get_last().index > self.get_applied_index()).then_some(self.get_applied_index());
+        let Some(clock) = &mut self.leader.clock.service else { return };
         clock.record_check(is_available, now);
         let header = context.machines.get_header(self.id);
         let has_short_timers = header.timer_count > 0
@@ -183,7 +187,7 @@ impl Group {
     }
 
     pub(crate) fn save_service_time(&mut self, context: &mut Context) {
-        if self.replica.accepts_proposals() && !context.disk.is_stalled() && !self.is_empty(context) {
+        if self.replica.accepts_proposals() && !context.health.is_disk_stalled() && !self.is_empty(context) {
             self.propose_command(Command::SaveServiceTime, Proposer::Leader, context);
         }
     }
@@ -192,7 +196,7 @@ impl Group {
 impl Shard {
     /// Returns the time of `group`, if this node leads it.
     pub fn read_group_time(&mut self, group: GroupId) -> Option<GroupTime> {
-        let group = self.groups.get_mut(group).filter(|group| group.led_term.is_some())?;
-        Some(group.clock.read_time(self.context.now))
+        let group = self.groups.get_mut(group).filter(|group| group.get_led_term().is_some())?;
+        Some(group.leader.clock.read_time(self.context.now))
     }
 }

@@ -21,13 +21,6 @@ const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// After opening, a replica waits this long to hear from a leader and from its peers.
 const STARTUP_DELAY: Duration = Duration::from_millis(250);
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
-/// Leadership returns to the preferred node only after it has been healthy this long.
-const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(2);
-/// The groups return one after another over this further time.
-const LEADER_RETURN_PERIOD: Duration = Duration::from_secs(3);
-/// A transfer starts only if the target is within this many entries of the commit index.
-const MAX_TRANSFER_LAG: u64 = 1024;
-
 /// A replica's deadlines.
 #[derive(Debug)]
 pub(crate) struct Timers {
@@ -39,11 +32,9 @@ pub(crate) struct Timers {
     /// Campaigns since the last contact with a leader.
     campaign_count: u32,
     /// Whether the leader's node has failed since the last append from it.
-    pub(crate) is_leader_suspected: bool,
+    is_leader_suspected: bool,
     /// Whether the replica must wait for its turn among the voters when `deadline` passes.
     is_stagger_pending: bool,
-    /// Whether the send limit held entries back, so that each tick must try again.
-    pub(crate) is_catching_up: bool,
 }
 
 impl Timers {
@@ -55,8 +46,11 @@ impl Timers {
             campaign_count: 0,
             is_leader_suspected: false,
             is_stagger_pending: true,
-            is_catching_up: false,
         }
+    }
+
+    pub(crate) fn is_leader_suspected(&self) -> bool {
+        self.is_leader_suspected
     }
 
     fn set_deadline(&mut self, deadline: Duration, is_stagger_pending: bool) {
@@ -67,13 +61,13 @@ impl Timers {
 impl Group {
     /// Returns when [`Group::handle_timers`] must run next.
     pub(crate) fn get_wakeup_time(&self, now: Duration) -> Duration {
-        if self.is_removed() || self.replacement.is_some() {
+        if self.is_removed() || self.is_frozen() {
             return Duration::MAX;
         }
-        if self.timers.is_catching_up || self.reads.front().is_some_and(|read| !read.not_before.is_zero()) {
+        if self.flush.has_unsent_entries() || self.leader.reads.has_delayed_read() {
             return now;
         }
-        let parked_deadline = self.parked_writes.get_first_deadline();
+        let parked_deadline = self.leader.parked_writes.get_first_deadline();
         [self.timers.transfer_deadline, parked_deadline]
             .into_iter()
             .flatten()
@@ -99,7 +93,7 @@ impl Group {
         let now = context.now;
         if let RaftBody::AppendResponse { index, rejected_index, .. } = message.body {
             let answered_index = if rejected_index.is_some() { LogIndex::MAX } else { index };
-            context.peer_speeds.note_response(from, self.id, answered_index, now);
+            context.health.note_response(from, self.id, answered_index, now);
         }
         match &mut message.body {
             RaftBody::Repaired => return self.handle_peer_repair(from),
@@ -111,21 +105,21 @@ impl Group {
                     self.skip_ahead(from, *commit_index, context);
                 }
                 // The leader sends dropped entries again when its next append is rejected.
-                let is_apply_behind = self.applied_index < self.replica.get_commit_index();
-                if context.is_backlogged
-                    || (context.is_overloaded && is_apply_behind)
+                let is_apply_behind = self.get_applied_index() < self.replica.get_commit_index();
+                if context.memory.is_backlogged()
+                    || (context.memory.is_overloaded() && is_apply_behind)
                     || !context.admit_entries(entries)
                 {
                     entries.clear();
                 }
-                (self.is_receiving_entries, self.leader_commit_index) = (!entries.is_empty(), *commit_index);
+                self.apply.note_append(!entries.is_empty(), *commit_index);
                 self.timers = Timers { deadline: now + GROUP_TIMEOUT, ..Timers::new(now) };
             }
             RaftBody::SnapshotRequired { index } if is_current => {
                 return self.fetch_snapshot(from, *index, context);
             }
             RaftBody::AppendResponse { index, rejected_index: Some(rejected_index), .. }
-                if self.led_term == Some(message.term)
+                if self.get_led_term() == Some(message.term)
                     && *rejected_index <= self.replica.get_log().get_base().index =>
             {
                 self.note_lagging_follower(from, *index, context);
@@ -155,7 +149,7 @@ impl Group {
         let has_new_vote = state.has_voted && (!previous_state.has_voted || state.term > previous_state.term);
         if has_new_vote && self.replica.get_leader().is_none() {
             let timeout = VOTE_TIMEOUT * (1 + self.timers.campaign_count.min(8) / 2);
-            self.timers.set_deadline(now + context.add_disk_delay(timeout), true);
+            self.timers.set_deadline(now + context.health.add_disk_delay(timeout), true);
         }
     }
 
@@ -169,14 +163,13 @@ impl Group {
     /// Runs when the replica has gained or lost leadership.
     pub(crate) fn handle_role_change(&mut self, context: &mut Context) {
         self.timers = Timers::new(context.now);
-        self.catch_up = None;
         if self.replica.is_leader() {
             context.stats.won_election_count += 1;
             self.start_clock(context);
             let delay = context.random.random_range(Duration::ZERO..GROUP_HEARTBEAT_INTERVAL);
             self.timers.set_deadline(context.now + delay, false);
         } else {
-            self.timers.set_deadline(context.now + context.add_disk_delay(VOTE_TIMEOUT), true);
+            self.timers.set_deadline(context.now + context.health.add_disk_delay(VOTE_TIMEOUT), true);
         }
     }
 
@@ -219,7 +212,7 @@ impl Group {
             self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
             self.replica.request_heartbeat();
         }
-        if !self.parked_writes.is_empty() {
+        if !self.leader.parked_writes.is_empty() {
             self.expire_parked_writes(context);
         }
         if self.timers.deadline > now {
@@ -242,11 +235,11 @@ impl Group {
         } else {
             GROUP_TIMEOUT
         };
-        let backoff = context.add_disk_delay(backoff);
+        let backoff = context.health.add_disk_delay(backoff);
         self.timers.deadline = now + context.random.random_range(backoff..backoff * 2);
         self.query_removal(context);
         // A leader stamps entries with the time, and its votes count only once they are on disk.
-        if self.estimate_wall_time(context).is_some() && !context.disk.is_stalled() {
+        if self.estimate_wall_time(context).is_some() && !context.health.is_disk_stalled() {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);
             context.stats.campaign_count += 1;
             self.call_replica(context, |replica, environment| replica.start_campaign(environment));
@@ -258,14 +251,14 @@ impl Group {
     fn get_campaign_rank(&self, context: &Context) -> u32 {
         let own_node = context.config.node_id;
         let membership = self.replica.get_log().get_membership();
-        let preferred_leader = self.target.voters.first().or(membership.voters.first()).copied();
+        let preferred_leader = self.target.get_voters().first().or(membership.voters.first()).copied();
         let get_priority = |node: NodeId| {
             let hash = (u64::from(self.id.0) << 32 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             (Some(node) != preferred_leader, (hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9))
         };
         let own_fitness = context.get_fitness();
         let is_ahead = |&node: &NodeId| {
-            let fitness = context.peers.get_fitness(node);
+            let fitness = context.health.get_fitness(node);
             is_voter(membership, node)
                 && Some(node) != self.replica.get_leader()
                 && fitness > Fitness::Unfit
@@ -282,7 +275,7 @@ impl Group {
         self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
         // A connection that closed may be open again at once, so only silence counts here.
         let is_responsive =
-            |node| node == own_node || context.peers.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
+            |node| node == own_node || context.health.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
         if !has_quorum(self.replica.get_log().get_membership(), is_responsive)
             || self.must_yield_to_followers(context)
         {
@@ -301,7 +294,7 @@ impl Group {
         {
             self.save_service_time(context);
             self.replica.set_transfer_target(Some(successor));
-            self.timers.transfer_deadline = Some(now + context.add_disk_delay(TRANSFER_TIMEOUT));
+            self.timers.transfer_deadline = Some(now + context.health.add_disk_delay(TRANSFER_TIMEOUT));
             context.stats.transfer_count += 1;
         }
     }
@@ -310,47 +303,13 @@ impl Group {
     /// It cannot serve a snapshot either, so the followers must elect one of themselves.
     fn must_yield_to_followers(&self, context: &Context) -> bool {
         let is_healthy_follower = |node| {
-            context.peers.get_fitness(node) > Fitness::Unfit
+            context.health.get_fitness(node) > Fitness::Unfit
                 && self
                     .replica
                     .iter_followers()
                     .any(|follower| follower.node == node && !follower.is_rejoining)
         };
-        context.disk.is_hung() && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
-    }
-
-    fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
-        let own_fitness = if self.is_corrupt(context.now) { Fitness::Unfit } else { context.get_fitness() };
-        let declines_leadership = own_fitness < Fitness::Fit;
-        let membership = self.replica.get_log().get_membership();
-        // Every node must connect and report to a new coordinator, so the metadata group keeps its leader.
-        let is_stream_group = self.id.0 < context.config.group_count;
-        let preferred_leader = self.target.voters.first().copied().filter(|_| is_stream_group);
-        if !declines_leadership && preferred_leader.is_none_or(|node| node == context.config.node_id) {
-            return None;
-        }
-        let mut candidates: tailwater_types::NodeList = (self.replica.iter_followers())
-            .filter(|follower| follower.is_replicating && membership.voters.contains(&follower.node))
-            .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
-            .map(|follower| follower.node)
-            .filter(|&node| !self.is_peer_corrupt(node, context.now))
-            .collect();
-        let best_fitness = candidates.iter().map(|&node| context.peers.get_fitness(node)).max()?;
-        candidates.retain(|node| context.peers.get_fitness(*node) == best_fitness);
-        let preferred_candidate = preferred_leader.filter(|node| candidates.contains(node));
-        if declines_leadership {
-            let choose_any =
-                || candidates.get(context.random.random_range(0..candidates.len().max(1))).copied();
-            return preferred_candidate.or_else(choose_any).filter(|_| best_fitness > own_fitness);
-        }
-        // A learner's first response appends an entry, even during a transfer. The successor would lack
-        // it and lose its election, which stops the group for `VOTE_TIMEOUT`.
-        let successor = preferred_candidate.filter(|_| membership.learners.is_empty())?;
-        let uptime = PREFERRED_LEADER_UPTIME + LEADER_RETURN_PERIOD * self.id.0 / context.config.group_count;
-        if !context.peers.is_fit_for(successor, uptime, context.now) {
-            return None;
-        }
-        context.transfer_allowance = context.transfer_allowance.checked_sub(1)?;
-        Some(successor)
+        context.health.is_disk_hung()
+            && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
     }
 }

@@ -13,25 +13,26 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod ack_delay;
 mod admission;
 mod apply;
 mod catch_up;
+mod catch_up_budget;
 mod checkpoint;
 mod config;
-mod disk_speed;
 mod forced;
 mod group;
 mod group_table;
 mod health;
+mod invariants;
 mod job;
 mod leader_clock;
+mod leader_state;
 mod leadership;
-mod liveness;
 mod log_cache;
+mod memory;
+mod output;
 mod parking;
-mod peer_speed;
-mod peers;
+mod proposals;
 mod queries;
 mod reads;
 mod recovery;
@@ -41,7 +42,9 @@ mod shard;
 mod snapshot_fetch;
 mod status;
 mod subscriptions;
+mod successor;
 mod target;
+mod tick;
 mod version_1;
 mod wal;
 mod wall_clocks;
@@ -51,9 +54,8 @@ mod writes;
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
-pub use health::ShardHealth;
+pub use health::{ShardHealth, ZoneMap};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
-pub use peer_speed::ZoneMap;
 pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,

@@ -35,6 +35,10 @@ impl LogPressure {
     }
 }
 
+/// The bytes of one log that the shard's total includes.
+#[derive(Debug, Default)]
+pub(crate) struct LogShare(usize);
+
 impl Group {
     pub(crate) fn compact_log(&mut self, pressure: LogPressure, context: &Context) {
         // A repair may have to apply the retained entries again.
@@ -45,7 +49,7 @@ impl Group {
         // The index after which a live follower needs the log, and whether those entries are reserved.
         let iter_needs = || {
             let live_followers =
-                self.replica.iter_followers().filter(|follower| context.peers.is_up(follower.node));
+                self.replica.iter_followers().filter(|follower| context.health.is_up(follower.node));
             live_followers.map(|follower| {
                 match reservation.filter(|reservation| reservation.node == follower.node) {
                     Some(reservation) => (follower.match_index.max(reservation.index), true),
@@ -60,23 +64,30 @@ impl Group {
             LogPressure::None => self.replica.get_replicated_index(),
             LogPressure::Moderate => get_live_index(),
             LogPressure::High => {
-                get_live_index().max(self.previous_checkpointed_index).min(get_reserved_index())
+                get_live_index().max(self.checkpoint.get_previous_index()).min(get_reserved_index())
             }
             LogPressure::Exhausted => get_reserved_index(),
             LogPressure::OverBudget => LogIndex::MAX,
         };
-        self.replica.compact_through(index.min(self.applied_index));
+        self.replica.compact_through(index.min(self.get_applied_index()));
     }
 
     /// Updates `total_bytes` by the change in this log's size since the last call.
     pub(crate) fn account_log_bytes(&mut self, total_bytes: &mut usize) {
         let byte_count = self.replica.get_log().get_byte_count();
-        *total_bytes =
-            *total_bytes + byte_count - std::mem::replace(&mut self.accounted_log_bytes, byte_count);
+        *total_bytes = *total_bytes + byte_count - std::mem::replace(&mut self.log_share.0, byte_count);
     }
 }
 
 impl Shard {
+    pub(crate) fn assert_log_bytes(&self) {
+        assert_eq!(
+            self.log_bytes,
+            self.groups.iter().map(|group| group.log_share.0).sum::<usize>(),
+            "log_bytes differs from the sum of the shares"
+        );
+    }
+
     pub(crate) fn reduce_log_memory(&mut self) {
         let budget_bytes = self.context.get_log_budget_bytes();
         for pressure in

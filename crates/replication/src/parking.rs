@@ -13,8 +13,10 @@ use tailwater_streams::Command;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ProducerTuple, Reply, StreamCommand, Unavailability};
 
-use crate::group::{Context, Group, Requester};
-use crate::writes::Proposer;
+use crate::Shard;
+use crate::group::{Context, Group};
+use crate::output::Requester;
+use crate::proposals::Proposer;
 
 /// How long an append waits for its predecessor.
 const PARK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -150,7 +152,7 @@ impl Group {
         sequence > 0
             && self.get_applied_led_term().is_some()
             && context.machines.find_next_sequence(self.id, command).is_some_and(|next| next < sequence)
-            && !self.proposals.iter().rev().any(|proposal| is_predecessor(&proposal.record.command))
+            && !self.leader.proposals.iter().rev().any(|proposal| is_predecessor(&proposal.record.command))
     }
 
     /// Parks `command`. Without room, it is answered with `rejection`, or else refused.
@@ -161,7 +163,7 @@ impl Group {
         rejection: Option<Reply>,
         context: &mut Context,
     ) {
-        let parked = &mut self.parked_writes;
+        let parked = &mut self.leader.parked_writes;
         if parked.writes.len() >= MAX_PARKED_COUNT
             || parked.byte_count > MAX_PARKED_BYTES
             || context.parking_budget.parked_bytes
@@ -188,7 +190,7 @@ impl Group {
             sequence = sequence.wrapping_add(1);
             let keys = (hash, sequence, 0)..=(hash, sequence, u64::MAX);
             let successors =
-                (self.parked_writes).take_matching(keys, &mut context.parking_budget, |parked| {
+                (self.leader.parked_writes).take_matching(keys, &mut context.parking_budget, |parked| {
                     has_sequence(&parked.command, sequence, predecessor)
                 });
             if successors.is_empty() {
@@ -209,7 +211,7 @@ impl Group {
         let retry_reply = (!self.replica.accepts_proposals()).then(|| self.build_not_leader_reply());
         let expiry_time = if retry_reply.is_some() { Duration::MAX } else { context.now };
         for ParkedWrite { command, requester, rejection, .. } in
-            self.parked_writes.take_expired(expiry_time, &mut context.parking_budget)
+            self.leader.parked_writes.take_expired(expiry_time, &mut context.parking_budget)
         {
             match retry_reply.clone().or(rejection) {
                 Some(reply) => context.send_reply(requester, reply),
@@ -222,5 +224,16 @@ impl Group {
                 }
             }
         }
+    }
+}
+
+impl Shard {
+    pub(crate) fn assert_parked_bytes(&self) {
+        let writes = self.groups.iter().flat_map(|group| group.leader.parked_writes.writes.values());
+        let byte_count: usize = writes.map(|write| count_bytes(&write.command)).sum();
+        assert_eq!(
+            self.context.parking_budget.parked_bytes, byte_count,
+            "parked_bytes differs from the parked writes"
+        );
     }
 }

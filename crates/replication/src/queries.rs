@@ -3,17 +3,27 @@
 use tailwater_streams::{QueryPlan, RowMiss};
 use tailwater_types::{Answer, GroupId, LogIndex, Query, Reply, Term, Unavailability};
 
-use crate::group::{Context, Group, Requester};
+use crate::group::{Context, Group};
+use crate::output::Requester;
 use crate::{Job, Shard};
 
 const MAX_PENDING_QUERY_COUNT: usize = 4096;
 
 #[derive(Debug)]
-pub(crate) struct PendingQuery {
+struct PendingQuery {
     requester: Requester,
     query: Box<Query>,
     round: u64,
     index: LogIndex,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct QueryQueue(Vec<PendingQuery>);
+
+impl QueryQueue {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 /// Identifies a stored query in progress.
@@ -27,37 +37,43 @@ pub struct QueryTicket {
 
 impl Group {
     pub(crate) fn handle_query(&mut self, requester: Requester, query: Box<Query>, context: &mut Context) {
-        if self.queries.len() >= MAX_PENDING_QUERY_COUNT {
+        if self.leader.queries.0.len() >= MAX_PENDING_QUERY_COUNT {
             return context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
         }
         match self.replica.request_read() {
-            Some((round, index)) => self.queries.push(PendingQuery { requester, query, round, index }),
+            Some((round, index)) => {
+                self.leader.queries.0.push(PendingQuery { requester, query, round, index })
+            }
             None => context.send_reply(requester, self.build_not_leader_reply()),
         }
     }
 
     #[inline]
     pub(crate) fn serve_queries(&mut self, context: &mut Context) {
-        if self.queries.is_empty() {
+        if self.leader.queries.0.is_empty() {
             return;
         }
         let confirmed_round = self.replica.get_confirmed_round();
-        for pending in std::mem::take(&mut self.queries) {
-            let is_due = pending.round <= confirmed_round && pending.index <= self.applied_index;
+        for pending in std::mem::take(&mut self.leader.queries.0) {
+            let is_due = pending.round <= confirmed_round && pending.index <= self.get_applied_index();
             if !is_due || self.serve_query(&pending, context).is_err() {
-                self.queries.push(pending);
+                self.leader.queries.0.push(pending);
             }
         }
     }
 
     fn serve_query(&mut self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
         let (requester, reserved_bytes) = (pending.requester, pending.query.estimate_answer_bytes());
-        match context.machines.plan_query(self.id, &pending.query, self.clock.read_time(context.now))? {
+        match context.machines.plan_query(
+            self.id,
+            &pending.query,
+            self.leader.clock.read_time(context.now),
+        )? {
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
             QueryPlan::Stored(query) if context.reserve_read_bytes(reserved_bytes) => {
                 let ticket =
-                    QueryTicket { group: self.id, led_term: self.led_term, requester, reserved_bytes };
-                context.jobs.push(Job::RunQuery { group: self.id, query, ticket });
+                    QueryTicket { group: self.id, led_term: self.get_led_term(), requester, reserved_bytes };
+                context.output.start_job(Job::RunQuery { group: self.id, query, ticket });
             }
             QueryPlan::Stored(_) => context.send_reply(requester, Reply::Refused(Unavailability::Overloaded)),
         }
@@ -66,7 +82,7 @@ impl Group {
 
     /// Answers every waiting query after the loss of leadership.
     pub(crate) fn fail_queries(&mut self, context: &mut Context) {
-        for pending in std::mem::take(&mut self.queries) {
+        for pending in std::mem::take(&mut self.leader.queries.0) {
             context.send_reply(pending.requester, self.build_not_leader_reply());
         }
     }
@@ -76,16 +92,16 @@ impl Shard {
     /// Completes a [`Job::RunQuery`]. `answer` is absent if the rows could not be read.
     pub fn complete_query(&mut self, ticket: QueryTicket, answer: Option<Answer>) {
         let context = &mut self.context;
-        context.stored_read_bytes -= ticket.reserved_bytes;
+        context.release_read_bytes(ticket.reserved_bytes);
         let group = self.groups.get_mut(ticket.group).expect("groups are never dropped");
         let reply = match answer {
             // The rows of a former leader may have been replaced or removed before the view was opened.
-            _ if group.led_term != ticket.led_term => group.build_not_leader_reply(),
+            _ if group.get_led_term() != ticket.led_term => group.build_not_leader_reply(),
             Some(mut answer) => {
                 if let Answer::Report(Some(report)) = &mut answer {
                     (report.group, report.leader) = (group.id, context.config.node_id);
                     report.voters = group.replica.get_log().get_membership().voters.clone();
-                    report.subscribers = group.subscriptions.list_subscribers(report.info.stream_id);
+                    report.subscribers = group.leader.subscriptions.list_subscribers(report.info.stream_id);
                 }
                 Reply::Answer(Box::new(answer))
             }
@@ -96,7 +112,8 @@ impl Shard {
 
     /// Returns the led groups that have timers or queued pin releases.
     pub fn list_groups_with_pending_tasks(&self) -> Vec<GroupId> {
-        let led_groups = self.groups.iter().filter(|group| group.led_term.is_some()).map(|group| group.id);
+        let led_groups =
+            self.groups.iter().filter(|group| group.get_led_term().is_some()).map(|group| group.id);
         led_groups.filter(|&group| self.context.machines.get_header(group).has_pending_tasks()).collect()
     }
 }

@@ -1,5 +1,6 @@
 //! Linearizable reads: each waits for a quorum round that began after it arrived.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tailwater_streams::{Command, ReadPlan, RowMiss};
@@ -7,8 +8,9 @@ use tailwater_types::{
     Bytes, GroupId, LogIndex, ReadPage, ReadRequest, Reply, StreamId, StreamOffset, TailEvent, Unavailability,
 };
 
-use crate::group::{Context, Group, Requester};
-use crate::writes::Proposer;
+use crate::group::{Context, Group};
+use crate::output::Requester;
+use crate::proposals::Proposer;
 use crate::{Job, ReadTicket, Shard, StoredReadFailure};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -31,9 +33,9 @@ pub(crate) struct PendingRead {
     /// The index that must be applied.
     index: LogIndex,
     replan_count: u32,
-    /// The value of [`Context::link_reset_count`] when the read arrived.
+    /// The value of [`crate::health::HealthMonitor::get_link_reset_count`] when the read arrived.
     link_reset_count: u64,
-    pub(crate) not_before: Duration,
+    not_before: Duration,
     arrival_time: Duration,
 }
 
@@ -48,16 +50,22 @@ impl PendingRead {
     }
 }
 
-impl Context {
-    /// One read is always admitted, whatever its size.
-    pub(crate) fn reserve_read_bytes(&mut self, byte_count: usize) -> bool {
-        let is_admitted = self.stored_read_bytes < self.config.read_budget_bytes.max(1);
-        if is_admitted {
-            self.stored_read_bytes += byte_count;
-        }
-        is_admitted
+/// In ascending order of round.
+#[derive(Debug, Default)]
+pub(crate) struct ReadQueue(VecDeque<PendingRead>);
+
+impl ReadQueue {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
+    /// Returns whether the first read waits for a time instead of an event.
+    pub(crate) fn has_delayed_read(&self) -> bool {
+        self.0.front().is_some_and(|read| !read.not_before.is_zero())
+    }
+}
+
+impl Context {
     /// Sends an empty push. A router that does not know the subscription answers it by unsubscribing.
     fn probe_subscription(&mut self, requester: Requester, group: GroupId, stream_id: StreamId) {
         let event =
@@ -74,7 +82,7 @@ impl Group {
             round: 0,
             index: LogIndex::ZERO,
             replan_count: 0,
-            link_reset_count: context.link_reset_count,
+            link_reset_count: context.health.get_link_reset_count(),
             not_before: Duration::ZERO,
             arrival_time: context.now,
         };
@@ -82,30 +90,30 @@ impl Group {
     }
 
     fn queue_read(&mut self, read: PendingRead, context: &mut Context) {
-        if self.reads.len() >= MAX_PENDING_READ_COUNT {
+        if self.leader.reads.0.len() >= MAX_PENDING_READ_COUNT {
             return context.send_reply(read.requester, Reply::Refused(Unavailability::Overloaded));
         }
         match self.replica.request_read() {
-            Some((round, index)) => self.reads.push_back(PendingRead { round, index, ..read }),
+            Some((round, index)) => self.leader.reads.0.push_back(PendingRead { round, index, ..read }),
             None => context.send_reply(read.requester, self.build_not_leader_reply()),
         }
     }
 
     /// Serves the reads whose round is confirmed and whose index is applied.
     pub(crate) fn serve_reads(&mut self, context: &mut Context) {
-        if self.reads.is_empty() {
+        if self.leader.reads.0.is_empty() {
             return;
         }
         let confirmed_round = self.replica.get_confirmed_round();
         // Rounds ascend, so the confirmed reads are a prefix. Those that must wait return to the front.
         let mut waiting_reads = Vec::new();
-        while let Some(read) = self.reads.pop_front_if(|read| read.round <= confirmed_round) {
-            let is_due = read.index <= self.applied_index && read.not_before <= context.now;
+        while let Some(read) = self.leader.reads.0.pop_front_if(|read| read.round <= confirmed_round) {
+            let is_due = read.index <= self.get_applied_index() && read.not_before <= context.now;
             waiting_reads.extend(if is_due { self.serve_read(read, context) } else { Some(read) });
         }
-        waiting_reads.into_iter().rev().for_each(|read| self.reads.push_front(read));
-        if self.reads.is_empty() {
-            self.reads.shrink_to(4);
+        waiting_reads.into_iter().rev().for_each(|read| self.leader.reads.0.push_front(read));
+        if self.leader.reads.0.is_empty() {
+            self.leader.reads.0.shrink_to(4);
         }
     }
 
@@ -115,7 +123,7 @@ impl Group {
             context.send_reply(read.requester, Reply::Refused(Unavailability::StorageUnavailable));
             return None;
         }
-        match context.machines.plan_read(self.id, &read.request, self.clock.read_time(context.now)) {
+        match context.machines.plan_read(self.id, &read.request, self.leader.clock.read_time(context.now)) {
             Err(RowMiss) => return Some(read),
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
                 // One renewal is enough, however long its commit takes.
@@ -142,7 +150,7 @@ impl Group {
                 self.subscribe_reader(&read, stored.info.stream_id, context);
                 let ticket =
                     ReadTicket { group: self.id, stream_id: stored.info.stream_id, read, reserved_bytes };
-                context.jobs.push(Job::ReadStored { group: self.id, read: stored, ticket });
+                context.output.start_job(Job::ReadStored { group: self.id, read: stored, ticket });
             }
         }
         None
@@ -150,9 +158,9 @@ impl Group {
 
     fn subscribe_reader(&mut self, read: &PendingRead, stream_id: StreamId, context: &mut Context) {
         if read.request.subscribes {
-            self.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
+            self.leader.subscriptions.insert(stream_id, read.requester.node, read.requester.worker, context);
             // The requester may have restarted while the read waited, and then ignores the reply.
-            if read.link_reset_count != context.link_reset_count {
+            if read.link_reset_count != context.health.get_link_reset_count() {
                 context.probe_subscription(read.requester, self.id, stream_id);
             }
         }
@@ -160,7 +168,7 @@ impl Group {
 
     /// Answers every waiting read after the loss of leadership.
     pub(crate) fn fail_reads(&mut self, context: &mut Context) {
-        for read in std::mem::take(&mut self.reads) {
+        for read in std::mem::take(&mut self.leader.reads.0) {
             context.send_reply(read.requester, self.build_not_leader_reply());
         }
     }
@@ -171,7 +179,7 @@ impl Shard {
     pub fn complete_stored_read(&mut self, ticket: ReadTicket, result: Result<ReadPage, StoredReadFailure>) {
         let ReadTicket { group, stream_id, mut read, reserved_bytes } = ticket;
         let context = &mut self.context;
-        context.stored_read_bytes -= reserved_bytes;
+        context.release_read_bytes(reserved_bytes);
         if result.is_err() && read.request.subscribes {
             // The router may never learn of its subscription.
             context.probe_subscription(read.requester, group, stream_id);

@@ -58,7 +58,7 @@ impl Group {
         let corrupt_peers = &mut self.repair.get_or_insert_default().corrupt_peers;
         corrupt_peers.retain(|(peer, expires_at)| *peer != node && context.now < *expires_at);
         corrupt_peers.push((node, context.now + PEER_CORRUPTION_TIMEOUT));
-        if self.checkpointed_index < index {
+        if self.checkpoint.get_index() < index {
             context.request_checkpoint();
         }
     }
@@ -81,13 +81,13 @@ impl Group {
         let members = get_members(self.replica.get_log().get_membership());
         for node in members.into_iter().filter(|node| *node != context.config.node_id) {
             let message = RaftMessage { term: Term::ZERO, body: body.clone() };
-            context.messages.push((node, Message::Raft { group: self.id, message }));
+            context.output.send_message(node, Message::Raft { group: self.id, message });
         }
     }
 
     fn list_live_peers(&self, context: &Context) -> NodeList {
         let voters = self.replica.get_log().get_membership().voters.iter().copied();
-        voters.filter(|node| context.peers.is_up(*node)).collect()
+        voters.filter(|node| context.health.is_up(*node)).collect()
     }
 
     fn list_intact_peers(&self, context: &Context) -> NodeList {
@@ -102,7 +102,8 @@ impl Group {
         }
         let mut sources = self.list_intact_peers(context);
         // A replica without a log knows no members.
-        sources.extend(self.target.voters.iter().copied().filter(|&node| node != context.config.node_id));
+        sources
+            .extend(self.target.get_voters().iter().copied().filter(|&node| node != context.config.node_id));
         sources.push(leader);
         *sources.choose(&mut context.random).expect("the leader is a source")
     }
@@ -132,7 +133,7 @@ impl Group {
         if attempt_index > 0
             && !sources.is_empty()
             && !self.replica.is_leader()
-            && self.snapshot_source.is_none()
+            && !self.snapshot_fetch.is_running()
         {
             self.start_snapshot_fetch(sources[attempt_index as usize % sources.len()], context);
         }
@@ -150,7 +151,7 @@ impl Group {
     ///
     /// Otherwise the leader refuses appends, and the follower must take the entries that drain the group.
     pub(crate) fn lacks_space_for_entries(&self, context: &Context) -> bool {
-        let has_capacity = |node| context.peers.is_up(node) && !context.peers.is_full(node);
+        let has_capacity = |node| context.health.is_up(node) && !context.health.is_full(node);
         context.condition.is_disk_full && has_quorum(self.replica.get_log().get_membership(), has_capacity)
     }
 
@@ -175,7 +176,7 @@ impl Group {
 impl Shard {
     /// Reports that the checkpoint of `group` is corrupt. Call it every [`REPAIR_INTERVAL`] while it is.
     pub fn repair_replica(&mut self, group: GroupId) {
-        if let Some(group) = self.groups.mark_ready(group).filter(|group| group.replacement.is_none()) {
+        if let Some(group) = self.groups.mark_ready(group).filter(|group| !group.is_frozen()) {
             group.attempt_repair(&mut self.context);
         }
     }

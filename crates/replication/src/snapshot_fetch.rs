@@ -5,6 +5,18 @@ use tailwater_types::{LogIndex, NodeId};
 use crate::Job;
 use crate::group::{Context, Group};
 
+#[derive(Debug, Default)]
+pub(crate) struct SnapshotFetch {
+    /// Present while a fetch is in progress.
+    source: Option<NodeId>,
+}
+
+impl SnapshotFetch {
+    pub(crate) fn is_running(&self) -> bool {
+        self.source.is_some()
+    }
+}
+
 impl Group {
     /// Fetches a snapshot that includes `index`, from `leader` unless its files are corrupt.
     pub(crate) fn fetch_snapshot(&mut self, leader: NodeId, index: LogIndex, context: &mut Context) {
@@ -12,7 +24,7 @@ impl Group {
             return;
         }
         self.cancel_stalled_fetch(leader, context);
-        if self.snapshot_source.is_none() {
+        if self.snapshot_fetch.source.is_none() {
             let source = self.choose_snapshot_source(leader, context);
             self.start_snapshot_fetch(source, context);
         }
@@ -21,17 +33,17 @@ impl Group {
     /// Cancels a fetch from an unresponsive node other than `leader`. Even if this replica now catches up
     /// by log, the fetch would hold a transfer slot until its timeout.
     pub(crate) fn cancel_stalled_fetch(&self, leader: NodeId, context: &mut Context) {
-        if let Some(source) = self.snapshot_source
+        if let Some(source) = self.snapshot_fetch.source
             && source != leader
-            && !context.peers.is_responsive(source)
+            && !context.health.is_responsive(source)
         {
-            context.jobs.push(Job::CancelSnapshotFetches { source });
+            context.output.start_job(Job::CancelSnapshotFetches { source });
         }
     }
 
     pub(crate) fn start_snapshot_fetch(&mut self, source: NodeId, context: &mut Context) {
-        self.snapshot_source = Some(source);
+        self.snapshot_fetch.source = Some(source);
         let accepts_delta = !self.is_corrupt(context.now);
-        context.jobs.push(Job::FetchSnapshot { group: self.id, source, accepts_delta });
+        context.output.start_job(Job::FetchSnapshot { group: self.id, source, accepts_delta });
     }
 }

@@ -119,13 +119,13 @@ impl Shard {
             membership: group.replica.get_log().get_membership().clone(),
             is_membership_committed: group.replica.get_log().get_membership_index()
                 <= group.replica.get_commit_index(),
-            load_count: group.load_count,
+            load_count: group.target.get_load_count(),
             healthy_followers: (group.replica.iter_followers())
-                .filter(|follower| follower.is_replicating && self.context.peers.is_up(follower.node))
+                .filter(|follower| follower.is_replicating && self.context.health.is_up(follower.node))
                 .map(|follower| follower.node)
                 .collect(),
             commit_index: group.replica.get_commit_index(),
-            applied_index: group.applied_index,
+            applied_index: group.get_applied_index(),
         })
     }
 

@@ -2,35 +2,41 @@
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_types::{GroupId, Message, NodeId, StreamId, TailEvent, WorkerIndex, WorkerSet};
 
+use crate::Shard;
 use crate::group::Context;
 
-/// The number of streams that each node subscribes to in a shard. No count is zero.
+const SUBSCRIBER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A node with subscriptions is probed after this much silence.
+const SUBSCRIBER_PROBE_DELAY: Duration = Duration::from_secs(8);
+/// With many subscribed nodes, the delay is this long for each, which bounds the rate of probes.
+const SUBSCRIBER_PROBE_SPACING: Duration = Duration::from_millis(20);
+/// A node loses its subscriptions once it has been probed for this long.
+const SUBSCRIBER_PROBE_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// The nodes that have subscriptions in a shard.
 #[derive(Debug, Default)]
-pub(crate) struct SubscriberCounts(BTreeMap<NodeId, usize>);
+pub(crate) struct SubscriberCounts {
+    /// The number of streams that each node subscribes to. No count is zero.
+    stream_counts: BTreeMap<NodeId, usize>,
+    next_check_at: Duration,
+}
 
 impl SubscriberCounts {
-    pub(crate) fn iter_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.0.keys().copied()
-    }
-
-    pub(crate) fn contains(&self, node: NodeId) -> bool {
-        self.0.contains_key(&node)
-    }
-
     pub(crate) fn get_total(&self) -> usize {
-        self.0.values().sum()
+        self.stream_counts.values().sum()
     }
 
     fn decrement(&mut self, node: NodeId) {
-        let count = self.0.get_mut(&node).expect("every subscriber is counted");
+        let count = self.stream_counts.get_mut(&node).expect("every subscriber is counted");
         *count -= 1;
         if *count == 0 {
-            self.0.remove(&node);
+            self.stream_counts.remove(&node);
         }
     }
 }
@@ -46,7 +52,7 @@ impl Context {
     ) {
         let mut workers = WorkerSet::default();
         workers.insert(worker);
-        self.messages.push((node, Message::Push { workers, group, stream_id, event }));
+        self.output.send_message(node, Message::Push { workers, group, stream_id, event });
     }
 }
 
@@ -55,6 +61,10 @@ impl Context {
 pub(crate) struct Subscriptions(FxHashMap<StreamId, SmallVec<[(NodeId, WorkerSet); 1]>>);
 
 impl Subscriptions {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn insert(
         &mut self,
         stream_id: StreamId,
@@ -64,7 +74,7 @@ impl Subscriptions {
     ) {
         let subscribers = self.0.entry(stream_id).or_default();
         let index = subscribers.iter().position(|(subscriber, _)| *subscriber == node).unwrap_or_else(|| {
-            *context.subscriber_counts.0.entry(node).or_default() += 1;
+            *context.subscriber_counts.stream_counts.entry(node).or_default() += 1;
             subscribers.push((node, WorkerSet::default()));
             subscribers.len() - 1
         });
@@ -113,7 +123,7 @@ impl Subscriptions {
         let is_last_event = event == TailEvent::Deleted;
         for (&(node, workers), event) in subscribers.iter().zip(std::iter::repeat_n(event, subscribers.len()))
         {
-            context.messages.push((node, Message::Push { workers, group, stream_id, event }));
+            context.output.send_message(node, Message::Push { workers, group, stream_id, event });
             if is_last_event {
                 context.subscriber_counts.decrement(node);
             }
@@ -130,12 +140,7 @@ impl Subscriptions {
     }
 
     /// Drops the subscriptions of the nodes that match `predicate`, and tells those nodes.
-    pub(crate) fn drop_matching(
-        &mut self,
-        group: GroupId,
-        predicate: impl Fn(NodeId) -> bool,
-        context: &mut Context,
-    ) {
+    fn drop_matching(&mut self, group: GroupId, predicate: impl Fn(NodeId) -> bool, context: &mut Context) {
         let mut notified_nodes: SmallVec<[NodeId; 8]> = SmallVec::new();
         self.0.retain(|_, subscribers| {
             subscribers.retain(|&mut (node, _)| {
@@ -145,11 +150,59 @@ impl Subscriptions {
                 context.subscriber_counts.decrement(node);
                 if let Err(index) = notified_nodes.binary_search(&node) {
                     notified_nodes.insert(index, node);
-                    context.messages.push((node, Message::SubscriptionsLost { group }));
+                    context.output.send_message(node, Message::SubscriptionsLost { group });
                 }
                 false
             });
             !subscribers.is_empty()
         });
+    }
+}
+
+impl Shard {
+    /// Probes silent subscribers, and drops those that do not answer.
+    pub(crate) fn check_subscribers(&mut self) {
+        let (now, own_node) = (self.context.now, self.context.config.node_id);
+        let subscribers = &mut self.context.subscriber_counts;
+        if now < subscribers.next_check_at {
+            return;
+        }
+        subscribers.next_check_at = now + SUBSCRIBER_CHECK_INTERVAL;
+        let nodes: Vec<_> =
+            subscribers.stream_counts.keys().copied().filter(|&node| node != own_node).collect();
+        let probe_delay = SUBSCRIBER_PROBE_DELAY.max(SUBSCRIBER_PROBE_SPACING * nodes.len() as u32);
+        for node in nodes {
+            let silence = self.context.health.get_silence(node, now);
+            if silence > probe_delay + SUBSCRIBER_PROBE_TIMEOUT {
+                self.drop_subscriber(node);
+            } else if silence > probe_delay {
+                self.context.output.send_message(node, Message::Ping { worker: self.context.config.worker });
+            }
+        }
+    }
+
+    pub(crate) fn drop_subscriber(&mut self, node: NodeId) {
+        if self.context.subscriber_counts.stream_counts.contains_key(&node) {
+            self.groups.visit_all(|group| {
+                group.leader.subscriptions.drop_matching(
+                    group.id,
+                    |subscriber| subscriber == node,
+                    &mut self.context,
+                );
+                false
+            });
+        }
+    }
+
+    pub(crate) fn assert_subscriber_counts(&self) {
+        let mut stream_counts = BTreeMap::new();
+        for (node, _) in self.groups.iter().flat_map(|group| group.leader.subscriptions.0.values().flatten())
+        {
+            *stream_counts.entry(*node).or_default() += 1;
+        }
+        assert_eq!(
+            self.context.subscriber_counts.stream_counts, stream_counts,
+            "stream_counts differs from the subscriptions"
+        );
     }
 }

@@ -11,19 +11,31 @@ use crate::group::{Context, Group};
 /// A write counts as one more request for each this many bytes.
 const BYTES_PER_LOAD_UNIT: usize = 4 << 10;
 
-/// A group's entry in the cluster map.
+/// A group's entry in the cluster map, and the load from which the planner derives it.
 #[derive(Debug, Default)]
 pub(crate) struct Target {
     /// The desired voters, preferred leader first. Empty if unknown.
-    pub(crate) voters: NodeList,
+    voters: NodeList,
     /// Whether the leader changes the membership to `voters`. It is false outside a move, so that a
     /// leader with an outdated cluster map does not undo a later move.
     is_moving: bool,
+    /// The cost of all requests so far, in units of one small request.
+    load_count: u64,
+}
+
+impl Target {
+    pub(crate) fn get_voters(&self) -> &NodeList {
+        &self.voters
+    }
+
+    pub(crate) fn get_load_count(&self) -> u64 {
+        self.load_count
+    }
 }
 
 impl Group {
     pub(crate) fn add_load(&mut self, request: &Request) {
-        self.load_count += match request {
+        self.target.load_count += match request {
             Request::Write(command) => 1 + (command.operation.get_byte_count() / BYTES_PER_LOAD_UNIT) as u64,
             Request::Read(_) | Request::Query(_) => 1,
         };
@@ -54,25 +66,20 @@ impl Group {
         let (last, run_id) = (LogPosition::default(), context.config.run_id);
         for &node in &self.target.voters {
             let body = RaftBody::VoteRequest { phase: VotePhase::PreVote, last, run_id };
-            context.raft_messages.push((self.id, node, RaftMessage { term: Term::ZERO, body }));
+            context.output.queue_raft_message(self.id, node, RaftMessage { term: Term::ZERO, body });
         }
-    }
-
-    /// Returns the term of this replica's leadership, once it has applied all earlier terms.
-    pub(crate) fn get_applied_led_term(&self) -> Option<Term> {
-        self.led_term.filter(|&term| self.replica.get_log().get_term(self.applied_index) == Some(term))
     }
 }
 
 impl Shard {
     /// Starts moving `group` to `voters`, preferred leader first. Its leader takes all steps.
     pub fn set_target(&mut self, group: GroupId, voters: &[NodeId]) {
-        self.store_target(group, Target { voters: voters.into(), is_moving: true });
+        self.store_target(group, Target { voters: voters.into(), is_moving: true, load_count: 0 });
     }
 
     /// Like [`Self::set_target`], but only leadership moves: the membership stays as it is.
     pub fn set_preferred_leader(&mut self, group: GroupId, voters: &[NodeId]) {
-        self.store_target(group, Target { voters: voters.into(), is_moving: false });
+        self.store_target(group, Target { voters: voters.into(), is_moving: false, load_count: 0 });
     }
 
     fn store_target(&mut self, id: GroupId, target: Target) {
@@ -81,9 +88,9 @@ impl Shard {
                 if target.is_moving {
                     group.schedule_leader_tasks_now(self.context.now);
                 }
-                group.target = target;
+                group.target = Target { load_count: group.target.load_count, ..target };
             }
-            None => drop(self.liveness.pending_targets.insert(id, target)),
+            None => drop(self.pending_targets.insert(id, target)),
         }
     }
 

@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use tailwater_streams::{Command, LogRecord, WARM_UP_BATCH_LENGTH};
-use tailwater_types::cpu_cache::{prefetch_back_slot, prefetch_value};
+use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{GroupId, Message, Payload, RaftBody, Request, StreamCommand};
 
 use crate::Shard;
@@ -46,8 +46,8 @@ impl Shard {
         self.context.machines.warm_up_rows(&commands);
         for group in appending_groups.iter().filter_map(|&id| self.groups.get(id)) {
             group.replica.get_log().prefetch_next_slot();
-            if group.led_term.is_some() {
-                prefetch_back_slot(&group.proposals);
+            if group.get_led_term().is_some() {
+                group.leader.proposals.prefetch_next_slot();
             }
         }
     }
@@ -56,14 +56,14 @@ impl Shard {
     pub(crate) fn warm_up_proposals(&self, ids: &[GroupId]) {
         let mut proposals = Batch::new();
         for group in ids.iter().filter_map(|&id| self.groups.get(id)) {
-            if group.applied_index < group.replica.get_commit_index()
-                && let Some(proposal) = group.proposals.front()
+            if group.get_applied_index() < group.replica.get_commit_index()
+                && let Some(proposal) = group.leader.proposals.get_first()
             {
                 prefetch_value(proposal);
                 group
                     .replica
                     .get_log()
-                    .get_entry(group.applied_index + 1)
+                    .get_entry(group.get_applied_index() + 1)
                     .inspect(|entry| prefetch_value(*entry));
                 proposals.push((group.id, proposal));
             }
@@ -78,9 +78,9 @@ impl Group {
     /// Returns the records of up to `max_count` committed entries that directly follow the applied one, and
     /// prepares the CPU cache for applying them. It stops at a large entry, or at one without a valid record.
     pub(crate) fn decode_next_records(&self, max_count: usize, context: &Context) -> Vec<LogRecord> {
-        let committed_count = (self.replica.get_commit_index() - self.applied_index) as usize;
+        let committed_count = (self.replica.get_commit_index() - self.get_applied_index()) as usize;
         let entry_count = committed_count.min(max_count).min(WARM_UP_BATCH_LENGTH);
-        let entries = self.replica.get_log().iter_from(self.applied_index + 1).take(entry_count);
+        let entries = self.replica.get_log().iter_from(self.get_applied_index() + 1).take(entry_count);
         let encoded_records: Batch<&[u8]> = entries
             .map_while(|entry| match &entry.payload {
                 Payload::Command(encoded) if encoded.len() <= MAX_BATCHED_ENTRY_BYTES => Some(&encoded[..]),

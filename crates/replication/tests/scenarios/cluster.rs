@@ -67,6 +67,7 @@ impl TestNode {
         let mut outbox = Vec::new();
         loop {
             self.shard.flush_output(now, &mut self.wal, &mut outbox);
+            self.shard.assert_invariants();
             self.jobs.extend(self.shard.take_jobs());
             for job in std::mem::take(&mut self.jobs) {
                 match job {

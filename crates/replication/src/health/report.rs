@@ -6,11 +6,7 @@ use std::time::Duration;
 use tailwater_raft::{has_quorum, is_voter};
 use tailwater_types::{Fitness, NodeId, Slowness};
 
-use crate::group::{Context, Group};
 use crate::{Shard, ZoneMap};
-
-/// A replica with more committed entries to apply is lagging.
-const MAX_UNAPPLIED_ENTRY_COUNT: u64 = 4096;
 
 /// What one shard observes. The counts of replicas include only voters.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -35,44 +31,35 @@ pub struct ShardHealth {
     pub leader_count: usize,
 }
 
-impl Group {
-    fn is_lagging(&self, context: &Context) -> bool {
-        let commit_index = self.replica.get_commit_index();
-        (self.is_leader_alive(context.now) || self.replacement.is_some())
-            && (commit_index < self.leader_commit_index
-                || commit_index > self.applied_index + MAX_UNAPPLIED_ENTRY_COUNT)
-    }
-}
-
 impl Shard {
     /// Sets the zones within which followers are compared.
     pub fn set_zones(&mut self, zones: ZoneMap) {
-        self.context.peer_speeds.set_zones(zones);
+        self.context.health.zones = zones;
     }
 
     /// Returns how long each peer has recently taken to acknowledge entries, or zero if it received none.
     pub fn list_peer_delays(&self) -> Vec<(NodeId, Duration)> {
-        let peers = self.liveness.get_replication_peers();
+        let peers = self.context.health.get_replication_peers();
         let idle_delays = peers.iter().map(|&node| (node, Duration::ZERO));
-        let delays: BTreeMap<_, _> = idle_delays.chain(self.context.peer_speeds.iter_delays()).collect();
+        let delays: BTreeMap<_, _> = idle_delays.chain(self.context.health.iter_delays()).collect();
         delays.into_iter().collect()
     }
 
     /// Visits every replica.
     pub fn get_health(&self) -> ShardHealth {
-        let (context, peers) = (&self.context, self.liveness.get_replication_peers());
+        let (context, peers) = (&self.context, self.context.health.get_replication_peers());
         let own_node = context.config.node_id;
         let mut health = ShardHealth {
-            slowness_votes: context.peers.list_slowness_votes(),
+            slowness_votes: context.health.list_slowness_votes(),
             peer_count: peers.len(),
             impaired_peer_count: peers
                 .iter()
-                .filter(|&&node| context.peers.get_fitness(node) != Fitness::Fit)
+                .filter(|&&node| context.health.get_fitness(node) != Fitness::Fit)
                 .count(),
-            reachable_peer_count: peers.iter().filter(|&&node| context.peers.is_reachable(node)).count(),
+            reachable_peer_count: peers.iter().filter(|&&node| context.health.is_reachable(node)).count(),
             ..ShardHealth::default()
         };
-        let is_reachable = |node| node == own_node || context.peers.is_reachable(node);
+        let is_reachable = |node| node == own_node || context.health.is_reachable(node);
         for group in self.iter_stream_groups().filter(|group| !group.is_removed()) {
             let membership = group.replica.get_log().get_membership();
             if is_voter(membership, own_node) {

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_types::{GroupId, LogIndex, NodeId, Slowness};
 
-use crate::ack_delay::AckDelayMeter;
+use super::HealthMonitor;
+use super::ack_delay::AckDelayMeter;
 
 /// A slow node's delay exceeds that of comparable nodes by these factors.
 const MODERATE_DELAY_FACTOR: u32 = 2;
@@ -22,24 +22,13 @@ const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(4);
 pub type ZoneMap = Arc<BTreeMap<NodeId, String>>;
 
 #[derive(Debug, Default)]
-struct Follower {
+pub(super) struct PeerSpeed {
     meter: AckDelayMeter,
     /// The lowest delay since the node was last connected.
     min_delay: Option<Duration>,
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct PeerSpeeds {
-    followers: FxHashMap<NodeId, Follower>,
-    zones: ZoneMap,
-}
-
-impl PeerSpeeds {
-    pub(crate) fn set_zones(&mut self, zones: ZoneMap) {
-        self.followers.retain(|node, _| zones.contains_key(node));
-        self.zones = zones;
-    }
-
+impl HealthMonitor {
     /// Times the append that ends at `index`, if `node` has no sample in progress and `is_typical` holds.
     #[inline]
     pub(crate) fn note_append(
@@ -50,25 +39,27 @@ impl PeerSpeeds {
         now: Duration,
         is_typical: impl FnOnce() -> bool,
     ) {
-        let meter = &mut self.followers.entry(node).or_default().meter;
-        if !meter.is_sampling() && is_typical() {
-            meter.start_sample(group, index, now);
+        if let Some(peer) = self.peers.get_mut(&node)
+            && !peer.speed.meter.is_sampling()
+            && is_typical()
+        {
+            peer.speed.meter.start_sample(group, index, now);
         }
     }
 
     #[inline]
     pub(crate) fn note_response(&mut self, node: NodeId, group: GroupId, index: LogIndex, now: Duration) {
-        if let Some(follower) = self.followers.get_mut(&node) {
-            follower.meter.note_response(group, index, now);
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.speed.meter.note_response(group, index, now);
         }
     }
 
-    pub(crate) fn forget_node(&mut self, node: NodeId) {
-        self.followers.remove(&node);
+    pub(super) fn forget_speed(&mut self, node: NodeId) {
+        self.peers.entry(node).and_modify(|peer| peer.speed = PeerSpeed::default());
     }
 
-    pub(crate) fn finish_window(&mut self, now: Duration) {
-        for Follower { meter, min_delay } in self.followers.values_mut() {
+    pub(super) fn finish_window(&mut self, now: Duration) {
+        for PeerSpeed { meter, min_delay } in self.peers.values_mut().map(|peer| &mut peer.speed) {
             meter.finish_window(now);
             // The first windows of a distant node hold only the age of an unanswered append.
             if meter.has_response() {
@@ -77,8 +68,8 @@ impl PeerSpeeds {
         }
     }
 
-    pub(crate) fn iter_delays(&self) -> impl Iterator<Item = (NodeId, Duration)> {
-        self.followers.iter().filter_map(|(&node, follower)| Some((node, follower.meter.get_delay()?)))
+    pub(super) fn iter_delays(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        self.peers.iter().filter_map(|(&node, peer)| Some((node, peer.speed.meter.get_delay()?)))
     }
 
     fn find_median_delay(&self, is_included: impl Fn(NodeId) -> bool) -> Option<Duration> {
@@ -92,8 +83,8 @@ impl PeerSpeeds {
     ///
     /// A distant zone is not slow. So a node is compared with the others of its zone, and if there is
     /// none, also with its own best time.
-    pub(crate) fn find_slowness(&self, node: NodeId, own_node: NodeId) -> Option<Slowness> {
-        let Follower { meter, min_delay } = self.followers.get(&node)?;
+    pub(super) fn find_slowness(&self, node: NodeId, own_node: NodeId) -> Option<Slowness> {
+        let PeerSpeed { meter, min_delay } = &self.peers.get(&node)?.speed;
         let is_in_zone = |other| self.zones.get(&other) == self.zones.get(&node);
         let other_delay = self.find_median_delay(|other| other != node)?;
         let zone_delay = match self.find_median_delay(|other| other != node && is_in_zone(other)) {
@@ -106,7 +97,7 @@ impl PeerSpeeds {
         Some(if delay > reference * SEVERE_DELAY_FACTOR {
             Slowness::Severe
         } else if delay > reference * MODERATE_DELAY_FACTOR
-            && self.followers.len() >= MIN_FOLLOWER_COUNT_FOR_MODERATE
+            && self.iter_delays().count() >= MIN_FOLLOWER_COUNT_FOR_MODERATE
         {
             Slowness::Moderate
         } else {
@@ -122,17 +113,18 @@ mod tests {
     /// Node `i` is in the zone `zones[i]`. Returns the nodes that node 0 takes for slow after `windows`,
     /// each of which has the delays of the nodes from 1.
     fn list_slow_nodes(zones: &str, windows: &[&[u64]]) -> Vec<u32> {
-        let mut speeds = PeerSpeeds::default();
-        speeds.set_zones(Arc::new((0..).map(NodeId).zip(zones.chars().map(String::from)).collect()));
+        let zone_map = Arc::new((0..).map(NodeId).zip(zones.chars().map(String::from)).collect());
+        let mut health = HealthMonitor { zones: zone_map, ..Default::default() };
         for delays in windows {
             for (node, &delay_ms) in (1..).map(NodeId).zip(*delays) {
-                speeds.note_append(node, GroupId(0), LogIndex(1), Duration::ZERO, || true);
-                speeds.note_response(node, GroupId(0), LogIndex(1), Duration::from_millis(delay_ms));
+                health.note_contact(node, Duration::ZERO);
+                health.note_append(node, GroupId(0), LogIndex(1), Duration::ZERO, || true);
+                health.note_response(node, GroupId(0), LogIndex(1), Duration::from_millis(delay_ms));
             }
-            speeds.finish_window(Duration::ZERO);
+            health.finish_window(Duration::ZERO);
         }
         (1..zones.len() as u32)
-            .filter(|&id| speeds.find_slowness(NodeId(id), NodeId(0)) > Some(Slowness::None))
+            .filter(|&id| health.find_slowness(NodeId(id), NodeId(0)) > Some(Slowness::None))
             .collect()
     }
 

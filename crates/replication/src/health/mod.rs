@@ -1,4 +1,19 @@
-//! One failure detector for all of a shard's groups.
+//! The one owner of what a shard knows about the health of its peers and its disk.
+//!
+//! | Evidence | Module | Conclusion |
+//! |---|---|---|
+//! | Silence, link resets | this one | A peer is down |
+//! | A peer's report | [`heartbeats`] | Its fitness, and its vote on this node |
+//! | Acknowledgements of entries | [`slowness`] | This shard's vote on a peer |
+//! | The oldest disk operation | [`disk`] | The disk is stalled or hung |
+//!
+//! The node combines the [`ShardHealth`] of its shards, and returns its verdict in [`crate::NodeCondition`].
+
+mod ack_delay;
+mod disk;
+mod heartbeats;
+mod report;
+mod slowness;
 
 use std::time::Duration;
 
@@ -6,38 +21,44 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tailwater_types::{Fitness, Heartbeat, NodeId, RunId};
 
+use self::disk::DiskSpeed;
+use self::heartbeats::HeartbeatSchedule;
+pub use self::report::ShardHealth;
+use self::slowness::PeerSpeed;
+pub use self::slowness::ZoneMap;
 use crate::config::NODE_TIMEOUT;
 
-/// Bytes of older entries that may be sent to one node in each tick: 50 MiB/s.
-const CATCH_UP_BYTES_PER_TICK: isize = 1 << 20;
 /// A node is forgotten after this long without a message.
 const PEER_RETENTION: Duration = Duration::from_secs(60);
 /// A gap between ticks above this means that this node was paused, not that its peers were silent.
 const LOCAL_PAUSE_THRESHOLD: Duration = Duration::from_millis(250);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Peer {
     last_contact_at: Duration,
     /// Absent while the node is down.
     up_since: Option<Duration>,
     /// The last heartbeat and its arrival time.
     heartbeat: Option<(Heartbeat, Duration)>,
-    catch_up_bytes: isize,
+    speed: PeerSpeed,
 }
 
-/// What a shard knows about the other nodes.
+/// One failure detector for all of a shard's groups.
 #[derive(Debug, Default)]
-pub(crate) struct PeerTable {
+pub(crate) struct HealthMonitor {
     peers: FxHashMap<NodeId, Peer>,
     is_any_full: bool,
+    /// Link resets since the start, of all nodes.
+    link_reset_count: u64,
+    zones: ZoneMap,
+    disk: DiskSpeed,
+    heartbeats: HeartbeatSchedule,
 }
 
-impl PeerTable {
+impl HealthMonitor {
     /// Notes a message from `node`. Returns true if the node was down.
     pub(crate) fn note_contact(&mut self, node: NodeId, now: Duration) -> bool {
-        let create_peer =
-            || Peer { last_contact_at: now, up_since: None, heartbeat: None, catch_up_bytes: 1 };
-        let peer = self.peers.entry(node).or_insert_with(create_peer);
+        let peer = self.peers.entry(node).or_default();
         peer.last_contact_at = now;
         let was_down = peer.up_since.is_none();
         peer.up_since.get_or_insert(now);
@@ -45,7 +66,7 @@ impl PeerTable {
     }
 
     /// Stores a heartbeat after [`Self::note_contact`]. Returns true if the node has restarted.
-    pub(crate) fn note_heartbeat(&mut self, node: NodeId, heartbeat: Heartbeat, now: Duration) -> bool {
+    fn note_heartbeat(&mut self, node: NodeId, heartbeat: Heartbeat, now: Duration) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         let previous_run: Option<RunId> = peer.heartbeat.map(|(previous, _)| previous.run_id);
         peer.heartbeat = Some((heartbeat, now));
@@ -55,14 +76,19 @@ impl PeerTable {
         previous_run.is_some_and(|run_id| run_id != heartbeat.run_id)
     }
 
-    pub(crate) fn mark_down(&mut self, node: NodeId) {
+    pub(crate) fn get_link_reset_count(&self) -> u64 {
+        self.link_reset_count
+    }
+
+    fn note_link_reset(&mut self, node: NodeId) {
+        self.link_reset_count += 1;
         if let Some(peer) = self.peers.get_mut(&node) {
             peer.up_since = None;
         }
     }
 
     /// Returns the nodes that have timed out since the previous tick, `elapsed` ago.
-    pub(crate) fn handle_tick(&mut self, now: Duration, elapsed: Duration) -> SmallVec<[NodeId; 2]> {
+    fn expire_peers(&mut self, now: Duration, elapsed: Duration) -> SmallVec<[NodeId; 2]> {
         let mut timed_out_nodes = SmallVec::new();
         self.is_any_full = false;
         self.peers.retain(|&node, peer| {
@@ -73,7 +99,6 @@ impl PeerTable {
             if silence > NODE_TIMEOUT && peer.up_since.take().is_some() {
                 timed_out_nodes.push(node);
             }
-            peer.catch_up_bytes = CATCH_UP_BYTES_PER_TICK.min(peer.catch_up_bytes + CATCH_UP_BYTES_PER_TICK);
             self.is_any_full |= peer.heartbeat.is_some_and(|(heartbeat, _)| heartbeat.is_full);
             silence < PEER_RETENTION
         });
@@ -84,7 +109,7 @@ impl PeerTable {
         self.peers.get(&node).filter(|peer| peer.up_since.is_some())
     }
 
-    pub(crate) fn is_known(&self, node: NodeId) -> bool {
+    fn is_known(&self, node: NodeId) -> bool {
         self.peers.contains_key(&node)
     }
 
@@ -107,7 +132,7 @@ impl PeerTable {
     }
 
     /// Returns whether messages pass to and from `node`.
-    pub(crate) fn is_reachable(&self, node: NodeId) -> bool {
+    fn is_reachable(&self, node: NodeId) -> bool {
         self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_receiving)
     }
 
@@ -121,15 +146,9 @@ impl PeerTable {
         self.get_fitness(node) == Fitness::Fit && up_since.is_some_and(|time| time + duration <= now)
     }
 
-    pub(crate) fn list_slowness_votes(&self) -> Vec<(NodeId, tailwater_types::Slowness)> {
+    fn list_slowness_votes(&self) -> Vec<(NodeId, tailwater_types::Slowness)> {
         let find_vote = |&node| Some((node, self.find_live_heartbeat(node)?.receiver_slowness?));
         self.peers.keys().filter_map(find_vote).collect()
-    }
-
-    /// Returns the recent delay of the fastest disk among the live peers, or zero.
-    pub(crate) fn get_min_disk_delay(&self) -> Duration {
-        let heartbeats = self.peers.keys().filter_map(|&node| self.find_live_heartbeat(node));
-        Duration::from_millis(heartbeats.map(|heartbeat| heartbeat.disk_delay_ms).min().unwrap_or(0).into())
     }
 
     pub(crate) fn is_any_full(&self) -> bool {
@@ -138,20 +157,6 @@ impl PeerTable {
 
     pub(crate) fn is_full(&self, node: NodeId) -> bool {
         self.find_live_heartbeat(node).is_some_and(|heartbeat| heartbeat.is_full)
-    }
-
-    pub(crate) fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool {
-        let Some(peer) = self.peers.get_mut(&node).filter(|peer| peer.up_since.is_some()) else {
-            return false;
-        };
-        if !is_catch_up {
-            return true;
-        }
-        let is_allowed = peer.catch_up_bytes > 0;
-        if is_allowed {
-            peer.catch_up_bytes -= byte_count as isize;
-        }
-        is_allowed
     }
 }
 

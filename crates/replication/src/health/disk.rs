@@ -1,0 +1,58 @@
+//! Tells a stalled disk from disks that are slow on every node.
+
+use std::time::Duration;
+
+use super::HealthMonitor;
+
+/// A wait this long marks the disk as stalled, and leadership moves away.
+const STALL_TIMEOUT: Duration = Duration::from_millis(750);
+/// After a wait this long, leaders that could not transfer step down.
+const HANG_TIMEOUT: Duration = Duration::from_millis(2000);
+/// The wait must also exceed that of the peer with the fastest disk by this factor.
+const STALL_DELAY_FACTOR: u32 = 3;
+/// The recent delay falls by one part in this many in each tick, which halves it in about a second.
+const DECAY_DIVISOR: u32 = 64;
+
+#[derive(Debug, Default)]
+pub(super) struct DiskSpeed {
+    /// The age of the oldest unfinished WAL batch or row load.
+    wait: Duration,
+    recent_delay: Duration,
+    is_stalled: bool,
+}
+
+impl HealthMonitor {
+    /// Records the age of the oldest unfinished disk operation. Runs in each tick.
+    pub(super) fn note_disk_wait(&mut self, wait: Duration) {
+        let decayed_delay = self.disk.recent_delay - self.disk.recent_delay / DECAY_DIVISOR;
+        self.disk = DiskSpeed {
+            wait,
+            recent_delay: wait.min(HANG_TIMEOUT).max(decayed_delay),
+            is_stalled: wait >= STALL_TIMEOUT.max(self.get_min_peer_disk_delay() * STALL_DELAY_FACTOR),
+        };
+    }
+
+    /// Returns the recent delay of the fastest disk among the live peers, or zero.
+    fn get_min_peer_disk_delay(&self) -> Duration {
+        let heartbeats = self.peers.keys().filter_map(|&node| self.find_live_heartbeat(node));
+        Duration::from_millis(heartbeats.map(|heartbeat| heartbeat.disk_delay_ms).min().unwrap_or(0).into())
+    }
+
+    pub(crate) fn is_disk_stalled(&self) -> bool {
+        self.disk.is_stalled
+    }
+
+    pub(crate) fn is_disk_hung(&self) -> bool {
+        self.disk.is_stalled && self.disk.wait >= HANG_TIMEOUT
+    }
+
+    /// Returns the longest recent wait.
+    pub(super) fn get_disk_delay(&self) -> Duration {
+        self.disk.recent_delay
+    }
+
+    /// Extends `timeout`, which covers WAL syncs on two nodes, while the disks of all nodes are slow.
+    pub(crate) fn add_disk_delay(&self, timeout: Duration) -> Duration {
+        timeout + 4 * self.disk.recent_delay.min(self.get_min_peer_disk_delay())
+    }
+}

@@ -1,0 +1,153 @@
+//! Heartbeats between nodes, and a shard's reactions to failures and recoveries.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tailwater_raft::get_members;
+use tailwater_types::{Fitness, Heartbeat, Message, NodeId, UnixMillis};
+
+use super::HealthMonitor;
+use crate::Shard;
+use crate::config::NODE_HEARTBEAT_INTERVAL;
+use crate::group::Context;
+
+#[derive(Debug, Default)]
+pub(super) struct HeartbeatSchedule {
+    next_heartbeat_at: Duration,
+    /// The other members and the leaders of all groups.
+    replication_peers: BTreeSet<NodeId>,
+    are_peers_outdated: bool,
+    /// The node's fitness in the previous tick.
+    fitness: Fitness,
+}
+
+impl HealthMonitor {
+    pub(super) fn get_replication_peers(&self) -> &BTreeSet<NodeId> {
+        &self.heartbeats.replication_peers
+    }
+
+    pub(crate) fn note_membership_change(&mut self) {
+        self.heartbeats.are_peers_outdated = true;
+    }
+}
+
+impl Context {
+    fn build_heartbeat(&self, wall_time: UnixMillis) -> Heartbeat {
+        Heartbeat {
+            run_id: self.config.run_id,
+            worker: self.config.worker,
+            worker_count: self.config.worker_count as u8,
+            wall_time,
+            is_disk_stalled: self.health.is_disk_stalled(),
+            is_full: self.condition.is_full,
+            fitness: self.get_fitness(),
+            disk_delay_ms: self.health.get_disk_delay().as_millis() as u32,
+            receiver_slowness: None,
+            is_receiving: true,
+            needs_clock: false,
+            retention_ms: self.condition.retention_ms,
+        }
+    }
+}
+
+impl Shard {
+    /// Detects failures, and reacts to a change of this node's fitness. The previous tick was `elapsed` ago.
+    pub(crate) fn check_health(&mut self, elapsed: Duration, disk_wait: Duration) {
+        let now = self.context.now;
+        self.context.health.note_disk_wait(disk_wait);
+        for node in self.context.health.expire_peers(now, elapsed) {
+            self.handle_node_failure(node);
+        }
+        let fitness = self.context.get_fitness();
+        let schedule = &mut self.context.health.heartbeats;
+        if std::mem::replace(&mut schedule.fitness, fitness) != fitness {
+            schedule.next_heartbeat_at = now;
+            self.schedule_leader_tasks_now();
+        }
+    }
+
+    pub(crate) fn is_heartbeat_due(&self) -> bool {
+        self.context.now >= self.context.health.heartbeats.next_heartbeat_at
+    }
+
+    /// Reports that messages from `node` may have been lost, as when its connection closes.
+    pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
+        self.context.now = now;
+        self.context.health.note_link_reset(node);
+        self.handle_node_failure(node);
+        self.drop_subscriber(node);
+    }
+
+    pub(crate) fn receive_heartbeat(&mut self, from: NodeId, heartbeat: Heartbeat) {
+        self.context.wall_clocks.add_report(
+            from,
+            heartbeat.wall_time,
+            heartbeat.retention_ms,
+            self.context.now,
+        );
+        if self.context.health.note_heartbeat(from, heartbeat, self.context.now) {
+            self.handle_node_failure(from);
+            self.handle_node_recovery(from);
+        }
+        // The sender cannot campaign without its voters' clocks, and may be the only replica whose log has
+        // the membership that added it.
+        if heartbeat.needs_clock
+            && !self.context.health.heartbeats.replication_peers.contains(&from)
+            && let Some(wall_time) =
+                self.context.wall_clocks.read_clock(self.context.config.node_id, self.context.now)
+        {
+            let reply = self.context.build_heartbeat(wall_time);
+            self.context.output.send_message(from, Message::Heartbeat(reply));
+        }
+    }
+
+    fn handle_node_failure(&mut self, node: NodeId) {
+        self.context.health.forget_speed(node);
+        if self.context.health.heartbeats.replication_peers.contains(&node) {
+            tracing::debug!(peer = %node, "peer is down");
+            self.groups.visit_all(|group| group.handle_node_failure(node, &self.context));
+        }
+    }
+
+    pub(crate) fn handle_node_recovery(&mut self, node: NodeId) {
+        if self.context.health.heartbeats.replication_peers.contains(&node) {
+            self.context.health.heartbeats.next_heartbeat_at = self.context.now;
+            self.groups.visit_all(|group| group.handle_node_recovery(node, &self.context));
+        }
+    }
+
+    fn schedule_leader_tasks_now(&mut self) {
+        self.groups.visit_all(|group| {
+            group.schedule_leader_tasks_now(self.context.now);
+            group.replica.is_leader()
+        });
+    }
+
+    pub(crate) fn send_heartbeats(&mut self, wall_time: UnixMillis) {
+        let context = &mut self.context;
+        let schedule = &mut context.health.heartbeats;
+        schedule.next_heartbeat_at = context.now + NODE_HEARTBEAT_INTERVAL - crate::TICK_INTERVAL / 2;
+        if std::mem::take(&mut schedule.are_peers_outdated) {
+            schedule.replication_peers.clear();
+            for replica in self.groups.iter().map(|group| &group.replica) {
+                let members = get_members(replica.get_log().get_membership());
+                schedule.replication_peers.extend(members.into_iter().chain(replica.get_leader()));
+            }
+            schedule.replication_peers.remove(&context.config.node_id);
+        }
+        context
+            .wall_clocks
+            .retain_reports(|node| node == context.config.node_id || context.health.is_known(node));
+        let heartbeat = context.build_heartbeat(wall_time);
+        context.health.finish_window(context.now);
+        for &node in context.health.get_replication_peers() {
+            let receiver_slowness = context.health.find_slowness(node, context.config.node_id);
+            let is_receiving = context.health.is_up(node);
+            let needs_clock = context.wall_clocks.needs_report(node, context.now);
+            context.output.send_message(
+                node,
+                Message::Heartbeat(Heartbeat { is_receiving, needs_clock, receiver_slowness, ..heartbeat }),
+            );
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! What a replica has only while it leads.
+
+use tailwater_types::Term;
+
+use crate::catch_up::CatchUp;
+use crate::group::{Context, Group};
+use crate::leader_clock::LeaderClock;
+use crate::parking::ParkedWrites;
+use crate::proposals::ProposalQueue;
+use crate::queries::QueryQueue;
+use crate::reads::ReadQueue;
+use crate::subscriptions::Subscriptions;
+
+/// Invariant: all requests and subscriptions were accepted in `term`.
+#[derive(Default)]
+pub(crate) struct LeaderState {
+    term: Option<Term>,
+    pub(crate) proposals: ProposalQueue,
+    pub(crate) parked_writes: ParkedWrites,
+    pub(crate) reads: ReadQueue,
+    pub(crate) queries: QueryQueue,
+    pub(crate) subscriptions: Subscriptions,
+    pub(crate) clock: LeaderClock,
+    pub(crate) catch_up: Option<Box<CatchUp>>,
+}
+
+impl LeaderState {
+    pub(crate) fn has_clients(&self) -> bool {
+        !(self.proposals.is_empty()
+            && self.parked_writes.is_empty()
+            && self.reads.is_empty()
+            && self.queries.is_empty()
+            && self.subscriptions.is_empty())
+    }
+}
+
+impl Group {
+    pub(crate) fn get_led_term(&self) -> Option<Term> {
+        self.leader.term
+    }
+
+    /// Returns the term of this replica's leadership, once it has applied all earlier terms.
+    pub(crate) fn get_applied_led_term(&self) -> Option<Term> {
+        self.leader
+            .term
+            .filter(|&term| self.replica.get_log().get_term(self.get_applied_index()) == Some(term))
+    }
+
+    /// Runs after each call of the replica, which may have gained or lost leadership.
+    #[inline]
+    pub(crate) fn update_led_term(&mut self, context: &mut Context) {
+        let term = self.replica.is_leader().then(|| self.replica.get_term());
+        if term != self.leader.term {
+            self.change_led_term(term, context);
+        }
+    }
+
+    #[cold]
+    fn change_led_term(&mut self, term: Option<Term>, context: &mut Context) {
+        if std::mem::replace(&mut self.leader.term, term).is_some() {
+            self.fail_writes(context);
+            self.fail_reads(context);
+            self.fail_queries(context);
+            self.leader.subscriptions.drop_all(self.id, context);
+        }
+        self.leader.catch_up = None;
+        self.handle_role_change(context);
+    }
+}

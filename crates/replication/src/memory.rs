@@ -1,0 +1,106 @@
+//! Compares a shard's memory with its budgets after each flush, and decides what must wait.
+
+use tailwater_raft::get_entry_bytes;
+use tailwater_types::Entry;
+
+use crate::Shard;
+use crate::group::Context;
+
+/// Writes wait while this much waits for a WAL sync.
+const MAX_UNSYNCED_BYTES: usize = 24 << 20;
+/// Writes wait while more rows than this are loading.
+const MAX_PENDING_ROW_LOAD_COUNT: usize = 8192;
+
+#[derive(Debug, Default)]
+pub(crate) struct MemoryPressure {
+    /// Whether a memory budget is exhausted, so that writes are refused.
+    is_overloaded: bool,
+    /// Whether the rest of the budget for unsaved changes is kept for small writes.
+    defers_bulk_writes: bool,
+    /// Whether the disk is so far behind that followers drop new entries. The backlog drains without
+    /// further commits, so dropping entries cannot deadlock the group.
+    is_backlogged: bool,
+    /// Size of the entries that followers have accepted since the last flush, which checks the budgets.
+    received_entry_bytes: usize,
+    /// Whether committed entries wait until a checkpoint has freed memory. Applying an append to an
+    /// idle stream takes several times the memory of its entry, so refusing new entries is no bound.
+    is_apply_paused: bool,
+    /// Memory of the stored reads in progress.
+    stored_read_bytes: usize,
+}
+
+impl MemoryPressure {
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.is_overloaded
+    }
+
+    pub(crate) fn defers_bulk_writes(&self) -> bool {
+        self.defers_bulk_writes
+    }
+
+    pub(crate) fn is_backlogged(&self) -> bool {
+        self.is_backlogged
+    }
+
+    pub(crate) fn is_apply_paused(&self) -> bool {
+        self.is_apply_paused
+    }
+}
+
+impl Context {
+    pub(crate) fn get_log_budget_bytes(&self) -> usize {
+        self.condition.limit_budget(self.config.log_cache_bytes)
+    }
+
+    /// Returns false if this turn's earlier entries already exceed the budgets, as when a partition ends.
+    pub(crate) fn admit_entries(&mut self, entries: &[Entry]) -> bool {
+        if self.memory.received_entry_bytes > self.config.log_cache_bytes + self.config.unsaved_budget_bytes {
+            return false;
+        }
+        self.memory.received_entry_bytes += entries.iter().map(get_entry_bytes).sum::<usize>();
+        true
+    }
+
+    /// One read is always admitted, whatever its size.
+    pub(crate) fn reserve_read_bytes(&mut self, byte_count: usize) -> bool {
+        let is_admitted = self.memory.stored_read_bytes < self.config.read_budget_bytes.max(1);
+        if is_admitted {
+            self.memory.stored_read_bytes += byte_count;
+        }
+        is_admitted
+    }
+
+    pub(crate) fn release_read_bytes(&mut self, byte_count: usize) {
+        self.memory.stored_read_bytes -= byte_count;
+    }
+}
+
+impl Shard {
+    pub(crate) fn check_memory(&mut self) {
+        let Context { config, condition, .. } = &self.context;
+        let log_budget_bytes = self.context.get_log_budget_bytes();
+        let unsaved_budget_bytes = condition.limit_budget(config.unsaved_budget_bytes);
+        // Entries that only a lagging follower needs must go before any write is refused.
+        if self.log_bytes > log_budget_bytes && !self.context.memory.is_overloaded {
+            self.reduce_log_memory();
+        }
+        let context = &mut self.context;
+        context.memory.received_entry_bytes = 0;
+        let unsaved_bytes = context.machines.get_unsaved_bytes();
+        context.memory.is_overloaded = unsaved_bytes > unsaved_budget_bytes
+            || self.log_bytes > log_budget_bytes
+            || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES
+            || self.row_loads.get_running_count() > MAX_PENDING_ROW_LOAD_COUNT;
+        context.memory.defers_bulk_writes = unsaved_bytes > unsaved_budget_bytes / 2;
+        context.memory.is_backlogged = unsaved_bytes > unsaved_budget_bytes / 4 * 5
+            || self.wal.get_unsynced_bytes() > MAX_UNSYNCED_BYTES / 4 * 5;
+        let is_apply_paused = unsaved_bytes > unsaved_budget_bytes / 2 * 3;
+        if std::mem::replace(&mut context.memory.is_apply_paused, is_apply_paused) && !is_apply_paused {
+            self.groups.visit_all(|group| group.get_applied_index() < group.replica.get_commit_index());
+        }
+        // Captured state counts as unsaved until its checkpoint finishes.
+        if unsaved_bytes > unsaved_budget_bytes / 3 && !self.checkpoint.is_running() {
+            context.request_checkpoint();
+        }
+    }
+}

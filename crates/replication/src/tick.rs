@@ -1,0 +1,42 @@
+//! A shard's periodic work.
+
+use std::time::Duration;
+
+use tailwater_types::UnixMillis;
+
+use crate::Shard;
+
+impl Shard {
+    /// Advances the timers. Call it every [`crate::TICK_INTERVAL`].
+    pub fn handle_tick(&mut self, now: Duration, wall_time: UnixMillis) {
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick_at, now));
+        let context = &mut self.context;
+        context.wall_clocks.add_report(
+            context.config.node_id,
+            wall_time,
+            context.condition.retention_ms,
+            now,
+        );
+        context.now = now;
+        context.transfer_budget.handle_tick();
+        context.catch_up_budget.handle_tick();
+        context.parking_budget.handle_tick();
+        context.admission.handle_tick();
+        let wait_starts = [self.wal.get_oldest_submit_time(), self.row_loads.get_wait_start()];
+        let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
+        self.check_health(elapsed, disk_wait);
+        self.check_reservation();
+        if self.is_heartbeat_due() {
+            self.send_heartbeats(wall_time);
+            self.reduce_log_memory();
+            if cfg!(debug_assertions) {
+                self.assert_invariants();
+            }
+        }
+        self.check_subscribers();
+        self.groups.visit_due(now, |group| {
+            group.handle_timers(&mut self.context);
+            true
+        });
+    }
+}
