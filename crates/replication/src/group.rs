@@ -15,7 +15,7 @@ use crate::apply::ApplyProgress;
 use crate::catch_up::ReservationSlot;
 use crate::catch_up_budget::CatchUpBudget;
 use crate::checkpoint::CheckpointState;
-use crate::health::HealthMonitor;
+use crate::health::FailureDetector;
 use crate::leader_state::LeaderState;
 use crate::leadership::Timers;
 use crate::log_cache::LogShare;
@@ -39,7 +39,7 @@ pub(crate) struct Context {
     pub(crate) now: Duration,
     pub(crate) random: SmallRng,
     pub(crate) machines: StateMachines,
-    pub(crate) health: HealthMonitor,
+    pub(crate) health: FailureDetector,
     pub(crate) wall_clocks: WallClocks,
     pub(crate) admission: Admission,
     pub(crate) memory: MemoryPressure,
@@ -61,7 +61,7 @@ impl Context {
             random: SmallRng::seed_from_u64(config.seed),
             machines: StateMachines::new(MachineConfig { cache_budget_bytes: config.row_cache_bytes })
                 .with_group_count(config.group_count),
-            health: HealthMonitor::default(),
+            health: FailureDetector::default(),
             wall_clocks: WallClocks::default(),
             admission: Admission::default(),
             memory: MemoryPressure::default(),

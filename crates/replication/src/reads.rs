@@ -33,7 +33,7 @@ pub(crate) struct PendingRead {
     /// The index that must be applied.
     index: LogIndex,
     replan_count: u32,
-    /// The value of [`crate::health::HealthMonitor::get_link_reset_count`] when the read arrived.
+    /// The value of [`crate::health::FailureDetector::get_link_reset_count`] when the read arrived.
     link_reset_count: u64,
     not_before: Duration,
     arrival_time: Duration,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::HealthMonitor;
+use super::FailureDetector;
 
 /// A wait this long marks the disk as stalled, and leadership moves away.
 const STALL_TIMEOUT: Duration = Duration::from_millis(750);
@@ -21,7 +21,7 @@ pub(super) struct DiskSpeed {
     is_stalled: bool,
 }
 
-impl HealthMonitor {
+impl FailureDetector {
     /// Records the age of the oldest unfinished disk operation. Runs in each tick.
     pub(super) fn note_disk_wait(&mut self, wait: Duration) {
         let decayed_delay = self.disk.recent_delay - self.disk.recent_delay / DECAY_DIVISOR;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tailwater_raft::get_members;
 use tailwater_types::{Fitness, Heartbeat, Message, NodeId, UnixMillis};
 
-use super::HealthMonitor;
+use super::FailureDetector;
 use crate::Shard;
 use crate::config::NODE_HEARTBEAT_INTERVAL;
 use crate::group::Context;
@@ -21,7 +21,7 @@ pub(super) struct HeartbeatSchedule {
     fitness: Fitness,
 }
 
-impl HealthMonitor {
+impl FailureDetector {
     pub(super) fn get_replication_peers(&self) -> &BTreeSet<NodeId> {
         &self.heartbeats.replication_peers
     }

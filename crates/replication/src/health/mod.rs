@@ -43,9 +43,9 @@ struct Peer {
     speed: PeerSpeed,
 }
 
-/// One failure detector for all of a shard's groups.
+/// Serves all of a shard's groups.
 #[derive(Debug, Default)]
-pub(crate) struct HealthMonitor {
+pub(crate) struct FailureDetector {
     peers: FxHashMap<NodeId, Peer>,
     is_any_full: bool,
     /// Link resets since the start, of all nodes.
@@ -55,7 +55,7 @@ pub(crate) struct HealthMonitor {
     heartbeats: HeartbeatSchedule,
 }
 
-impl HealthMonitor {
+impl FailureDetector {
     /// Notes a message from `node`. Returns true if the node was down.
     pub(crate) fn note_contact(&mut self, node: NodeId, now: Duration) -> bool {
         let peer = self.peers.entry(node).or_default();

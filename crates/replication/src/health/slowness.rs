@@ -7,7 +7,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use tailwater_types::{GroupId, LogIndex, NodeId, Slowness};
 
-use super::HealthMonitor;
+use super::FailureDetector;
 use super::ack_delay::AckDelayMeter;
 
 /// A slow node's delay exceeds that of comparable nodes by these factors.
@@ -28,7 +28,7 @@ pub(super) struct PeerSpeed {
     min_delay: Option<Duration>,
 }
 
-impl HealthMonitor {
+impl FailureDetector {
     /// Times the append that ends at `index`, if `node` has no sample in progress and `is_typical` holds.
     #[inline]
     pub(crate) fn note_append(
@@ -114,7 +114,7 @@ mod tests {
     /// each of which has the delays of the nodes from 1.
     fn list_slow_nodes(zones: &str, windows: &[&[u64]]) -> Vec<u32> {
         let zone_map = Arc::new((0..).map(NodeId).zip(zones.chars().map(String::from)).collect());
-        let mut health = HealthMonitor { zones: zone_map, ..Default::default() };
+        let mut health = FailureDetector { zones: zone_map, ..Default::default() };
         for delays in windows {
             for (node, &delay_ms) in (1..).map(NodeId).zip(*delays) {
                 health.note_contact(node, Duration::ZERO);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_types::{Message, NodeId};
+use tailwater_types::{Heartbeat, Message, NodeId};
 
 use crate::cluster::{GROUP, TestCluster, build_append};
 
@@ -40,4 +40,16 @@ fn include_pause_in_upper_time_bound() {
     cluster[1].is_paused = false;
     cluster.send_request(1, 1, build_append(0, 10));
     assert!(cluster[1].shard.get_time().get_latest() >= cluster.get_wall_time());
+}
+
+/// Bug 23.
+#[test]
+fn include_pause_in_reply_to_clock_request() {
+    let mut cluster = TestCluster::create_with(&[1, 2], |_| {});
+    let request = Heartbeat { needs_clock: true, ..cluster[2].last_heartbeat.unwrap() };
+    cluster[1].is_paused = true;
+    cluster.advance_time(Duration::from_secs(60));
+    cluster[1].is_paused = false;
+    cluster.send_message(3, 1, Message::Heartbeat(request));
+    assert_eq!(cluster[1].last_heartbeat.unwrap().wall_time, cluster.get_wall_time());
 }

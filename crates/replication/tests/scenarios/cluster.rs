@@ -40,6 +40,8 @@ pub struct TestNode {
     /// A paused node gets no ticks, and its messages wait.
     pub is_paused: bool,
     pub clock_offset_ms: u64,
+    /// The last one that the node has sent.
+    pub last_heartbeat: Option<Heartbeat>,
 }
 
 fn open_shard(config: &ShardConfig, initial_state: Option<&Bytes>, wal: &MemoryWal, now: Duration) -> Shard {
@@ -82,6 +84,11 @@ impl TestNode {
                 self.shard.handle_wal_synced(self.wal.synced_count as u64);
             }
             if !self.shard.has_pending_work() {
+                for (_, message) in &outbox {
+                    if let Message::Heartbeat(heartbeat) = message {
+                        self.last_heartbeat = Some(*heartbeat);
+                    }
+                }
                 return outbox;
             }
         }
@@ -189,6 +196,7 @@ impl TestCluster {
                 are_row_loads_hung,
                 is_paused,
                 clock_offset_ms: 0,
+                last_heartbeat: None,
             }
         };
         let mut cluster = Self {

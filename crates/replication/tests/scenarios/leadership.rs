@@ -5,7 +5,7 @@ use std::time::Duration;
 use tailwater_types::{Message, NodeId, RaftBody, RaftMessage, Reply};
 
 use crate::catch_up::create_cluster_with_fetching_follower;
-use crate::cluster::{TestCluster, build_append, build_read, is_appended};
+use crate::cluster::{GROUP, TestCluster, build_append, build_read, is_appended};
 
 /// Bug 1: a transfer needs a commit, which needs the follower that waits for the hung disk's snapshot.
 #[test]
@@ -72,4 +72,17 @@ fn refuse_read_on_deposed_leader() {
     cluster[1].is_paused = false;
     assert!(matches!(cluster.call_node(1, build_read("stream", false)), Reply::NotLeader { .. }));
     assert_eq!(cluster.read_stream(leader, false).data.len(), 10);
+}
+
+/// "What failed" in journal/partial-partitions.md: each attempt would stop writes until its timeout.
+#[test]
+fn start_no_transfer_to_node_that_cannot_receive() {
+    let mut cluster = TestCluster::create();
+    cluster.drop_packets(|packet| packet.destination == 3);
+    cluster.advance_time(Duration::from_secs(1));
+    cluster[1].shard.set_preferred_leader(GROUP, &[3, 1, 2].map(NodeId));
+    cluster.advance_time(Duration::from_secs(10));
+    assert_eq!(cluster[1].shard.get_stats().transfer_count, 0);
+    cluster.heal_network();
+    cluster.wait_for_leader(&[3]);
 }

@@ -1,5 +1,6 @@
 //! A router must learn of every subscription that a leader holds or ends for it.
 
+use tailwater_replication::{Job, StoredReadFailure};
 use tailwater_types::{Message, TailEvent};
 
 use crate::cluster::{GROUP, TestCluster, build_read};
@@ -35,4 +36,22 @@ fn report_unsubscribe_that_takes_effect() {
         cluster.send_message(1, 1, Message::Unsubscribe { group: GROUP, worker: 0, stream_id });
     }
     assert_eq!(list_pushed_events(&cluster, 1), [&TailEvent::Unsubscribed]);
+}
+
+/// Bug 9: the refusal does not tell the router that it has subscribed.
+#[test]
+fn push_to_subscriber_whose_stored_read_fails() {
+    let mut cluster = TestCluster::create();
+    cluster.append_bytes(1, 0, 10);
+    (0..2).for_each(|sequence| {
+        cluster.append_bytes(1, sequence + 1, 10);
+        cluster[1].run_checkpoint();
+    });
+    cluster.send_request(3, 1, build_read("stream", true));
+    let Some(Job::ReadStored { ticket, .. }) = cluster[1].jobs.pop() else {
+        panic!("the read started no job")
+    };
+    cluster[1].shard.complete_stored_read(ticket, Err(StoredReadFailure::Unavailable));
+    cluster.heal_network();
+    assert_eq!(list_pushed_events(&cluster, 3).len(), 1);
 }
