@@ -69,9 +69,9 @@ def print_sample(label: str, cluster: dict[str, Any]) -> None:
 
 
 def list_excess_keys(cluster: dict[str, Any]) -> list[str]:
-    """Returns all keys but the catalog, a probe, one heartbeat and one reference list for each group."""
+    """Returns all keys but the catalog, a probe, one heartbeat, and one record for each node and group."""
     keys: list[str] = json.loads(send_request(cluster["object_store"]["url"] + "/_keys"))
-    pattern = re.compile(r"/(cluster\.json$|probe$|owners/|references/\d+/)")
+    pattern = re.compile(r"/(cluster\.json$|probe$|owners/|positions/\d+/|references/\d+/)")
     expected_keys = {match[1]: key for key in keys if (match := pattern.search(key))}
     return sorted(set(keys) - set(expected_keys.values()))
 

@@ -15,7 +15,8 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{BootstrapLayout, ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
 use tailwater_tiering::{
-    CatalogError, accept_restore_loss, create_catalog, delete_catalog, find_catalog, find_restore_source,
+    CatalogError, accept_restore_loss, create_catalog, create_initial_heartbeat, delete_catalog,
+    find_catalog, find_restore_source,
 };
 use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource, codec};
 use tokio::time::sleep;
@@ -164,7 +165,7 @@ impl Node {
             answers.filter(|(_, answer)| *answer == expected).map(|(node, _)| node.id.0).collect()
         };
         if 2 * list_nodes(Some(true)).len() > nodes.len() {
-            return Ok(());
+            return Ok(create_initial_heartbeat(self.environment.object_store.clone(), cluster_id).await?);
         }
         let (own_id, failed_nodes) = (self.config.node_id, list_nodes(None));
         if !failed_nodes.is_empty() {

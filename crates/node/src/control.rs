@@ -91,8 +91,10 @@ pub(crate) enum ControlRequest {
     FindCatalog(ClusterId),
     /// Answered with an `Option<Incumbent>`.
     GetIncumbent { cluster_id: ClusterId, node: NodeId, is_starting: bool },
-    /// Answered with the number of trusted replicas, if the receiver is serving as that node.
-    TrustDisk { cluster_id: ClusterId, node: NodeId },
+    /// Answered with a `Vec<(GroupId, MemberGeneration)>`.
+    ListGenerations { cluster_id: ClusterId, node: NodeId },
+    /// Answered with the number of trusted replicas or a refusal, if the receiver is serving as that node.
+    TrustDisk { cluster_id: ClusterId, node: NodeId, evidence: crate::trust_disk::DiskEvidence },
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.
@@ -124,8 +126,11 @@ impl Node {
                 let shared = self.shared.get().filter(|_| self.belongs_to(cluster_id));
                 codec::encode(&shared.and_then(|shared| shared.incumbents.answer_request(node, is_starting)))
             }
-            ControlRequest::TrustDisk { cluster_id, node } => {
-                codec::encode(&self.trust_own_disk(cluster_id, node).await)
+            ControlRequest::ListGenerations { cluster_id, node } => {
+                codec::encode(&self.list_generations(cluster_id, node).await)
+            }
+            ControlRequest::TrustDisk { cluster_id, node, evidence } => {
+                codec::encode(&self.trust_own_disk(cluster_id, node, evidence).await)
             }
             ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
             ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),

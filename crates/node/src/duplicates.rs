@@ -150,11 +150,19 @@ impl Node {
 
     /// Returns the addresses of the other voters of this node's groups, in ascending order of ID.
     pub(crate) fn list_replication_peers(&self) -> Vec<String> {
+        self.collect_replication_peers()
+            .into_iter()
+            .filter_map(|node| self.addresses.find_address(node))
+            .collect()
+    }
+
+    /// Returns the other voters of this node's groups.
+    pub(crate) fn collect_replication_peers(&self) -> BTreeSet<NodeId> {
         let (map, own_id) = (self.get_map(), self.config.node_id);
         let voter_sets = map.groups.iter().map(|placement| &placement.voters);
         let mut peers = BTreeSet::new();
         peers.extend(voter_sets.filter(|voters| voters.contains(&own_id)).flatten().copied());
         peers.remove(&own_id);
-        peers.into_iter().filter_map(|node| self.addresses.find_address(node)).collect()
+        peers
     }
 }

@@ -34,6 +34,7 @@ mod node;
 mod recovery;
 mod relay;
 mod repair;
+mod run_history;
 mod service;
 mod status;
 mod store_access;

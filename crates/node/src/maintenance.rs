@@ -34,6 +34,7 @@ pub(crate) async fn run_maintenance(
         crate::repair::watch_disk(node, shared),
         node.finish_earlier_recoveries().map(Ok),
         node.watch_for_duplicate(),
+        node.publish_wal_positions(shared).map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use crate::cluster::{CachedMap, ClusterState};
 use crate::identity::Identity;
 use crate::mailbox::Event;
+use crate::run_history::RunHistory;
 use crate::service::Shared;
 use crate::worker::ShardContext;
 use crate::{AddressBook, Environment, Mailboxes, NodeConfig, NodeError};
@@ -40,6 +41,8 @@ pub struct Node {
     pub(crate) shared: OnceLock<Arc<Shared>>,
     /// Set once the bucket's record of forced recoveries has been applied.
     pub(crate) are_fences_applied: OnceLock<()>,
+    /// Set by recovery.
+    pub(crate) run_history: OnceLock<RunHistory>,
     pub(crate) is_memory_low: AtomicBool,
     pub(crate) is_catalog_verified: AtomicBool,
     random: Mutex<StdRng>,
@@ -59,6 +62,7 @@ impl Node {
             joined: Notify::new(),
             shared: OnceLock::new(),
             are_fences_applied: OnceLock::new(),
+            run_history: OnceLock::new(),
             is_memory_low: AtomicBool::new(false),
             is_catalog_verified: AtomicBool::new(false),
             random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
@@ -75,7 +79,6 @@ impl Node {
             }
             None => node.check_empty()?,
         }
-        node.load_local_session();
         Ok(Arc::new(node))
     }
 

@@ -17,6 +17,7 @@ use tailwater_types::{LogIndex, Trust};
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
 use crate::identity::Identity;
+use crate::run_history::RunHistory;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
 use crate::{Node, NodeError, StopClaim, WalCommitter, WorkerParts};
@@ -54,7 +55,9 @@ impl Node {
             let initial_map = ClusterMap::create_initial(&identity.descriptor);
             checkpoint.groups = self.write_initial_voter_checkpoint(&store, &initial_map)?;
         }
+        let is_session_file_absent = self.load_local_sessions();
         let (groups, queue, writer, trust) = self.replay_wal(identity, checkpoint, claim)?;
+        self.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
         if identity.needs_bootstrap {
             Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.environment.disk)?;
         }
@@ -129,6 +132,7 @@ impl Node {
         })
         .map_err(NodeError::wrap_io_error("open the WAL"))?;
         replay_result?;
+        self.run_history.get_or_init(|| RunHistory::record_run(&*self.environment.disk, outcome.tip));
 
         let trust = self.decide_trust(identity, &outcome, claim);
         let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);

@@ -15,11 +15,11 @@ use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
-use tailwater_tiering::Ownership;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{Fitness, GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
+use crate::cluster::ServingPermit;
 use crate::dispatch::SERVICE_WORKER;
 use crate::jobs::start_jobs;
 use crate::relay::RelayingSender;
@@ -140,7 +140,7 @@ impl Worker {
         }
         context.shard.set_zones(crate::cluster::collect_zones(&node.get_map()));
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
-        Self {
+        let mut worker = Self {
             node,
             shared,
             index,
@@ -148,7 +148,9 @@ impl Worker {
             wal,
             pending_tasks: PendingTaskRunner::default(),
             start_time: Instant::now(),
-        }
+        };
+        worker.update_condition();
+        worker
     }
 
     /// Returns the router, through which this thread's clients reach all streams.
@@ -189,7 +191,7 @@ impl Worker {
         .await
     }
 
-    fn handle_tick(&mut self, now: Duration) {
+    fn update_condition(&mut self) {
         let is_over_budget =
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
         let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
@@ -199,18 +201,24 @@ impl Worker {
             || self.node.is_stopping();
         let fitness = match self.node.get_impairment() {
             _ if is_unfit => Fitness::Unfit,
-            None | Some(crate::Impairment::Superseded) => Fitness::Fit,
+            None | Some(crate::Impairment::Superseded | crate::Impairment::AwaitingPermit) => Fitness::Fit,
             Some(_) => Fitness::Degraded,
         };
-        self.context.router.set_tail_policy(self.node.get_tail_policy());
+        let permit = self.node.get_serving_permit();
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
             is_disk_full,
-            is_cluster_superseded: self.node.get_bucket_ownership() == Some(Ownership::Superseded),
+            is_cluster_superseded: permit == ServingPermit::Denied,
+            awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             fitness,
         });
+    }
+
+    fn handle_tick(&mut self, now: Duration) {
+        self.update_condition();
+        self.context.router.set_tail_policy(self.node.get_tail_policy());
         self.context.shard.handle_tick(now, self.node.get_wall_time());
         self.context.router.set_wall_time(self.node.get_wall_time());
         self.context.router.handle_tick(now);

@@ -41,6 +41,8 @@ pub struct GroupReport {
 pub struct NodeUsage {
     /// Whether the node passes its readiness check.
     pub is_ready: bool,
+    /// Whether the node answers no request because the cluster may be an outdated copy.
+    pub awaits_permit: bool,
     /// The number of workers, or zero before recovery.
     pub worker_count: usize,
     /// Replicas of groups that own streams.

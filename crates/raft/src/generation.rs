@@ -21,6 +21,17 @@ impl Replica {
         self.is_superseded && !self.is_verified()
     }
 
+    /// Returns whether `member`, from a peer's log, names a generation that another disk of this node may hold.
+    ///
+    /// An unconfirmed generation may be this disk's interrupted rejoin, if it holds the entry or is a new replica.
+    pub fn is_outdated_by(&self, member: MemberGeneration) -> bool {
+        let own_member = self.log.get_generations().find_member(self.node);
+        let may_be_own_rejoin = self.hard_state.trust == Trust::Lost
+            || own_member.is_some_and(|own| own.current >= member.current);
+        is_member(self.log.get_membership(), self.node)
+            && (member.confirmed > self.hard_state.generation || !may_be_own_rejoin)
+    }
+
     /// Returns whether a response from `node` states its trust correctly. If not, tells the sender.
     pub(crate) fn check_generation(
         &self,

@@ -61,6 +61,8 @@ pub struct NodeCondition {
     pub fitness: Fitness,
     /// Another copy of the cluster has superseded this one in the bucket, so all requests are refused.
     pub is_cluster_superseded: bool,
+    /// The cluster may be a superseded copy, so requests wait as if their groups had no leader.
+    pub awaits_permit: bool,
     /// The process is close to its memory budget.
     pub is_memory_low: bool,
     /// The node's `streams.retention`, which heartbeats report.

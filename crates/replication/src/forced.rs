@@ -2,11 +2,11 @@
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tailwater_raft::{EpochCheck, get_entry_bytes, get_epoch};
+use tailwater_raft::{EpochCheck, get_entry_bytes, get_epoch, is_member};
 use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::{
-    Entry, GroupId, LogIndex, LogPosition, Membership, NodeId, Payload, RaftBody, RaftMessage, SegmentId,
-    StreamCommand, Term, Trust,
+    Entry, GroupId, LogIndex, LogPosition, MemberGeneration, Membership, NodeId, Payload, RaftBody,
+    RaftMessage, SegmentId, StreamCommand, Term, Trust,
 };
 
 use crate::group::{Context, Group};
@@ -182,6 +182,23 @@ impl Shard {
             replica.force_recovery(epoch, committed_index, record.encode())
         });
         group.timers = crate::leadership::Timers::new(context.now);
+    }
+
+    /// Returns the generation of `node` in each log in which it is a member.
+    pub fn list_generations(&self, node: NodeId) -> Vec<(GroupId, MemberGeneration)> {
+        let logs = self.groups.iter().map(|group| (group.id, group.replica.get_log()));
+        logs.filter(|(_, log)| is_member(log.get_membership(), node))
+            .filter_map(|(id, log)| Some((id, log.get_generations().find_member(node)?)))
+            .collect()
+    }
+
+    /// Returns a group in which another disk of this node has superseded this one, according to its replica or
+    /// to `members`, which are the peers' [`Self::list_generations`].
+    pub fn find_superseded_group(&mut self, members: &[(GroupId, MemberGeneration)]) -> Option<GroupId> {
+        let known_id = self.groups.iter().find(|group| group.replica.is_superseded()).map(|group| group.id);
+        known_id.or(members
+            .iter()
+            .find_map(|&(id, member)| self.groups.get_mut(id)?.replica.is_outdated_by(member).then_some(id)))
     }
 
     /// Calls [`tailwater_raft::Replica::trust_disk`] on every replica, and returns how many were unverified.

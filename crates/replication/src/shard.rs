@@ -161,6 +161,9 @@ impl Shard {
         };
         group.add_load(&request);
         match request {
+            _ if self.context.condition.awaits_permit => {
+                self.context.send_reply(requester, group.build_not_leader_reply());
+            }
             Request::Write(command) => self.admit_write(id, requester, command),
             // The other copy of the cluster may have acknowledged later appends.
             _ if self.context.condition.is_cluster_superseded => {

@@ -64,7 +64,7 @@ impl Group {
         };
         if context.condition.is_cluster_superseded {
             Some(Unavailability::ClusterSuperseded)
-        } else if context.is_restoring(self.id) {
+        } else if context.condition.awaits_permit || context.is_restoring(self.id) {
             Some(Unavailability::StorageUnavailable)
         } else if adds_data && (context.condition.is_full || !has_capacity()) {
             Some(Unavailability::HotBudgetExhausted)

@@ -70,6 +70,7 @@ pub(crate) async fn handle_admin_request(
             crate::recover::export_unconfirmed(&server.node, suffix).await?
         }
         "/v1/cluster/claim-bucket" if request.method == Method::POST => claim_bucket(&server),
+        "/v1/cluster/resume" if request.method == Method::POST => resume_cluster(&server),
         "/v1/cluster/trust-disk" if request.method == Method::POST => {
             crate::trust_disk::trust_disk(&server.node, &request.body).await
         }
@@ -82,6 +83,7 @@ pub(crate) async fn handle_admin_request(
         | "/v1/cluster/status"
         | "/v1/cluster/init"
         | "/v1/cluster/claim-bucket"
+        | "/v1/cluster/resume"
         | "/v1/cluster/trust-disk"
         | "/v1/cluster/restore") => {
             build_problem(405, "method_not_allowed", format!("{path} does not support {}", request.method))
@@ -168,6 +170,17 @@ fn claim_bucket(server: &Server) -> AdminResponse {
     match server.node.claim_bucket() {
         true => AdminResponse { status: 202, ..build_json(&json!({})) },
         false => build_problem(503, "metadata_unavailable", MemberChangeError::Unavailable),
+    }
+}
+
+fn resume_cluster(server: &Server) -> AdminResponse {
+    if matches!(*server.phase.borrow(), Phase::Starting) {
+        build_problem(503, "not_ready", describe_startup(server))
+    } else if server.node.grant_permit() {
+        tracing::warn!("an operator has stated that the cluster is not an outdated copy");
+        build_json(&json!({}))
+    } else {
+        build_problem(409, "bucket_in_use", tailwater_node::Impairment::Superseded)
     }
 }
 

@@ -301,6 +301,7 @@ async fn add_latency_metrics(output: &mut Exposition, server: &Server) {
         ("cut_off", u8::from(impairment == Some(Impairment::CutOff))),
         ("catching_up", u8::from(impairment == Some(Impairment::CatchingUp))),
         ("slow", u8::from(matches!(impairment, Some(Impairment::Slow(_))))),
+        ("awaiting_permit", u8::from(impairment == Some(Impairment::AwaitingPermit))),
         ("superseded", u8::from(impairment == Some(Impairment::Superseded))),
     ];
     output.add_labelled_metric("impaired", "1 while the node cannot serve at normal speed.", "cause", causes);

@@ -38,7 +38,7 @@ pub use metrics::{Counter, TieringMetrics};
 pub use object_store::ObjectStore;
 pub use ownership::{
     Arbiter, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
-    OwnershipAction, UploadProgress,
+    OwnershipAction, UploadProgress, create_initial_heartbeat,
 };
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;

@@ -9,7 +9,7 @@ use crate::send_request;
 pub struct BucketCensus {
     /// Objects with segments, and objects of an unknown kind.
     pub segment_object_count: usize,
-    /// The keys beyond one heartbeat, and beyond one reference list for each group.
+    /// The keys beyond one heartbeat, one position for each node, and one reference list for each group.
     pub excess_keys: Vec<String>,
 }
 
@@ -20,7 +20,7 @@ impl BucketCensus {
         for key in keys {
             let (directory, name) = key.rsplit_once('/').unwrap_or(("", key));
             let is_below = |names: &[&str]| directory.split('/').any(|part| names.contains(&part));
-            if is_below(&["owners", "references"]) {
+            if is_below(&["owners", "positions", "references"]) {
                 census.excess_keys.extend((!directories.insert(directory)).then(|| key.to_owned()));
             } else {
                 // A clean stop or an operator's command writes each of these once.

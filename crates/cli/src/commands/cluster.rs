@@ -73,6 +73,9 @@ enum Operation {
     },
     /// Make this cluster the owner of its objects. Any other copy of it must be stopped, and loses its data
     ClaimBucket,
+    /// Serve after a power loss although the bucket cannot be checked. Loses data if a copy of these disks has
+    /// run elsewhere
+    Resume,
     /// Move all replicas off nodes, which stay members
     Drain(MemberArgs),
     /// Let drained nodes hold replicas again
@@ -84,6 +87,9 @@ enum Operation {
     TrustDisk {
         /// Node ID
         node: u32,
+        /// Continue if the bucket, which can show that the directory is outdated, is unavailable
+        #[arg(long)]
+        skip_bucket_check: bool,
     },
     /// Force a new quorum on groups that have permanently lost theirs. May lose acknowledged data
     Recover(recover::RecoverArgs),
@@ -116,13 +122,17 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
         Operation::ClaimBucket => format_status(&client.claim_bucket()?),
+        Operation::Resume => {
+            client.post_operation("resume", json!({}))?;
+            "The cluster now serves without a check of its bucket.".into()
+        }
         Operation::Drain(args) => {
             format_status(&client.change_members("drain", &args, |state| state == NodeState::Drained)?)
         }
         Operation::Undrain(args) => format_status(&client.change_members("undrain", &args, |state| {
             !matches!(state, NodeState::Draining | NodeState::Drained)
         })?),
-        Operation::TrustDisk { node } => client.trust_disk(node)?,
+        Operation::TrustDisk { node, skip_bucket_check } => client.trust_disk(node, skip_bucket_check)?,
         Operation::Recover(args) if args.export => return client.export_unconfirmed(),
         Operation::Recover(args) => client.recover_groups(args)?,
         Operation::Remove(args) => format_status(&client.change_members("remove", &args, |_| false)?),
@@ -182,12 +192,15 @@ impl ClusterClient {
         }
     }
 
-    fn trust_disk(&self, node: u32) -> anyhow::Result<String> {
-        let url = format!("{}/trust-disk", self.base_url);
-        let result =
-            self.agent.post(&url).content_type("application/json").send(json!({ "node": node }).to_string());
-        let response: Value =
-            serde_json::from_str(&read_body(result).with_context(|| format!("POST {url} failed"))?)?;
+    fn post_operation(&self, operation: &str, request: Value) -> anyhow::Result<Value> {
+        let url = format!("{}/{operation}", self.base_url);
+        let result = self.agent.post(&url).content_type("application/json").send(request.to_string());
+        Ok(serde_json::from_str(&read_body(result).with_context(|| format!("POST {url} failed"))?)?)
+    }
+
+    fn trust_disk(&self, node: u32, skip_bucket_check: bool) -> anyhow::Result<String> {
+        let response = self
+            .post_operation("trust-disk", json!({ "node": node, "skip_bucket_check": skip_bucket_check }))?;
         Ok(format!("Node {node} now votes with {} unverified replicas.", response["replica_count"]))
     }
 

@@ -26,6 +26,7 @@ use tokio::sync::mpsc::Receiver;
 
 use self::hint::{Coordinator, CoordinatorHint};
 pub(crate) use self::map_cache::{CachedMap, collect_zones};
+pub(crate) use self::ownership::ServingPermit;
 pub(crate) use self::report::RejoinProgress;
 use self::route_table::{Endpoint, RouteTable, RouteVersion};
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};

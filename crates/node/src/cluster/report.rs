@@ -8,6 +8,7 @@ use tailwater_replication::GroupStatus;
 use tailwater_types::{GroupId, NodeId, SegmentId, Trust};
 use tokio::time::Instant;
 
+use super::ServingPermit;
 use crate::Node;
 use crate::worker::ShardContext;
 
@@ -189,6 +190,7 @@ impl Node {
         }
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
+            awaits_permit: self.get_serving_permit() == ServingPermit::Pending,
             worker_count: summaries.len(),
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
             unverified_replica_count,

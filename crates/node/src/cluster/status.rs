@@ -7,6 +7,7 @@ use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeRepo
 use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId};
 
+use super::ownership::PENDING_PERMIT_REMEDY;
 use crate::Node;
 use crate::control::ControlRequest;
 use crate::trust_disk::list_remedies;
@@ -64,7 +65,7 @@ pub struct ClusterStatus {
     /// The groups whose restore needs an operator, and why.
     #[serde(default)]
     pub restore_errors: BTreeMap<u32, String>,
-    /// Why groups wait for an unreachable node, and what an operator can do.
+    /// Why groups wait for an unreachable node or the bucket, and what an operator can do.
     #[serde(default)]
     pub remedies: Vec<String>,
     /// Voters in each group.
@@ -203,16 +204,21 @@ impl Node {
             claims.into_iter().map(|(node, report)| (report.group, (node, report))).collect();
         let metadata_group = map.get_metadata_group();
         let coordinator = leaders.remove(&metadata_group).map(|(node, _)| node.0);
+        let (waiting_groups, leaders): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            leaders.into_iter().partition(|(_, (node, _))| reports[node].usage.awaits_permit);
         let is_under_replicated = |report: &GroupReport| {
             let is_healthy = |node: &&NodeId| !report.unhealthy_voters.contains(node);
             report.voters.iter().filter(is_healthy).count() < map.replica_count.into()
         };
-        let (unavailable_ids, unknown_ids): (Vec<_>, Vec<_>) = (0..metadata_group.0)
-            .filter(|&id| !leaders.contains_key(&GroupId(id)))
-            .partition(|&id| is_known_leaderless(GroupId(id), map, reports));
+        let (unavailable_ids, unknown_ids): (Vec<_>, Vec<_>) =
+            (0..metadata_group.0).filter(|&id| !leaders.contains_key(&GroupId(id))).partition(|&id| {
+                waiting_groups.contains_key(&GroupId(id)) || is_known_leaderless(GroupId(id), map, reports)
+            });
         let stream_groups = &map.groups[..metadata_group.0 as usize];
         let nodes = self.describe_nodes(map, reports);
         let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
+        let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes) };
+        remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         ClusterStatus {
             initialized: true,
             node_id: self.config.node_id.0,
@@ -239,7 +245,7 @@ impl Node {
                 .map(|(group, cause)| (group.0, cause.clone()))
                 .collect(),
             replicas: map.replica_count,
-            remedies: if is_available { Vec::new() } else { list_remedies(&nodes) },
+            remedies,
             nodes,
         }
     }

@@ -3,11 +3,12 @@
 
 use std::time::Duration;
 
-use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId, Ownership};
+use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId};
 use tokio::time::sleep;
 
 use super::{RecoveryError, RecoveryPlan};
 use crate::Node;
+use crate::cluster::ServingPermit;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
 pub const RECOVERY_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
@@ -20,7 +21,7 @@ impl Node {
         let metadata_group = self.get_map().get_metadata_group();
         if !plan.groups.iter().any(|planned| planned.group == metadata_group) {
             // The own coordinator would answer a challenge, and has made one itself.
-            let is_superseded = self.get_bucket_ownership() == Some(Ownership::Superseded);
+            let is_superseded = self.get_serving_permit() == ServingPermit::Denied;
             return if is_superseded { Err(RecoveryError::BucketInUse) } else { Ok(()) };
         }
         let shared = self.shared.get().ok_or(RecoveryError::NodeStarting(self.config.node_id))?;

@@ -37,6 +37,9 @@ pub enum Impairment {
     /// Its whole cluster is outdated, and refuses all requests.
     #[error("another copy of this cluster uses its bucket")]
     Superseded,
+    /// Its whole cluster may be outdated, and answers no request.
+    #[error("neither a peer nor the bucket has shown yet that the cluster is not an outdated copy")]
+    AwaitingPermit,
 }
 
 /// Filters short episodes out of a condition.

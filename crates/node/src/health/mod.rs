@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_router::TailPolicy;
-use tailwater_tiering::Ownership;
 use tailwater_types::Slowness;
 use tokio::time::{Instant, sleep};
 
 use self::assessment::Assessor;
 pub use self::assessment::Impairment;
 use crate::Node;
+use crate::cluster::ServingPermit;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -51,7 +51,7 @@ impl Node {
             Some(Impairment::CutOff | Impairment::Superseded) => TailPolicy::EndNow,
             Some(Impairment::Slow(_)) => TailPolicy::EndGradually,
             _ if self.is_stopping() => TailPolicy::EndGradually,
-            Some(Impairment::CatchingUp) | None => TailPolicy::Keep,
+            Some(Impairment::CatchingUp | Impairment::AwaitingPermit) | None => TailPolicy::Keep,
         }
     }
 
@@ -62,12 +62,16 @@ impl Node {
         let levels = [Slowness::Moderate, Slowness::Severe];
         let ejectable_level = levels.into_iter().find(|&level| self.may_eject_itself(level));
         let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level);
-        let is_superseded = self.get_bucket_ownership() == Some(Ownership::Superseded);
+        let permit = self.get_serving_permit();
         let now = Instant::now();
         let health = &mut *self.health.lock();
         let elapsed = health.assessed_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
-        let impairment = if is_superseded { Some(Impairment::Superseded) } else { impairment };
+        let impairment = match permit {
+            ServingPermit::Granted => impairment,
+            ServingPermit::Pending => impairment.or(Some(Impairment::AwaitingPermit)),
+            ServingPermit::Denied => Some(Impairment::Superseded),
+        };
         if (impairment, leader_count) != (health.impairment, health.leader_count) {
             self.request_report();
         }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use tailwater_node::{DUPLICATE_PATH, NodeError};
+use tailwater_node::{DUPLICATE_PATH, NodeError, TrustDiskError};
 use tailwater_storage::Disk;
-use tailwater_types::Trust;
+use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::ownership::disconnect_store;
 use crate::{check_streams, create_streams};
 
 /// Returns another machine with a copy of the disk of `machine`.
@@ -191,4 +192,85 @@ fn keep_replicas_unverified_through_clean_stop() {
         drop(process);
         assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Unverified);
     });
+}
+
+/// Starts node 2 after a reboot and node 3, and runs `cluster trust-disk 2` at once and after their elections.
+async fn assert_disk_is_refused(launcher: &mut Launcher, machines: &[Machine; 3], expected_cause: &str) {
+    machines[1].marker.clear_position();
+    let processes = [2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+    for process in &processes {
+        process.wait_for_router().await;
+    }
+    for process in &processes {
+        let error = process.node.trust_disk(NodeId(2), true).await.unwrap_err();
+        assert!(error.to_string().contains(expected_cause), "{error}");
+        assert_no_quorum(&[&processes[0], &processes[1]]).await;
+    }
+}
+
+#[test]
+fn refuse_to_trust_directory_that_peer_knows_as_superseded() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        drop(processes.remove(1));
+        processes.push(launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap());
+        wait_until(async || processes[2].is_ready().await).await;
+        sleep(Duration::from_secs(2)).await;
+        drop(processes);
+        disconnect_store(&mut launcher);
+        for _ in 0..2 {
+            assert_disk_is_refused(&mut launcher, &machines, "a later generation").await;
+        }
+    });
+}
+
+/// Node 3 is down while node 2 moves or is backed up, so only the bucket has evidence.
+#[test]
+fn refuse_to_trust_directory_that_bucket_knows_as_superseded() {
+    for is_moved in [true, false] {
+        run_test(async |mut launcher| {
+            let (mut machines, mut processes) = launcher.create_cluster().await;
+            processes.pop();
+            if is_moved {
+                processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
+                processes.push(launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap());
+            } else {
+                machines[1] = copy_to_new_machine(&machines[1]);
+            }
+            create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_secs(20)).await;
+            drop(processes);
+            if is_moved {
+                assert_disk_is_refused(&mut launcher, &machines, "claimed its clean stop").await;
+            }
+            assert_disk_is_refused(&mut launcher, &machines, "which the bucket records").await;
+        });
+    }
+}
+
+#[test]
+fn trust_current_directory_after_repeated_reboots() {
+    for is_store_down in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_secs(5)).await;
+            processes.remove(0);
+            let store = disconnect_store(&mut launcher);
+            store.state.lock().is_down = is_store_down;
+            for _ in 0..3 {
+                processes.pop();
+                machines[2].marker.clear_position();
+                processes.push(launcher.start_node(3, &machines[2]).unwrap());
+                sleep(Duration::from_secs(5)).await;
+            }
+            if is_store_down {
+                let result = processes[1].node.trust_disk(NodeId(3), false).await;
+                assert!(matches!(result, Err(TrustDiskError::StoreUnavailable(_))), "{result:?}");
+            }
+            assert_eq!(processes[1].node.trust_disk(NodeId(3), is_store_down).await.unwrap(), 9);
+            store.state.lock().is_down = false;
+            check_streams(&processes[0], 20).await;
+        });
+    }
 }

@@ -1,15 +1,22 @@
 //! Copies of a whole cluster that use the original's bucket.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_storage::Disk;
 use tailwater_tiering::Ownership;
 use tailwater_types::{Operation, ReadRequest, ReadStart};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::failover::build_append;
+use crate::faulty_store::FaultyStore;
 use crate::restore::{copy_objects, enable_frequent_erasure, erase_streams};
-use crate::store_binding::wait_until_trimmed;
+use crate::store_binding::{connect_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
 
 const STREAM_COUNT: usize = 24;
@@ -141,16 +148,191 @@ fn take_over_bucket_after_delay_when_all_nodes_have_moved() {
     });
 }
 
+async fn move_nodes_in_turn(launcher: &mut Launcher, machines: &[Machine; 3], processes: &mut Vec<Process>) {
+    for index in 0..3 {
+        processes.remove(index);
+        let process = launcher.start_node(index as u32 + 1, &copy_machines(machines)[index]).unwrap();
+        wait_until(async || process.is_ready().await).await;
+        processes.insert(index, process);
+    }
+}
+
 #[test]
 fn stay_owner_while_nodes_move_one_at_a_time() {
     run_test(async |mut launcher| {
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
-        for index in 0..3 {
-            processes.remove(index);
-            let process = launcher.start_node(index as u32 + 1, &copy_machines(&machines)[index]).unwrap();
-            wait_until(async || process.is_ready().await).await;
-            processes.insert(index, process);
-        }
+        move_nodes_in_turn(&mut launcher, &machines, &mut processes).await;
         erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+    });
+}
+
+/// Makes every request to the bucket fail in the next runs of all nodes.
+pub fn disconnect_store(launcher: &mut Launcher) -> Arc<FaultyStore> {
+    let store = connect_store(launcher, 1, InMemory::clone(&launcher.object_store));
+    store.state.lock().is_down = true;
+    launcher.node_stores.extend([2, 3].map(|id| (id, store.clone() as _)));
+    store
+}
+
+/// Asserts that no append or read through `process` succeeds in the next 10 s.
+async fn assert_no_answer(process: &Process) {
+    let router = process.wait_for_router().await;
+    let checks = (0..STREAM_COUNT).map(build_name).map(async |name| {
+        let append = async { assert!(router.submit_write(name.clone(), build_append("old")).await.is_err()) };
+        let (name, start) = (name.clone(), ReadStart::Beginning);
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        tokio::join!(append, async { assert!(router.submit_read(request).await.is_err()) });
+    });
+    timeout(Duration::from_secs(10), futures::future::join_all(checks)).await.ok();
+}
+
+#[test]
+fn answer_nothing_on_old_machines_after_move() {
+    // The remaining combination equals a crash of all processes during an outage.
+    for (stops_cleanly, reboots, has_store) in [
+        (false, false, true),
+        (false, true, true),
+        (false, true, false),
+        (true, false, true),
+        (true, false, false),
+    ] {
+        run_test(async |mut launcher| {
+            let (machines, processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            for process in processes.into_iter().filter(|_| stops_cleanly) {
+                process.node.record_clean_stop(launcher.store_url, None).await;
+            }
+            let moved = launcher.start_nodes(&copy_machines(&machines));
+            create_streams(&moved[0], STREAM_COUNT..STREAM_COUNT + 1).await;
+            drop(moved);
+
+            machines.iter().filter(|_| reboots).for_each(|machine| machine.marker.clear_position());
+            let store = disconnect_store(&mut launcher);
+            store.state.lock().is_down = !has_store;
+            // A second start finds freshness markers.
+            assert_no_answer(&launcher.start_nodes(&machines)[0]).await;
+            let processes = launcher.start_nodes(&machines);
+            assert_no_answer(&processes[0]).await;
+            store.state.lock().is_down = false;
+            wait_for_ownership(&processes, Ownership::Superseded).await;
+            assert!(!processes[0].node.grant_permit());
+        });
+    }
+}
+
+#[test]
+fn answer_nothing_on_old_machines_of_which_one_kept_running() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
+        processes.truncate(1);
+        let old_network = launcher.switch_to_new_network();
+        let moved = launcher.start_nodes(&copy_machines(&machines));
+        check_streams(&moved[0], STREAM_COUNT).await;
+        sleep(Duration::from_secs(2)).await;
+        launcher.network = old_network;
+        processes.extend([2, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
+        assert_no_answer(&processes[0]).await;
+    });
+}
+
+#[test]
+fn wait_for_store_or_operator_after_power_loss_during_outage() {
+    for store_returns in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, _) = launcher.create_cluster().await;
+            machines.iter().for_each(|machine| machine.marker.clear_position());
+            let store = disconnect_store(&mut launcher);
+            let processes = launcher.start_nodes(&machines);
+            assert_no_answer(&processes[0]).await;
+            let status = processes[0].node.get_cluster_status().await;
+            assert_eq!((status.groups_available, status.groups_unavailable), (0, 8));
+            assert!(status.remedies.concat().contains("`tailwater cluster resume`"));
+            assert!(processes[0].node.find_unready_cause().await.unwrap().contains("outdated copy"));
+
+            store.state.lock().is_down = !store_returns;
+            assert!(store_returns || processes[1].node.grant_permit());
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+        });
+    }
+}
+
+#[test]
+fn serve_during_outage_after_crash_of_all_processes_and_single_reboots() {
+    run_test(async |mut launcher| {
+        let (machines, _) = launcher.create_cluster().await;
+        disconnect_store(&mut launcher);
+        let mut processes = launcher.start_nodes(&machines);
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        move_nodes_in_turn(&mut launcher, &machines, &mut processes).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+/// Returns the disks of a stopped cluster that, as in release 0.1, has written no heartbeat and no session file.
+async fn create_cluster_without_heartbeats(launcher: &mut Launcher) -> [Machine; 3] {
+    let store = disconnect_store(launcher);
+    store.state.lock().is_down = false;
+    let machines = Default::default();
+    let processes = launcher.start_nodes(&machines);
+    let cluster_id = processes[0].node.initialize_cluster(8, None).await.unwrap().cluster_id;
+    store.state.lock().is_down = true;
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    drop(processes);
+    launcher.node_stores.clear();
+    let mut heartbeats = store.objects.list(Some(&format!("{cluster_id}/owners").into()));
+    while let Some(heartbeat) = heartbeats.try_next().await.unwrap() {
+        store.objects.delete(&heartbeat.location).await.unwrap();
+    }
+    machines.iter().for_each(|machine| machine.disk.remove_file("owner-session").unwrap());
+    machines
+}
+
+#[test]
+fn wait_for_claim_on_copy_of_cluster_without_heartbeats() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        launcher.lifecycle.takeover_delay = Some(Duration::from_secs(5));
+        let snapshots = copy_machines(&create_cluster_without_heartbeats(&mut launcher).await);
+        let mut copies = Vec::new();
+        // A restart in place does not end the wait.
+        for _ in 0..2 {
+            copies.clear();
+            copies = launcher.start_nodes(&snapshots);
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
+        }
+        assert!(copies[0].node.claim_bucket());
+        erase_streams(&launcher, &copies[0], STREAM_COUNT, 0).await;
+    });
+}
+
+#[test]
+fn wait_for_claim_on_copy_with_empty_disk() {
+    let index = 1;
+    run_test(async |mut launcher| {
+        let mut snapshots = copy_machines(&create_cluster_without_heartbeats(&mut launcher).await);
+        snapshots[index] = Machine::default();
+        // The restarts make the empty node the coordinator before the first listing.
+        let store = disconnect_store(&mut launcher);
+        let mut copies = launcher.start_nodes(&snapshots);
+        loop {
+            sleep(Duration::from_secs(4)).await;
+            let Some(id) = copies[index].node.get_cluster_status().await.coordinator else { continue };
+            if id as usize == index + 1 {
+                break;
+            }
+            copies.remove(id as usize - 1);
+            copies.insert(id as usize - 1, launcher.start_node(id, &snapshots[id as usize - 1]).unwrap());
+        }
+        store.state.lock().is_down = false;
+        wait_for_ownership(&copies, Ownership::Unclaimed).await;
+    });
+}
+
+#[test]
+fn own_bucket_after_upgrade_in_place() {
+    run_test(async |mut launcher| {
+        let machines = create_cluster_without_heartbeats(&mut launcher).await;
+        wait_for_ownership(&launcher.start_nodes(&machines), Ownership::Owner).await;
     });
 }

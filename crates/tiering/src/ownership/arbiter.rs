@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 use super::{Heartbeat, OwnerListing, OwnerSessionId, Ownership, UploadProgress};
 
 /// How long a running cluster has to answer a challenge. If it is late, both copies are contested.
-const CHALLENGE_DURATION: Duration = Duration::from_secs(5);
+const CHALLENGE_DURATION: Duration = Duration::from_secs(3);
+/// A takeover delay that only an operator's claim ends.
+const UNLIMITED_DELAY: Duration = Duration::MAX;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_HEARTBEATS_PER_TAKEOVER_DELAY: u32 = 4;
 /// A PUT of an ended session can land late, so this many sessions are kept beyond those in the bucket.
@@ -46,6 +48,7 @@ impl Lineage {
     fn contains_heartbeat(&self, heartbeat: &Heartbeat) -> bool {
         self.sessions
             .iter()
+            .chain([&Heartbeat::default()])
             .any(|last| last.session_id == heartbeat.session_id && last.sequence >= heartbeat.sequence)
     }
 
@@ -111,7 +114,7 @@ pub struct Arbiter {
 
 impl Arbiter {
     /// The pause between two listings.
-    pub const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+    pub const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
     /// `epoch` is the metadata group's. `session_id` must be random.
     pub fn new(epoch: u32, takeover_delay: Duration, session_id: OwnerSessionId) -> Self {
@@ -134,6 +137,18 @@ impl Arbiter {
     /// Records that the PUT of an [`OwnershipAction::Challenge`] has succeeded.
     pub fn record_challenge(&mut self) {
         self.challenge_age = Some(Duration::ZERO);
+    }
+
+    /// Returns how long the current challenge, if any, still runs.
+    pub fn get_remaining_challenge_time(&self) -> Option<Duration> {
+        self.challenge_age.map(|age| CHALLENGE_DURATION - age).filter(|time| !time.is_zero())
+    }
+
+    /// Returns whether `listing` has a heartbeat of this term and no foreign one. Any other copy then finds that
+    /// heartbeat after writing its own.
+    pub fn is_only_writer(&self, lineage: &Lineage, listing: &OwnerListing) -> bool {
+        listing.heartbeats.iter().any(|heartbeat| heartbeat.session_id == self.session_id)
+            && listing.heartbeats.iter().all(|heartbeat| lineage.contains_heartbeat(heartbeat))
     }
 
     /// Makes this cluster the owner without a delay, unless another copy writes a heartbeat after `listing`.
@@ -177,6 +192,13 @@ impl Arbiter {
         let remaining_delay = if is_claimed {
             discarded.extend(conflicting);
             Duration::ZERO
+        } else if lineage.remaining_delay == UNLIMITED_DELAY
+            || (continuity == Continuity::Unknown
+                && lineage.sessions.is_empty()
+                && listing.heartbeats.is_empty())
+        {
+            // Release 0.1 writes no heartbeats, so its silence does not show that it has stopped.
+            UNLIMITED_DELAY
         } else if continuity == Continuity::Unknown {
             self.takeover_delay.saturating_sub(CHALLENGE_DURATION)
         } else if is_running && !discarded.is_empty() {
@@ -187,6 +209,7 @@ impl Arbiter {
         };
         let ownership = match (has_conflict, remaining_delay.is_zero()) {
             (true, _) => Ownership::Contested,
+            (false, false) if remaining_delay == UNLIMITED_DELAY => Ownership::Unclaimed,
             (false, false) => Ownership::Waiting,
             (false, true) => Ownership::Owner,
         };

@@ -14,7 +14,7 @@ mod records;
 use serde::{Deserialize, Serialize};
 
 pub use self::arbiter::{Arbiter, Continuity, Lineage, OwnershipAction};
-pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, UploadProgress};
+pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, UploadProgress, create_initial_heartbeat};
 use crate::WriteAccess;
 
 /// Identifies the heartbeats of one term as coordinator. Zero precedes the first one.
@@ -29,6 +29,8 @@ pub enum Ownership {
     Owner,
     /// No other copy is known, but the takeover delay has not passed.
     Waiting,
+    /// The disks may be copies of a release 0.1 cluster, which would run unnoticed.
+    Unclaimed,
     /// Another copy has started while this one was running, or the nodes use different copies of the bucket.
     Contested,
     /// Another copy had run since this one's state was saved.
@@ -40,7 +42,7 @@ impl Ownership {
     pub fn get_write_access(self) -> WriteAccess {
         match self {
             Self::Owner => WriteAccess::Delete,
-            Self::Waiting | Self::Contested => WriteAccess::Upload,
+            Self::Waiting | Self::Unclaimed | Self::Contested => WriteAccess::Upload,
             Self::Superseded => WriteAccess::None,
         }
     }
@@ -53,14 +55,19 @@ impl Ownership {
                 "all nodes have rebooted or moved, so no object is deleted until tiering.takeover_delay has \
                  passed; if this cluster is not a copy, `tailwater cluster claim-bucket` ends the delay",
             ),
+            Self::Unclaimed => Some(
+                "the nodes have rebooted or moved since they ran release 0.1, which may still run elsewhere, so \
+                 no object is merged, erased or deleted; if this cluster is not a copy, run `tailwater cluster \
+                 claim-bucket` once",
+            ),
             Self::Contested => Some(
                 "no object is deleted, because the nodes use different copies of the bucket, or another copy \
                  of this cluster has written to it; correct object_store.url, or stop the unwanted copy and \
                  run `tailwater cluster claim-bucket` on the other one",
             ),
             Self::Superseded => Some(
-                "another copy of this cluster has used its bucket since these disks were written, so writes \
-                 are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`",
+                "another copy of this cluster has used its bucket since these disks were written, so reads \
+                 and writes are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`",
             ),
         }
     }

@@ -1,11 +1,13 @@
 //! The objects in `<cluster ID>/owners/`. Ownership depends only on their names.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use object_store::ObjectStore;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
-use tailwater_types::{GroupId, SegmentId};
+use tailwater_types::{ClusterId, GroupId, SegmentId};
 
 use super::{Lineage, OwnerSessionId};
 use crate::TieringContext;
@@ -48,6 +50,15 @@ pub struct OwnerListing {
     pub heartbeats: Vec<Heartbeat>,
     /// The sessions that wait for a running cluster to write a heartbeat.
     pub challenges: Vec<OwnerSessionId>,
+}
+
+/// Writes the default [`Heartbeat`], which every lineage contains. It distinguishes a new cluster from one of
+/// release 0.1.
+pub async fn create_initial_heartbeat(
+    store: Arc<dyn ObjectStore>,
+    cluster_id: ClusterId,
+) -> Result<(), RequestError> {
+    OwnerRecords(&Bucket::new(store, cluster_id, 0)).put_heartbeat(&Lineage::default()).await
 }
 
 /// Reads and writes one cluster's `owners/` prefix.

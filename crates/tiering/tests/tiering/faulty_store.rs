@@ -23,6 +23,8 @@ pub struct StoreState {
     pub is_stalled: bool,
     /// PUTs and GETs fail as with 403.
     pub is_forbidden: bool,
+    /// PUTs, GETs and listings fail as with 503.
+    pub is_down: bool,
     /// Larger PUTs fail without effect.
     pub max_put_bytes: Option<usize>,
     /// This many GETs fail.
@@ -62,6 +64,9 @@ impl FaultyStore {
             std::future::pending().await
         } else {
             tokio::time::sleep(latency).await
+        }
+        if self.state.lock().is_down {
+            return Err(build_error());
         }
         match self.state.lock().is_forbidden {
             true => Err(Error::PermissionDenied { path: String::new(), source: "injected 403".into() }),
@@ -135,6 +140,9 @@ impl ObjectStore for FaultyStore {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         self.state.lock().list_count += 1;
+        if self.state.lock().is_down {
+            return stream::iter([Err(build_error())]).boxed();
+        }
         let moved_count = self.state.lock().is_listing_rotated.into();
         self.objects.list(prefix).skip(moved_count).chain(self.objects.list(prefix).take(moved_count)).boxed()
     }

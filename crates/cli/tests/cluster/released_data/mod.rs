@@ -58,7 +58,7 @@ fn open_the_data_of_every_release() {
         transcript.assert_same_responses(&cluster, 0);
         stream.assert_reads_back(2);
         wait_until("the extracted copy has written a heartbeat, and deletes nothing", || {
-            cluster.get_cluster_status(0)["bucket_ownership"] == "waiting"
+            cluster.get_cluster_status(0)["bucket_ownership"] == "unclaimed"
         });
     }
 }

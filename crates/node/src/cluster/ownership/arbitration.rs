@@ -1,18 +1,19 @@
 //! Runs the [`Arbiter`] while this node leads the metadata group.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tailwater_raft::get_epoch;
 use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
-    Arbiter, Continuity, Lineage, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction, ProposalResult,
-    RequestError, get_transfer_timeout,
+    Arbiter, Continuity, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction,
+    ProposalResult, RequestError, get_transfer_timeout,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
 
-use super::OwnershipMessage;
+use super::{OwnershipMessage, ServingPermit};
 use crate::Node;
 use crate::cluster::agent::get_interval;
 
@@ -73,21 +74,26 @@ impl Node {
         }
     }
 
-    async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
-        let session_id = lineage.get_last_heartbeat().session_id;
-        let knowledge = &self.cluster.ownership.knowledge;
-        let is_running = || knowledge.lock().running_sessions.iter().any(|&id| lineage.contains_session(id));
-        if !is_running() && session_id != OwnerSessionId::default() {
-            self.broadcast_ownership_message(OwnershipMessage::Query(session_id));
-            sleep(QUERY_TIMEOUT).await;
-        }
-        if is_running() {
+    /// Without a permit, a running session may be that of a copy which has raced with another one.
+    fn get_continuity(&self, lineage: &Lineage) -> Continuity {
+        let knowledge = self.cluster.ownership.knowledge.lock();
+        let contains_any = |sessions: &VecDeque<_>| sessions.iter().any(|&id| lineage.contains_session(id));
+        if knowledge.permit == ServingPermit::Granted && contains_any(&knowledge.running_sessions) {
             Continuity::Running
-        } else if knowledge.lock().local_session.is_some_and(|id| lineage.contains_session(id)) {
+        } else if contains_any(&knowledge.local.sessions) {
             Continuity::SameLocation
         } else {
             Continuity::Unknown
         }
+    }
+
+    async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
+        let session_id = lineage.get_last_heartbeat().session_id;
+        if self.get_continuity(lineage) != Continuity::Running && session_id != OwnerSessionId::default() {
+            self.broadcast_ownership_message(OwnershipMessage::Query(session_id));
+            sleep(QUERY_TIMEOUT).await;
+        }
+        self.get_continuity(lineage)
     }
 
     /// Adds the leaders' reports to `lineage`. Returns whether that changed it.
@@ -122,10 +128,12 @@ impl Arbitration<'_> {
                 };
             let result = result
                 .inspect_err(|error| tracing::debug!(%error, "cannot check the ownership of the bucket"));
-            sleep(if result.is_ok() && self.announcement.is_some() {
-                Arbiter::CHECK_INTERVAL
-            } else {
-                QUERY_TIMEOUT
+            sleep(match (result, self.arbiter.get_remaining_challenge_time()) {
+                (Err(_), _) => QUERY_TIMEOUT,
+                (Ok(()), Some(remaining_time)) => {
+                    remaining_time.saturating_sub(QUERY_TIMEOUT).max(LEADERSHIP_POLL_INTERVAL)
+                }
+                (Ok(()), None) => Arbiter::CHECK_INTERVAL,
             })
             .await;
         }
@@ -162,6 +170,7 @@ impl Arbitration<'_> {
                     self.commit_lineage(&lineage).await?;
                 }
                 self.announce_ownership(ownership, &lineage);
+                self.issue_permits(&lineage, &listing);
                 if ownership != Ownership::Superseded
                     && lineage.iter_replaced_heartbeats(&listing).next().is_some()
                 {
@@ -177,10 +186,21 @@ impl Arbitration<'_> {
                 self.records.put_heartbeat(&lineage).await?;
                 self.heartbeat_time = Instant::now();
                 self.announce_ownership(ownership, &lineage);
+                if node.get_serving_permit() != ServingPermit::Granted {
+                    self.issue_permits(&lineage, &self.records.list_records().await?);
+                }
                 self.records.delete_outdated_records(&lineage, &listing).await?;
             }
         }
         Ok(())
+    }
+
+    fn issue_permits(&self, lineage: &Lineage, listing: &OwnerListing) {
+        if self.node.get_serving_permit() != ServingPermit::Granted
+            && self.arbiter.is_only_writer(lineage, listing)
+        {
+            self.node.broadcast_ownership_message(OwnershipMessage::Permit);
+        }
     }
 
     async fn commit_lineage(&self, lineage: &Lineage) -> Result<(), CheckError> {

@@ -2,6 +2,7 @@
 
 mod arbitration;
 mod heartbeat_check;
+mod permit;
 mod session_file;
 
 use std::collections::VecDeque;
@@ -14,6 +15,9 @@ use tailwater_types::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+pub(super) use self::permit::PENDING_PERMIT_REMEDY;
+pub(crate) use self::permit::ServingPermit;
+use self::session_file::LocalSessions;
 use super::ClusterMessage;
 use crate::Node;
 
@@ -22,7 +26,7 @@ const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(30);
 /// A leader waits this long for the first announcement. Then it uploads, which destroys nothing, so that appends
 /// do not depend on the metadata group.
 const FIRST_ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_RUNNING_SESSION_COUNT: usize = 16;
+const MAX_SESSION_COUNT: usize = 16;
 /// A run deletes nothing this soon after its first announcement, so that other nodes can report another bucket.
 const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
 
@@ -38,6 +42,9 @@ pub(super) enum OwnershipMessage {
     Running(OwnerSessionId),
     /// To the coordinator, for `cluster claim-bucket`.
     Claim,
+    /// A node whose [`ServingPermit`] is granted answers `Permit`.
+    PermitRequest,
+    Permit,
 }
 
 #[derive(Default)]
@@ -52,8 +59,8 @@ struct OwnershipKnowledge {
     missing_heartbeat_time: Option<Instant>,
     /// The sessions that this run, or that of a peer, has been part of.
     running_sessions: VecDeque<OwnerSessionId>,
-    /// The last session that the data directory has been part of in its present location.
-    local_session: Option<OwnerSessionId>,
+    local: LocalSessions,
+    permit: ServingPermit,
     /// When the claim arrived that the next check handles.
     claim_time: Option<Instant>,
 }
@@ -63,6 +70,16 @@ pub(super) struct OwnershipState {
     knowledge: Mutex<OwnershipKnowledge>,
     local_session_changed: Notify,
     heartbeat_announced: Notify,
+}
+
+/// Returns whether `session_id` is new.
+fn add_session(sessions: &mut VecDeque<OwnerSessionId>, session_id: OwnerSessionId) -> bool {
+    let is_new = !sessions.contains(&session_id);
+    if is_new {
+        sessions.truncate(MAX_SESSION_COUNT - 1);
+        sessions.push_front(session_id);
+    }
+    is_new
 }
 
 impl Node {
@@ -87,7 +104,9 @@ impl Node {
             WriteAccess::None
         };
         let node_access = match knowledge.has_current_bucket {
-            _ if !self.is_catalog_verified() => WriteAccess::None,
+            _ if !self.is_catalog_verified() || knowledge.permit != ServingPermit::Granted => {
+                WriteAccess::None
+            }
             Some(false) => WriteAccess::None,
             Some(true)
                 if knowledge
@@ -107,7 +126,13 @@ impl Node {
     }
 
     pub(super) async fn run_ownership_tasks(&self) {
-        futures::join!(self.save_local_sessions(), self.check_announced_heartbeats(), self.run_arbitration());
+        futures::join!(
+            self.save_local_sessions(),
+            self.check_announced_heartbeats(),
+            self.run_arbitration(),
+            self.request_permits(),
+            self.check_permit_in_bucket()
+        );
     }
 
     pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
@@ -120,12 +145,15 @@ impl Node {
                 knowledge.lock().missing_heartbeat_time = Some(Instant::now())
             }
             OwnershipMessage::Query(session_id) => {
+                self.share_permit(source);
                 if knowledge.lock().running_sessions.contains(&session_id) {
                     self.send_ownership_message(source, OwnershipMessage::Running(session_id));
                 }
             }
             OwnershipMessage::Running(session_id) => self.join_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
+            OwnershipMessage::PermitRequest => self.share_permit(source),
+            OwnershipMessage::Permit => drop(self.grant_permit()),
         }
     }
 
@@ -144,6 +172,7 @@ impl Node {
                 .filter(|_| previous.is_some() && ownership == Ownership::Owner)
                 .inspect(|shared| shared.tiering.request_sweep());
         }
+        self.set_permit_denied(ownership == Ownership::Superseded);
         if ownership != Ownership::Superseded {
             self.join_session(heartbeat.session_id);
             state.knowledge.lock().announced_heartbeat = Some((source, heartbeat));
@@ -153,20 +182,17 @@ impl Node {
 
     /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
     pub(super) fn share_running_session(&self, destination: NodeId) {
+        self.share_permit(destination);
         let knowledge = self.cluster.ownership.knowledge.lock();
-        if let Some(session_id) = knowledge.local_session.filter(|id| knowledge.running_sessions.contains(id))
-        {
+        if let Some(&session_id) = knowledge.running_sessions.front() {
             self.send_ownership_message(destination, OwnershipMessage::Running(session_id));
         }
     }
 
     fn join_session(&self, session_id: OwnerSessionId) {
         let mut knowledge = self.cluster.ownership.knowledge.lock();
-        if !knowledge.running_sessions.contains(&session_id) {
-            knowledge.running_sessions.truncate(MAX_RUNNING_SESSION_COUNT - 1);
-            knowledge.running_sessions.push_front(session_id);
-        }
-        if knowledge.local_session.replace(session_id) != Some(session_id) {
+        add_session(&mut knowledge.running_sessions, session_id);
+        if add_session(&mut knowledge.local.sessions, session_id) {
             self.cluster.ownership.local_session_changed.notify_one();
         }
     }

@@ -1,7 +1,10 @@
 //! The file `owner-session`, which spares a cluster that restarts in place the takeover delay.
 //!
-//! It names a session and a location. In a copy of the directory, and after a reboot, the location differs.
+//! It applies to one location. In a copy of the directory, and after a reboot, the location differs.
 
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
 use tailwater_tiering::OwnerSessionId;
 use tailwater_types::Priority;
@@ -9,36 +12,66 @@ use tailwater_types::Priority;
 use crate::Node;
 
 const PATH: &str = "owner-session";
-const FORMAT: FileFormat = FileFormat { magic: *b"TWSE", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWSE", version: 2, corruption_message: "it is damaged" };
+
+/// What the data directory has been part of in its present location.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct LocalSessions {
+    /// The newest is the first.
+    pub sessions: VecDeque<OwnerSessionId>,
+    /// Whether a run has been granted a serving permit, which nothing has put in doubt since.
+    pub has_permit: bool,
+}
 
 impl Node {
-    /// Must precede recovery, which writes the freshness marker. Blocks on disk.
-    pub(crate) fn load_local_session(&self) {
-        let environment = &self.environment;
-        self.cluster.ownership.knowledge.lock().local_session = match environment.disk.read_file(PATH) {
-            Ok(Some(content)) => match FORMAT.decode::<(String, Option<OwnerSessionId>)>(&content) {
-                Ok((location, session_id)) if location == environment.location => session_id,
-                _ => None,
-            },
-            // The directory is empty, or release 0.1 has used it on this machine since the last boot.
-            Ok(None) if self.get_descriptor().is_none() || environment.marker.load_position().is_some() => {
-                Some(OwnerSessionId::default())
-            }
-            Ok(None) | Err(_) => None,
+    /// Returns whether the file is absent, as in release 0.1. Must precede the WAL's recovery, whose freshness
+    /// marker would make a copy look upgraded in place to the next run. Blocks on disk.
+    pub(crate) fn load_local_sessions(&self) -> bool {
+        let Ok(content) = self.environment.disk.read_file(PATH) else { return false };
+        let Some(content) = content else {
+            self.prepare_session_save()();
+            return true;
         };
+        if let Ok((location, local)) = FORMAT.decode::<(String, LocalSessions)>(&content)
+            && location == self.environment.location
+        {
+            self.cluster.ownership.knowledge.lock().local = local;
+        }
+        false
     }
 
-    /// A failure only costs a takeover delay.
+    /// Completes [`Self::load_local_sessions`], which returned `is_file_absent`. Blocks on disk.
+    pub(crate) fn resume_local_sessions(&self, is_file_absent: bool, is_disk_verified: bool) {
+        let knowledge = &self.cluster.ownership.knowledge;
+        if !is_disk_verified {
+            knowledge.lock().local.has_permit = false;
+        } else if is_file_absent {
+            // The cluster is new, or release 0.1 has used the directory on this machine since the last boot.
+            knowledge.lock().local =
+                LocalSessions { sessions: [OwnerSessionId::default()].into(), has_permit: true };
+        }
+        if self.get_descriptor().is_some_and(|descriptor| self.is_initial_voter_of(descriptor)) {
+            self.grant_permit();
+        }
+        self.prepare_session_save()();
+    }
+
     pub(super) async fn save_local_sessions(&self) {
         loop {
-            let session_id = self.cluster.ownership.knowledge.lock().local_session;
-            let (disk, content) =
-                (self.environment.disk.clone(), FORMAT.encode(&(&self.environment.location, session_id)));
-            let save_file = move || disk.replace_file(PATH, &content);
-            if let Err(error) = self.environment.executor.run(Priority::Background, save_file).await {
+            self.cluster.ownership.local_session_changed.notified().await;
+            self.environment.executor.run(Priority::Background, self.prepare_session_save()).await;
+        }
+    }
+
+    /// After a failure, the next run may need the bucket or a takeover delay.
+    fn prepare_session_save(&self) -> impl FnOnce() + Send + 'static {
+        let disk = self.environment.disk.clone();
+        let content =
+            FORMAT.encode(&(&self.environment.location, &self.cluster.ownership.knowledge.lock().local));
+        move || {
+            if let Err(error) = disk.replace_file(PATH, &content) {
                 tracing::warn!(%error, "cannot save the file `{PATH}`");
             }
-            self.cluster.ownership.local_session_changed.notified().await;
         }
     }
 }

@@ -1,0 +1,133 @@
+//! A node answers requests only with evidence that its cluster is not an outdated copy.
+//!
+//! | Source of the permit | Condition | Needs the bucket |
+//! |---|---|---|
+//! | `cluster init`, `cluster resume` | | No |
+//! | A running peer | It has a permit | No |
+//! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session | No |
+//! | The coordinator | A listing after its own heartbeat shows no foreign one, so of two copies at most one succeeds | Yes |
+
+use std::time::Duration;
+
+use tailwater_tiering::{Arbiter, OwnerRecords};
+use tailwater_types::NodeId;
+use tokio::time::{sleep, timeout};
+
+use super::OwnershipMessage;
+use crate::{Impairment, Node};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// A restart in place waits this long for a listing of the bucket, and then serves without one.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) const PENDING_PERMIT_REMEDY: &str = "The nodes cannot prove that they are not an outdated copy of the \
+    cluster, as after a power loss, so they answer no request until the coordinator has checked the bucket. If the \
+    object store or the metadata group stays unavailable, and no copy of these disks has run elsewhere, run \
+    `tailwater cluster resume`. On an outdated copy, that gives acknowledged offsets other bytes.";
+
+/// Whether a node may answer requests for the groups that it leads.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum ServingPermit {
+    /// Requests wait.
+    #[default]
+    Pending,
+    Granted,
+    /// The coordinator has announced that the cluster is superseded. Requests are refused.
+    Denied,
+}
+
+impl Node {
+    pub(crate) fn get_serving_permit(&self) -> ServingPermit {
+        self.cluster.ownership.knowledge.lock().permit
+    }
+
+    /// Lets this node serve, and through it all others. Returns false if the cluster is known to be superseded.
+    pub fn grant_permit(&self) -> bool {
+        self.change_permit(|permit| (permit != ServingPermit::Denied).then_some(ServingPermit::Granted))
+    }
+
+    pub(super) fn set_permit_denied(&self, is_denied: bool) {
+        self.change_permit(|permit| match is_denied {
+            true => Some(ServingPermit::Denied),
+            false => (permit == ServingPermit::Denied).then_some(ServingPermit::Pending),
+        });
+    }
+
+    /// Returns whether `choose_permit` returned a permit.
+    fn change_permit(&self, choose_permit: impl FnOnce(ServingPermit) -> Option<ServingPermit>) -> bool {
+        let mut knowledge = self.cluster.ownership.knowledge.lock();
+        let Some(permit) = choose_permit(knowledge.permit) else { return false };
+        if std::mem::replace(&mut knowledge.permit, permit) != permit {
+            tracing::info!(?permit, "the serving permit has changed");
+        }
+        let has_permit = permit == ServingPermit::Granted;
+        if std::mem::replace(&mut knowledge.local.has_permit, has_permit) != has_permit {
+            self.cluster.ownership.local_session_changed.notify_one();
+        }
+        true
+    }
+
+    pub(super) fn share_permit(&self, destination: NodeId) {
+        if self.get_serving_permit() == ServingPermit::Granted {
+            self.send_ownership_message(destination, OwnershipMessage::Permit);
+        }
+    }
+
+    /// The random member carries a permit between nodes that share no group.
+    pub(super) async fn request_permits(&self) {
+        loop {
+            if self.get_serving_permit() == ServingPermit::Pending {
+                let (mut peers, members) = (self.collect_replication_peers(), self.addresses.list_nodes());
+                peers.insert(members[self.generate_random_number() as usize % members.len()]);
+                peers
+                    .into_iter()
+                    .for_each(|peer| self.send_ownership_message(peer, OwnershipMessage::PermitRequest));
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Inherits the previous run's permit. Later, revokes the permit if the cluster continues without this node,
+    /// which would otherwise pass it to the old directories of the others.
+    pub(super) async fn check_permit_in_bucket(&self) {
+        let may_inherit = || {
+            let knowledge = self.cluster.ownership.knowledge.lock();
+            knowledge.local.has_permit && knowledge.permit == ServingPermit::Pending
+        };
+        if may_inherit() {
+            let inherited = if self.find_unknown_session().await {
+                ServingPermit::Pending
+            } else {
+                ServingPermit::Granted
+            };
+            if may_inherit() {
+                self.change_permit(|permit| (permit == ServingPermit::Pending).then_some(inherited));
+            }
+        }
+        let may_revoke = || {
+            self.get_serving_permit() == ServingPermit::Granted
+                && self.get_impairment() == Some(Impairment::CutOff)
+        };
+        loop {
+            sleep(Arbiter::CHECK_INTERVAL).await;
+            if may_revoke() && self.find_unknown_session().await && may_revoke() {
+                self.change_permit(|_| Some(ServingPermit::Pending));
+            }
+        }
+    }
+
+    /// Returns whether the bucket answers, and its last heartbeat is of a session that this directory does not know.
+    async fn find_unknown_session(&self) -> bool {
+        let records = OwnerRecords::new(&self.shared.get().expect("services run after recovery").tiering);
+        let find_last_heartbeat = async {
+            loop {
+                match records.list_records().await {
+                    Ok(listing) => return listing.heartbeats.into_iter().max(),
+                    Err(_) => sleep(RETRY_INTERVAL).await,
+                }
+            }
+        };
+        let Ok(Some(heartbeat)) = timeout(LISTING_TIMEOUT, find_last_heartbeat).await else { return false };
+        !self.cluster.ownership.knowledge.lock().local.sessions.contains(&heartbeat.session_id)
+    }
+}
