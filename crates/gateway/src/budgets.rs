@@ -23,7 +23,7 @@ pub struct ClientBudgets {
     requests: Budget,
     /// In `requests`: bodies that are reserved as they arrive, and the results of batches.
     pub(crate) uploads: Budget,
-    /// In `uploads`: large bodies, and the requests of connections with many incomplete ones.
+    /// In `uploads`: large bodies, the batches of busy clients, and the requests of connections with many incomplete ones.
     pub(crate) bulk_uploads: Budget,
     /// In `bulk_uploads`: the bytes that large bodies have been invited to send.
     pub(crate) upload_credit: Budget,

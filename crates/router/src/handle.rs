@@ -131,9 +131,10 @@ impl RouterHandle {
         self.inspect_router(Router::get_stats)
     }
 
-    /// Returns whether a client's write to `name` should be refused because of overload.
-    pub fn sheds_write(&self, name: &StreamName, class: ClientClass) -> bool {
-        self.inspect_router(|router| router.tails.requests.sheds_write(name, class))
+    /// Returns `None` if a client's write to `name` is admitted. If it is to be refused because of overload,
+    /// returns the time until the stream's next turn.
+    pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
+        self.inspect_router(|router| router.tails.requests.check_shedding(name, class))
     }
 
     /// Executes `operation` at most once, retrying through elections for up to 20 s.

@@ -119,7 +119,7 @@ impl Problem {
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("application/problem+json")),
             cache_policy: Some(CachePolicy::NoStore),
-            is_overload: code == ErrorCode::Overloaded,
+            needs_refusal_delay: code == ErrorCode::Overloaded,
             ..ResponseHead::new(code.get_status_and_code().0)
         };
         let mut detail = detail.into();

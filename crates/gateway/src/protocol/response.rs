@@ -61,7 +61,7 @@ define_headers! {
     WriterTimeout = "stream-writer-timeout",
 }
 
-/// `Retry-After-Ms` is short, because a request waits on the node before it is refused for overload. It is
+/// `Retry-After-Ms` is short, because a refusal for overload has already been delayed on the node. It is
 /// random, so that refused clients do not return together.
 const RETRY_DELAY_RANGE_MS: std::ops::Range<u64> = 100..300;
 const ALLOWED_METHODS: &str = "GET, HEAD, PUT, POST, DELETE, OPTIONS";
@@ -116,8 +116,8 @@ pub struct ResponseHead {
     pub server_timing: Option<Box<str>>,
     pub next_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
-    /// Marks a refusal that must be paced.
-    pub is_overload: bool,
+    /// Marks a refusal that has not been delayed yet.
+    pub needs_refusal_delay: bool,
     pub is_up_to_date: bool,
     pub close_reason: Option<CloseReason>,
     pub expiry: Expiry,

@@ -5,6 +5,7 @@
 
 use std::rc::Rc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -16,6 +17,7 @@ use tokio::task::spawn_local;
 
 use super::bulk_write::convert_append;
 use super::dispatch::Dispatcher;
+use super::shedding::refuse_shed_write;
 use super::write::CompleteAppend;
 use super::{MAX_LIVE_BATCH_BYTES, Response, ResponseBody};
 use crate::protocol::batch::{BatchItem, write_result};
@@ -48,19 +50,21 @@ impl Dispatcher {
     /// Submits `items` in order. The head waits for the first results, so that they share a packet.
     pub(super) async fn execute_batch(
         self: &Rc<Self>,
-        mut items: Vec<BatchItem>,
+        class: ClientClass,
+        items: Vec<BatchItem>,
     ) -> Result<Response, Problem> {
         items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
-        self.service.admit_items(&mut items);
-        let reservation = self.service.metrics.budgets.uploads.try_reserve_bytes(items.len() * RESULT_BYTES);
-        let reservation = reservation
+        let budgets = &self.service.metrics.budgets;
+        let budget = if class == ClientClass::Quiet { &budgets.uploads } else { &budgets.bulk_uploads };
+        let reservation = budget
+            .try_reserve_bytes(items.len() * RESULT_BYTES)
             .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
         let (reservation, (sender, mut lines)) = (Rc::new(reservation), mpsc::unbounded_channel());
         if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
             self.submit_in_parts(items, sender, &reservation).await;
         } else {
             self.service.worker.scheduler.record_live_work();
-            spawn_local(self.clone().collect_results(0, items, sender, reservation.clone()));
+            spawn_local(self.clone().collect_results(0, items, class, sender, reservation.clone()));
         }
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("application/x-ndjson")),
@@ -90,8 +94,13 @@ impl Dispatcher {
             for item in items.by_ref().take(item_count) {
                 part.push(async { item.map(|(head, body)| convert_append(head, body))?.await }.await);
             }
-            let results =
-                self.clone().collect_results(first_index, part, sender.clone(), reservation.clone());
+            let results = self.clone().collect_results(
+                first_index,
+                part,
+                ClientClass::Busy,
+                sender.clone(),
+                reservation.clone(),
+            );
             spawn_local(results.map(|()| drop(admission)));
             first_index += item_count;
         }
@@ -101,24 +110,29 @@ impl Dispatcher {
         self: Rc<Self>,
         first_index: usize,
         items: Vec<BatchItem>,
+        class: ClientClass,
         sender: mpsc::UnboundedSender<Bytes>,
         _reservation: Rc<Reservation>,
     ) {
         let mut appends = Vec::with_capacity(items.len());
-        let (mut lines, mut refusals) = (Vec::new(), Vec::new());
+        let (mut lines, mut shed_indexes, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
         for (index, item) in (first_index..).zip(items) {
+            if let Some(delay) = self.service.shed_item(&item, class) {
+                shed_indexes.push(index);
+                refusal_delay = refusal_delay.max(delay);
+                continue;
+            }
             match item.and_then(|(head, body)| CompleteAppend::new(head, body)) {
-                Ok(append) => appends.push((index, self.service.submit_append(append, ClientClass::Busy))),
-                Err(problem) if problem.is_overload() => refusals.push((index, problem)),
+                Ok(append) => appends.push((index, self.service.submit_append(append, class))),
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }
         }
-        let mut refusal_pacing = std::pin::pin!(self.service.refusal_pacer.pace_refusals(refusals.len()));
+        let mut refusal_timer = std::pin::pin!(tokio::time::sleep(refusal_delay));
         std::future::poll_fn(|context| {
-            if !refusals.is_empty() && refusal_pacing.as_mut().poll(context).is_ready() {
-                refusals
+            if !shed_indexes.is_empty() && refusal_timer.as_mut().poll(context).is_ready() {
+                shed_indexes
                     .drain(..)
-                    .for_each(|(index, problem)| self.record_result(index, Err(problem), &mut lines));
+                    .for_each(|index| self.record_result(index, Err(refuse_shed_write()), &mut lines));
             }
             // Results arrive in a few bursts, so polling all items is cheaper than a waker for each.
             appends.retain_mut(|(index, append)| {
@@ -127,7 +141,7 @@ impl Dispatcher {
             });
             let is_cancelled = !lines.is_empty() && sender.send(Bytes::copy_from_slice(&lines)).is_err();
             lines.clear();
-            if (appends.is_empty() && refusals.is_empty()) || is_cancelled {
+            if (appends.is_empty() && shed_indexes.is_empty()) || is_cancelled {
                 Poll::Ready(())
             } else {
                 Poll::Pending

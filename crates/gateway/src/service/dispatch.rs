@@ -1,21 +1,20 @@
 //! The interface between `transport` and the protocol: a raw head and a body in, a response out.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tailwater_access::Grant;
-use tailwater_router::ClientClass;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClusterId, GroupId};
 
 use super::authorization::{authorize_batch, authorize_route};
 use super::routes::ROUTES_PATH;
-use super::shedding::classify_client;
+use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
 use super::timing::TraceOptions;
 use super::write::CompleteAppend;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
-use crate::budgets::REFUSAL_BYTES;
 use crate::client::Client;
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
@@ -44,7 +43,10 @@ pub struct RawHead<'a> {
 /// What remains of a request's head while its body arrives.
 pub struct ParsedRequest {
     route: Result<Route, Problem>,
-    client_class: ClientClass,
+    /// The connection's other requests in progress.
+    request_count: usize,
+    /// Present if the request is shed.
+    refusal_delay: Option<Duration>,
     trace: Option<Rc<TraceOptions>>,
     options: ResponseOptions,
 }
@@ -70,7 +72,7 @@ pub(super) enum Route {
 impl ParsedRequest {
     /// Returns the largest allowed body, or `None` if the request is answered without its body.
     pub fn get_body_limit(&self) -> Option<usize> {
-        match self.route.as_ref().ok()? {
+        match self.route.as_ref().ok().filter(|_| self.refusal_delay.is_none())? {
             Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
             Route::Batch(_) => Some(MAX_APPEND_BYTES),
             Route::Routes(_) => None,
@@ -84,7 +86,8 @@ impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
         Self {
             route: Err(problem),
-            client_class: ClientClass::Busy,
+            request_count: 0,
+            refusal_delay: None,
             options: ResponseOptions::default(),
             trace: None,
         }
@@ -124,17 +127,17 @@ impl Dispatcher {
                 is_event_source: is_sse && is_event_source(headers),
                 allows_routes,
             },
-            client_class: ClientClass::Busy,
+            request_count: 0,
+            refusal_delay: None,
         }
     }
 
     /// Turns `request` into a refusal if the cluster is overloaded. Its connection has `request_count` others.
     pub fn admit_request(&self, request: &mut ParsedRequest, request_count: usize) {
-        request.client_class = classify_client(request_count);
-        if let Ok(Route::Stream(stream_request)) = &request.route
-            && let Err(problem) = self.service.admit_request(stream_request, request.client_class)
-        {
-            request.route = Err(problem);
+        request.request_count = request_count;
+        if let Ok(Route::Stream(stream_request)) = &request.route {
+            request.refusal_delay =
+                self.service.shed_request(stream_request, classify_client(request_count, 1));
         }
     }
 
@@ -145,7 +148,15 @@ impl Dispatcher {
         body: Result<(Bytes, Guard), Problem>,
         client: &Rc<Client>,
     ) -> LocalBoxFuture<'static, Response> {
-        let (dispatcher, options, class) = (self.clone(), request.options, request.client_class);
+        let (dispatcher, options, request_count) = (self.clone(), request.options, request.request_count);
+        if let Some(delay) = request.refusal_delay {
+            return Box::pin(async move {
+                dispatcher.service.wait_before_refusal(delay).await;
+                let mut response = dispatcher.finish_response(Err(refuse_shed_write()), None, options);
+                response.head.needs_refusal_delay = false;
+                response
+            });
+        }
         if let Ok(Route::Stream(StreamRequest::Append(head))) = &mut request.route {
             head.trace = request.trace.take();
         }
@@ -160,7 +171,10 @@ impl Dispatcher {
                     Ok(append) => {
                         return Box::pin(async move {
                             let _guard = guard;
-                            let result = dispatcher.service.submit_append(append, class).await;
+                            let result = dispatcher
+                                .service
+                                .submit_append(append, classify_client(request_count, 1))
+                                .await;
                             dispatcher.finish_response(result.map(Response::from), group, options)
                         });
                     }
@@ -173,7 +187,7 @@ impl Dispatcher {
                 let group = name.and_then(|name| self.service.router.find_group(name));
                 return Box::pin(async move {
                     let _guard = guard;
-                    let result = dispatcher.execute_route(route, body, trace, class, &client).await;
+                    let result = dispatcher.execute_route(route, body, trace, request_count, &client).await;
                     dispatcher.finish_response(result, group, options)
                 });
             }
@@ -186,16 +200,18 @@ impl Dispatcher {
         route: Route,
         body: Bytes,
         trace: Option<Rc<TraceOptions>>,
-        class: ClientClass,
+        request_count: usize,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         match route {
-            Route::Stream(request) => self.service.execute_request(request, body, class, client).await,
+            Route::Stream(request) => {
+                self.service.execute_request(request, body, classify_client(request_count, 1), client).await
+            }
             Route::Batch(grant) => {
                 Box::pin(async {
                     let mut items = authorize_batch(grant, parse_batch(&body)?)?;
                     items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
-                    self.execute_batch(items).await
+                    self.execute_batch(classify_client(request_count, items.len()), items).await
                 })
                 .await
             }
@@ -228,15 +244,11 @@ impl Dispatcher {
         response
     }
 
-    /// Yields the refusal `response` when its pacing allows, or at once if too many wait.
+    /// Yields the refusal `response` after [`MIN_REFUSAL_DELAY`], or at once if too many wait.
     pub fn delay_refusal(self: &Rc<Self>, response: Response) -> LocalBoxFuture<'static, Response> {
         let dispatcher = self.clone();
         Box::pin(async move {
-            if let Some(_reservation) =
-                dispatcher.service.metrics.budgets.refusals.try_reserve_bytes(REFUSAL_BYTES)
-            {
-                dispatcher.service.refusal_pacer.pace_refusals(1).await;
-            }
+            dispatcher.service.wait_before_refusal(MIN_REFUSAL_DELAY).await;
             response
         })
     }

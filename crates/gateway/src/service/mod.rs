@@ -49,7 +49,6 @@ pub struct StreamService {
     pub router: RouterHandle,
     pub worker: Rc<WorkerResources>,
     listing_permits: tokio::sync::Semaphore,
-    refusal_pacer: shedding::RefusalPacer,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
 }
@@ -65,7 +64,6 @@ impl StreamService {
                 page_cache,
             }),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
-            refusal_pacer: Default::default(),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             guard: AccessGuard::new(&config.access),

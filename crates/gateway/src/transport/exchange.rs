@@ -220,7 +220,7 @@ impl Exchange {
                 let Poll::Ready(Response { mut head, body }) = future.as_mut().poll(context) else {
                     return Progress::Pending;
                 };
-                if std::mem::take(&mut head.is_overload) {
+                if std::mem::take(&mut head.needs_refusal_delay) {
                     *future = shared.dispatcher.delay_refusal(Response { head, body });
                     return self.advance_response(key, shared, context, responder);
                 }

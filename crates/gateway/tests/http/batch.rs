@@ -1,8 +1,10 @@
 //! `POST /v1/batch`.
 
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
-use tailwater_types::Unavailability;
 use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
+use tailwater_types::{Append, Bytes, Operation, StreamName, Unavailability};
 
 use crate::client::{Client, JSON, TEXT};
 use crate::server::run_test;
@@ -89,5 +91,40 @@ fn store_nothing_from_malformed_batch() {
         let items: Vec<_> =
             (0..MAX_BATCH_ITEM_COUNT as u64).map(|index| encode_item("s", index, "x", Value::Null)).collect();
         assert_eq!(summarize_result(send_batch(&client, &items).await.last().unwrap()), "200 1000");
+    });
+}
+
+#[test]
+fn delay_every_refusal_for_overload() {
+    run_test(async |server| {
+        let client = server.create_http2_client().await;
+        let assert_delayed = async |request: std::pin::Pin<&mut dyn Future<Output = ()>>| {
+            let start_time = Instant::now();
+            request.await;
+            assert!(start_time.elapsed() >= Duration::from_millis(200));
+        };
+        let append =
+            async || client.send("POST", "s", &[TEXT], "x").await.assert_problem(503, "overloaded").await;
+        server.refusal.set(Some(Unavailability::GroupOverloaded));
+        assert_delayed(std::pin::pin!(append())).await;
+
+        // These writes are never polled, so they keep the router's memory.
+        let data = Bytes::from(vec![0; 8 << 20]);
+        let operation = Operation::Append(Append {
+            media_type: None,
+            data,
+            producer: None,
+            stream_sequence: None,
+            close: None,
+        });
+        let submit_write = |_| server.router.submit_write(StreamName::parse("s").unwrap(), operation.clone());
+        let _writes: Vec<_> = (0..22).map(submit_write).collect();
+        assert_delayed(std::pin::pin!(append())).await;
+        assert_delayed(std::pin::pin!(async {
+            let results = send_batch(&client, &[encode_item("s", 0, "x", Value::Null)]).await;
+            assert_eq!(summarize_result(&results[0]), "503 overloaded");
+        }))
+        .await;
+        assert_eq!(server.gateway.get_metrics().shed_writes.get_value(), 2);
     });
 }

@@ -24,6 +24,7 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct TestServer {
     pub address: SocketAddr,
     pub gateway: Gateway,
+    pub router: RouterHandle,
     /// While set, the leader refuses every request.
     pub refusal: Rc<Cell<Option<Unavailability>>>,
     pub read_limits: Rc<Cell<ReadLimits>>,
@@ -74,12 +75,16 @@ async fn start_server(config: GatewayConfig) -> TestServer {
             body: request.body,
         })
     };
-    let gateway =
-        Gateway::new(router, config, Box::new(move |request| Box::pin(async move { echo_body(request) })));
+    let gateway = Gateway::new(
+        router.clone(),
+        config,
+        Box::new(move |request| Box::pin(async move { echo_body(request) })),
+    );
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let server = TestServer {
         address: listener.local_addr().unwrap(),
         gateway: gateway.clone(),
+        router,
         refusal,
         read_limits,
     };

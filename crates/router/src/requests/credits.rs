@@ -1,14 +1,14 @@
 //! A router's side of flow control: writes wait here until their leader's node has granted credit.
 //!
-//! In the peer connections they would delay Raft. A write is refused only after [`MAX_CREDIT_WAIT`], which
-//! also limits how fast a client can retry. See `journal/flow-control.md`.
+//! In the peer connections they would delay Raft. See `journal/flow-control.md`.
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{LeaderFeedback, NodeId, StreamName};
+use tailwater_types::{LeaderFeedback, NodeId};
 
-use super::Requests;
 use super::fair_queue::FairQueue;
 use super::route::WaitingRequest;
+use super::shedding::{QueueMonitor, hash_name, is_hot_group};
+use super::{Entry, Requests};
 use crate::config::Millis;
 use crate::{RouteError, UnavailableCause};
 
@@ -23,10 +23,7 @@ const MAX_BULK_UNIT_COUNT: usize = 1024;
 /// An attempt returns its credit at this age, so that a group that cannot commit does not block the others.
 pub(super) const CREDIT_TIMEOUT: Millis = 500;
 /// Counts only the time in which the node answers, so that the pause of a failover refuses nothing.
-const MAX_CREDIT_WAIT: Millis = 2_000;
-/// A group is hot with more unfinished writes than this, if they are also one in [`HOT_GROUP_DIVISOR`].
-const MIN_HOT_GROUP_WRITE_COUNT: u32 = 16;
-const HOT_GROUP_DIVISOR: usize = 8;
+pub(super) const MAX_CREDIT_WAIT: Millis = 2_000;
 
 /// Writes wait in one queue for each class. The queues take turns, so busy clients do not delay quiet ones.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -42,7 +39,7 @@ struct QueuedWrite {
     request: WaitingRequest,
     unit_count: u16,
     /// On the clock of the [`Account`].
-    deadline: Millis,
+    arrival_time: Millis,
 }
 
 /// The units of the unanswered writes to one node, and their limits.
@@ -77,6 +74,7 @@ struct Account {
     balance: Balance,
     /// Indexed by [`ClientClass`].
     queues: [FairQueue<QueuedWrite>; 2],
+    monitors: [QueueMonitor; 2],
     next_queue_index: usize,
     /// Advances only while the node answers writes.
     clock: Millis,
@@ -88,12 +86,18 @@ impl Account {
         self.queues.iter().any(|queue| !queue.is_empty())
     }
 
+    fn spend_credit(&mut self, entry: &mut Entry, unit_count: u16) {
+        entry.credit_unit_count = unit_count;
+        *self.balance.get_counter(unit_count) += usize::from(unit_count);
+        self.monitors[entry.client_class as usize].record_sent_write();
+    }
+
     fn pop_sendable_write(&mut self) -> Option<QueuedWrite> {
         let indexes = [self.next_queue_index, self.next_queue_index ^ 1];
         indexes.into_iter().filter(|_| self.balance.has_credit()).find_map(|index| {
             let write = self.queues[index].pop_item(
                 |write| self.balance.blocks_bulk_write(write.unit_count),
-                |write| self.clock > write.deadline,
+                |write| self.clock - write.arrival_time > MAX_CREDIT_WAIT,
             )?;
             self.next_queue_index = index ^ 1;
             Some(write)
@@ -106,6 +110,8 @@ pub(super) struct Credits {
     accounts: FxHashMap<NodeId, Account>,
     /// Whether an account may have both a queued write and credit for it.
     has_sendable_writes: bool,
+    /// Whether any queue may refuse writes.
+    is_shedding: bool,
 }
 
 impl Credits {
@@ -118,7 +124,7 @@ impl Credits {
         let account = self.accounts.entry(node).or_default();
         *account.balance.get_counter(unit_count) -= usize::from(unit_count);
         if unit_count >= MIN_BULK_UNIT_COUNT {
-            account.queues.iter_mut().for_each(FairQueue::unblock_groups);
+            account.queues.iter_mut().for_each(FairQueue::unblock_streams);
         }
         if let Some(credit) = credit {
             (account.balance.credit, account.has_new_answer) = (credit.max(LeaderFeedback::MIN_CREDIT), true);
@@ -126,13 +132,32 @@ impl Credits {
         self.has_sendable_writes |= account.has_queued_writes();
     }
 
+    pub fn is_shedding(&self) -> bool {
+        self.is_shedding
+    }
+
+    /// Returns the monitor and the length of a queue.
+    pub fn find_queue(&self, node: NodeId, class: ClientClass) -> Option<(&QueueMonitor, usize)> {
+        let account = self.accounts.get(&node)?;
+        Some((&account.monitors[class as usize], account.queues[class as usize].get_length()))
+    }
+
     /// Also forgets the nodes that are not in use.
     pub fn advance_time(&mut self, elapsed_time: Millis) {
+        self.is_shedding = false;
         self.accounts.retain(|_, account| {
             let has_new_answer = std::mem::take(&mut account.has_new_answer);
             account.clock += if has_new_answer { elapsed_time } else { 0 };
+            for (monitor, queue) in account.monitors.iter_mut().zip(&account.queues) {
+                monitor.advance_time(elapsed_time, queue.get_length(), has_new_answer);
+            }
+            let is_shedding = account.monitors.iter().any(QueueMonitor::is_shedding);
+            self.is_shedding |= is_shedding;
             let Balance { used_unit_count, bulk_unit_count, .. } = account.balance;
-            has_new_answer || used_unit_count + bulk_unit_count > 0 || account.has_queued_writes()
+            has_new_answer
+                || is_shedding
+                || used_unit_count + bulk_unit_count > 0
+                || account.has_queued_writes()
         });
     }
 }
@@ -147,12 +172,12 @@ impl Requests {
             || account.balance.blocks_bulk_write(unit_count)
         {
             let request = WaitingRequest { slot, sequence: entry.sequence };
-            let write = QueuedWrite { request, unit_count, deadline: account.clock + MAX_CREDIT_WAIT };
+            let write = QueuedWrite { request, unit_count, arrival_time: account.clock };
             self.credits.has_sendable_writes |= account.balance.has_credit();
-            return account.queues[entry.client_class as usize].push_item(entry.group, write);
+            let stream = hash_name(&super::get_stream_name(&entry.request));
+            return account.queues[entry.client_class as usize].push_item(stream, write);
         }
-        entry.credit_unit_count = unit_count;
-        *account.balance.get_counter(unit_count) += usize::from(unit_count);
+        account.spend_credit(entry, unit_count);
         self.send_attempt(slot, node);
     }
 
@@ -172,35 +197,24 @@ impl Requests {
     /// Returns `None` if no queued write can leave.
     fn send_next_write(&mut self, node: NodeId) -> Option<()> {
         let account = self.credits.accounts.get_mut(&node)?;
-        let QueuedWrite { request, unit_count, deadline } = account.pop_sendable_write()?;
-        let is_overdue = account.clock > deadline;
+        let QueuedWrite { request, unit_count, arrival_time } = account.pop_sendable_write()?;
+        let wait = account.clock - arrival_time;
         if !self.is_waiting(request) {
             return Some(());
         }
         let entry = &mut self.entries[request.slot];
-        if self.routes[entry.group.0 as usize].leader != Some(node) {
+        let route = &self.routes[entry.group.0 as usize];
+        let account = self.credits.accounts.get_mut(&node)?;
+        account.monitors[entry.client_class as usize]
+            .record_wait(wait, is_hot_group(route, self.write_count));
+        if route.leader != Some(node) {
             self.dispatch_request(request.slot);
-        } else if is_overdue {
+        } else if wait > MAX_CREDIT_WAIT {
             self.fail_request(request.slot, RouteError::Unavailable(UnavailableCause::Overloaded));
         } else {
-            entry.credit_unit_count = unit_count;
-            *self.credits.accounts.get_mut(&node)?.balance.get_counter(unit_count) += usize::from(unit_count);
+            account.spend_credit(entry, unit_count);
             self.send_attempt(request.slot, node);
         }
         Some(())
-    }
-
-    /// Returns whether to refuse a write to `name` at once. The last quarter of the memory for waiting
-    /// requests is not for a hot group, and the last eighth is only for quiet clients.
-    pub fn sheds_write(&self, name: &StreamName, class: ClientClass) -> bool {
-        let eighth_bytes = self.config.get_request_budget_bytes() / 8;
-        let is_hot_group = || {
-            let write_count =
-                self.get_group(name).map_or(0, |group| self.routes[group.0 as usize].write_count);
-            write_count > MIN_HOT_GROUP_WRITE_COUNT
-                && write_count as usize > self.write_count / HOT_GROUP_DIVISOR
-        };
-        self.reserved_bytes > 6 * eighth_bytes
-            && ((class == ClientClass::Busy && self.reserved_bytes > 7 * eighth_bytes) || is_hot_group())
     }
 }

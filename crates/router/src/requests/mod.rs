@@ -6,6 +6,7 @@ mod peers;
 mod retry;
 mod route;
 mod search;
+mod shedding;
 mod warm_up;
 
 use std::collections::BTreeMap;
@@ -130,8 +131,8 @@ pub(crate) struct Requests {
     next_timeout_check: Millis,
 }
 
-/// Returns the name that a leader search reads on behalf of `request`. Any name finds the leader.
-fn get_probe_name(request: &Request) -> StreamName {
+/// A query has a placeholder, because a leader search can read any name.
+fn get_stream_name(request: &Request) -> StreamName {
     match request {
         Request::Write(command) => command.name.clone(),
         Request::Read(read) => read.name.clone(),

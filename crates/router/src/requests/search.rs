@@ -88,7 +88,7 @@ impl Requests {
 
         let timeout = (MIN_PROBE_TIMEOUT + (self.now - search.start_time) / 2).min(FIRST_ATTEMPT_TIMEOUT);
         let probe = ReadRequest {
-            name: super::get_probe_name(&self.entries[waiter.slot].request),
+            name: super::get_stream_name(&self.entries[waiter.slot].request),
             start: ReadStart::Tail,
             max_bytes: 0,
             renews_ttl: false,

@@ -33,14 +33,20 @@ fn grant_credit(harness: &Harness, request: &SentRequest, credit: u16) {
     harness.send_reply(request, Reply::Applied { outcome, index: LogIndex(1), feedback });
 }
 
+fn is_shed(harness: &Harness, name: &str, class: ClientClass) -> bool {
+    harness.router.check_shedding(&build_name(name), class).is_some()
+}
+
 /// A leader that acknowledges 100 writes in each tick.
 struct Overload {
     harness: Harness,
     /// The unfinished writes, with their names and start times.
     writes: Vec<(String, Duration, Task<Write>)>,
+    finished_writes: Vec<FinishedWrite>,
     requests: VecDeque<SentRequest>,
 }
 
+#[derive(Debug)]
 struct FinishedWrite {
     name: String,
     is_stored: bool,
@@ -49,41 +55,38 @@ struct FinishedWrite {
 
 impl Overload {
     fn new() -> Self {
-        let harness = Harness::with_config(GROUP_COUNT, 1 << 30, 1);
-        Self { harness, writes: Vec::new(), requests: VecDeque::new() }
+        Self::with_budget(1 << 30)
     }
 
-    /// Offers one write to each of `names` in each tick, and returns the writes that finish.
-    fn run_ticks(
-        &mut self,
-        tick_count: usize,
-        names: impl Iterator<Item = String> + Clone,
-    ) -> Vec<FinishedWrite> {
-        let (harness, mut finished_writes) = (&mut self.harness, Vec::new());
-        for _ in 0..tick_count {
-            harness.advance_time(20);
-            for name in names.clone() {
-                assert!(!harness.router.sheds_write(&build_name(&name), ClientClass::Busy));
-                let write = Task::new(start_write(harness, &name, 1));
-                self.writes.push((name, harness.now, write));
-            }
-            self.requests.extend(harness.take_requests());
-            for request in self.requests.drain(..self.requests.len().min(100)) {
-                acknowledge_request(harness, &request);
-            }
-            self.writes.retain_mut(|(name, start_time, write)| {
-                let Some(result) = write.poll_output() else { return true };
-                assert!(matches!(result, Ok(_) | Err(RouteError::Unavailable(UnavailableCause::Overloaded))));
-                let delay_ms = (harness.now - *start_time).as_millis();
-                finished_writes.push(FinishedWrite {
-                    name: name.clone(),
-                    is_stored: result.is_ok(),
-                    delay_ms,
-                });
-                false
-            });
+    fn with_budget(memory_budget_bytes: usize) -> Self {
+        let harness = Harness::with_config(GROUP_COUNT, memory_budget_bytes, 1);
+        Self { harness, writes: Vec::new(), finished_writes: Vec::new(), requests: VecDeque::new() }
+    }
+
+    /// Offers one write to each of `names`, and returns which were admitted.
+    fn run_tick(&mut self, names: impl Iterator<Item = String>) -> Vec<bool> {
+        let harness = &mut self.harness;
+        harness.advance_time(20);
+        harness.router.set_wall_time(UnixMillis::from_duration(harness.now));
+        let offer_write = |name: String| {
+            let is_admitted = !is_shed(harness, &name, ClientClass::Busy);
+            let write = is_admitted.then(|| Task::new(start_write(harness, &name, 1)));
+            self.writes.extend(write.map(|write| (name, harness.now, write)));
+            is_admitted
+        };
+        let admissions = names.map(offer_write).collect();
+        self.requests.extend(harness.take_requests());
+        for request in self.requests.drain(..self.requests.len().min(100)) {
+            acknowledge_request(harness, &request);
         }
-        finished_writes
+        self.writes.retain_mut(|(name, start_time, write)| {
+            let Some(result) = write.poll_output() else { return true };
+            assert!(matches!(result, Ok(_) | Err(RouteError::Unavailable(UnavailableCause::Overloaded))));
+            let (name, delay_ms) = (name.clone(), (harness.now - *start_time).as_millis());
+            self.finished_writes.push(FinishedWrite { name, is_stored: result.is_ok(), delay_ms });
+            false
+        });
+        admissions
     }
 }
 
@@ -154,7 +157,7 @@ fn move_queued_writes_to_new_leader_in_order() {
 }
 
 #[test]
-fn pass_bulk_writes_only_with_small_writes_to_other_groups() {
+fn pass_bulk_writes_only_with_small_writes_to_other_streams() {
     let mut harness = Harness::with_config(GROUP_COUNT, 1 << 30, 1);
     let mut writes: Vec<_> = (0..3).map(|_| start_write(&harness, "busy", 1 << 20)).collect();
     writes.extend(["busy", "quiet"].map(|name| start_write(&harness, name, name.len())));
@@ -174,52 +177,65 @@ fn pass_bulk_writes_only_with_small_writes_to_other_groups() {
 #[test]
 fn refuse_nothing_for_a_pause_of_the_leader() {
     let mut overload = Overload::new();
-    overload.run_ticks(1, list_names(20 * WINDOW_SIZE));
+    assert!(!overload.run_tick(list_names(20 * WINDOW_SIZE)).contains(&false));
     overload.harness.advance_time(2500);
-    let writes = overload.run_ticks(300, list_names(0));
-    assert!(writes.iter().all(|write| write.is_stored) && overload.writes.is_empty());
+    assert!(list_names(100).all(|name| !is_shed(&overload.harness, &name, ClientClass::Busy)));
+    (0..300).for_each(|_| drop(overload.run_tick(list_names(0))));
+    assert!(overload.finished_writes.iter().all(|write| write.is_stored) && overload.writes.is_empty());
 }
 
 #[test]
-fn refuse_only_lasting_excess_and_keep_leader_busy() {
+fn refuse_admitted_writes_that_wait_too_long() {
     let mut overload = Overload::new();
-    assert!(
-        overload.run_ticks(100, list_names(200)).iter().all(|write| write.is_stored),
-        "a burst of 2 s is refused"
-    );
-    overload.run_ticks(200, list_names(200));
-    let (stored_writes, refused_writes): (Vec<_>, Vec<_>) =
-        overload.run_ticks(820, list_names(200)).into_iter().partition(|write| write.is_stored);
-    assert_eq!(stored_writes.len(), 820 * 100);
-    assert!(refused_writes.len() > 800 * 100, "the queue grows");
-    assert!(refused_writes.iter().all(|write| (2000..2300).contains(&write.delay_ms)));
-    let mut stored_counts = std::collections::BTreeMap::<_, usize>::new();
-    let mut stream_counts = std::collections::BTreeMap::<_, usize>::new();
-    for write in stored_writes {
-        assert!(write.delay_ms < 2300, "a stored write waited {} ms", write.delay_ms);
-        *stream_counts.entry(write.name.clone()).or_default() += 1;
-        *stored_counts.entry(build_name(&write.name).get_group(GROUP_COUNT)).or_default() += 1;
+    assert!(!overload.run_tick(list_names(15_000)).contains(&false));
+    (0..120).for_each(|_| drop(overload.run_tick(list_names(0))));
+    assert!(overload.writes.is_empty() && overload.finished_writes.iter().any(|write| !write.is_stored));
+    for write in overload.finished_writes {
+        assert!(write.delay_ms < 2300 && (write.is_stored || write.delay_ms >= 2000), "{write:?}");
     }
-    for name in list_names(200) {
-        let stored_count = stored_counts[&build_name(&name).get_group(GROUP_COUNT)];
-        assert!((810..1640).contains(&stored_count), "the group of {name} stored {stored_count} writes");
-        assert!(stream_counts[&name] >= 150, "{name} stored {} writes", stream_counts[&name]);
-    }
+}
 
-    overload.run_ticks(120, list_names(0));
-    assert!(overload.writes.is_empty());
-    assert!(
-        overload.run_ticks(20, list_names(1000)).iter().all(|write| write.is_stored),
-        "refusals have not ended"
-    );
+#[test]
+fn shed_whole_streams_in_turn_and_keep_leader_busy() {
+    let mut overload = Overload::new();
+    for _ in 0..100 {
+        assert_eq!(overload.run_tick(list_names(200)), [true; 200], "a burst of 2 s is shed");
+    }
+    assert!(overload.finished_writes.iter().all(|write| write.is_stored));
+    (0..150).for_each(|_| drop(overload.run_tick(list_names(200))));
+    overload.finished_writes.clear();
+    let ticks: Vec<_> = (0..820).map(|_| overload.run_tick(list_names(200))).collect();
+    assert!((WINDOW_SIZE..WINDOW_SIZE + 2000).contains(&overload.writes.len()));
+    assert_eq!(overload.finished_writes.len(), 820 * 100);
+    for write in &overload.finished_writes {
+        assert!(write.is_stored && write.delay_ms < 2300, "{write:?}");
+    }
+    for tick in &ticks {
+        let admitted_count = tick.iter().filter(|is_admitted| **is_admitted).count();
+        assert!((50..150).contains(&admitted_count), "shedding oscillates: {admitted_count} of 200 writes");
+    }
+    let mut change_count = 0;
+    for index in 0..200 {
+        let admitted_count = ticks.iter().filter(|tick| tick[index]).count();
+        assert!((330..490).contains(&admitted_count), "stream {index}: {admitted_count} of 820 writes");
+        change_count += ticks.windows(2).filter(|pair| pair[0][index] != pair[1][index]).count();
+    }
+    // Random refusals would give 410 changes for each stream.
+    assert!(change_count < 200 * 30, "{change_count} changes between admission and refusal");
+
+    (0..100).for_each(|_| drop(overload.run_tick(list_names(0))));
+    for _ in 0..20 {
+        assert_eq!(overload.run_tick(list_names(1000)), [true; 1000], "shedding has not ended");
+    }
 }
 
 #[test]
 fn neither_shed_nor_delay_quiet_client() {
     let mut overload = Overload::new();
-    assert!(overload.run_ticks(300, list_names(200)).iter().any(|write| !write.is_stored));
+    (0..200).for_each(|_| drop(overload.run_tick(list_names(200))));
+    assert!(overload.run_tick(list_names(200)).contains(&false));
     let harness = &mut overload.harness;
-    assert!(list_names(200).all(|name| !harness.router.sheds_write(&build_name(&name), ClientClass::Quiet)));
+    assert!(list_names(200).all(|name| !is_shed(harness, &name, ClientClass::Quiet)));
     let _write =
         harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
     let is_quiet_write = |sent: &SentRequest| matches!(&sent.request, Request::Write(command) if command.name.as_str() == "quiet");
@@ -227,32 +243,66 @@ fn neither_shed_nor_delay_quiet_client() {
 }
 
 #[test]
-fn delay_and_refuse_only_the_hot_group() {
+fn shed_only_the_busy_group() {
     let mut overload = Overload::new();
     let busy_group = build_name("busy").get_group(GROUP_COUNT);
     let quiet_names = list_names(20).filter(|name| build_name(name).get_group(GROUP_COUNT) != busy_group);
-    let writes = overload.run_ticks(400, quiet_names.chain(std::iter::repeat_n("busy".to_owned(), 200)));
-    assert!(writes.iter().all(|write| write.name == "busy" || (write.is_stored && write.delay_ms <= 120)));
-    assert!(writes.iter().any(|write| !write.is_stored) && writes.iter().all(|write| write.delay_ms < 2400));
+    let quiet_names: Vec<_> = quiet_names.collect();
+    for _ in 0..400 {
+        let names = quiet_names.iter().cloned().chain(std::iter::repeat_n("busy".to_owned(), 200));
+        let admissions = overload.run_tick(names);
+        assert!(admissions[..quiet_names.len()].iter().all(|is_admitted| *is_admitted));
+    }
+    assert!(overload.writes.len() < 2 * WINDOW_SIZE);
+    for write in overload.finished_writes {
+        assert!(
+            write.is_stored && write.delay_ms <= if write.name == "busy" { 2380 } else { 120 },
+            "{write:?}"
+        );
+    }
+}
+
+#[test]
+fn shed_whole_streams_when_memory_fills_before_any_long_wait() {
+    let mut overload = Overload::with_budget(4 << 20);
+    (0..100).for_each(|_| drop(overload.run_tick(list_names(200))));
+    let ticks: Vec<_> = (0..820).map(|_| overload.run_tick(list_names(200))).collect();
+    for index in 0..200 {
+        let admitted_count = ticks.iter().filter(|tick| tick[index]).count();
+        assert!((200..620).contains(&admitted_count), "stream {index}: {admitted_count} of 820 writes");
+    }
+}
+
+#[test]
+fn admit_a_shed_stream_after_the_reported_delay() {
+    let mut overload = Overload::new();
+    (0..300).for_each(|_| drop(overload.run_tick(list_names(200))));
+    let router = overload.harness.router.clone();
+    let find_delay =
+        |name: String| Some((router.check_shedding(&build_name(&name), ClientClass::Busy)?, name));
+    let (delay, name) = list_names(200).filter_map(find_delay).max().unwrap();
+    for _ in 0..delay.as_millis() / 20 + 1 {
+        overload.run_tick(list_names(200));
+    }
+    assert!(!is_shed(&overload.harness, &name, ClientClass::Busy));
 }
 
 #[test]
 fn keep_memory_for_quiet_clients() {
     let harness = Harness::with_config(GROUP_COUNT, 1 << 20, 1);
-    let is_shed = |name: &String, class| harness.router.sheds_write(&build_name(name), class);
-    let admitted_names = list_names(1000).take_while(|name| !is_shed(name, ClientClass::Busy));
+    let admitted_names = list_names(1000).take_while(|name| !is_shed(&harness, name, ClientClass::Busy));
     let writes: Vec<_> = admitted_names.map(|name| start_write(&harness, &name, 1)).collect();
     assert!(writes.len() < 700, "busy clients have taken the whole budget");
-    assert!(!is_shed(&"quiet".into(), ClientClass::Quiet));
+    assert!(!is_shed(&harness, "quiet", ClientClass::Quiet));
 }
 
 #[test]
 fn keep_memory_for_other_groups_when_one_fills_budget() {
     let harness = Harness::with_config(GROUP_COUNT, 1 << 20, 1);
     let mut writes = Vec::new();
-    while !harness.router.sheds_write(&build_name("busy"), ClientClass::Busy) {
+    while !is_shed(&harness, "busy", ClientClass::Busy) {
         writes.push(start_write(&harness, "busy", 1));
         assert!(writes.len() < 700, "the group has taken the whole budget");
     }
-    assert!(!harness.router.sheds_write(&build_name("quiet"), ClientClass::Busy));
+    assert!(!is_shed(&harness, "quiet", ClientClass::Busy));
 }
