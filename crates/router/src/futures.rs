@@ -29,7 +29,7 @@ impl<T, F: Fn(Reply) -> T + Unpin> Future for ReplyFuture<F> {
             Err(error) => return Poll::Ready((Err(error), RequestTiming::default())),
         };
         let (result, timing) =
-            ready!(self.handle.update_router(|router| router.tails.requests.poll_result(slot, context)));
+            ready!(self.handle.update_router(|router| router.requests.poll_result(slot, context)));
         self.slot = None;
         Poll::Ready((result.map(&self.convert_reply), timing))
     }
@@ -38,7 +38,7 @@ impl<T, F: Fn(Reply) -> T + Unpin> Future for ReplyFuture<F> {
 impl<F> Drop for ReplyFuture<F> {
     fn drop(&mut self) {
         if let Some(Ok(slot)) = self.slot {
-            self.handle.update_router(|router| router.tails.requests.cancel_request(slot));
+            self.handle.update_router(|router| router.requests.cancel_request(slot));
         }
     }
 }

@@ -42,12 +42,12 @@ impl RouterHandle {
 
     /// Sets the group count once the node has joined a cluster. It cannot change afterwards.
     pub fn set_group_count(&self, group_count: u32) {
-        self.update_router(|router| router.tails.requests.set_group_count(group_count));
+        self.update_router(|router| router.requests.set_group_count(group_count));
     }
 
     /// Sets the placement of `group`. The first replica is the preferred leader.
     pub fn set_replicas(&self, group: GroupId, replicas: &[NodeId]) {
-        self.update_router(|router| router.tails.requests.set_replicas(group, replicas));
+        self.update_router(|router| router.requests.set_replicas(group, replicas));
     }
 
     /// Sets the waker that is woken whenever [`Self::flush_output`] has work.
@@ -65,7 +65,7 @@ impl RouterHandle {
 
     /// Prepares the CPU cache for [`Self::receive_message`] of `messages`.
     pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
-        let requests = &self.0.borrow().tails.requests;
+        let requests = &self.0.borrow().requests;
         for message in messages {
             if let Message::Reply { request_id, reply, .. } = message {
                 tailwater_types::cpu_cache::prefetch_value(&**reply);
@@ -76,7 +76,7 @@ impl RouterHandle {
 
     /// Prepares the CPU cache for a request to `name`.
     pub fn warm_up_route(&self, name: &StreamName) {
-        self.inspect_router(|router| router.tails.requests.warm_up_route(name));
+        self.inspect_router(|router| router.requests.warm_up_route(name));
     }
 
     /// Reports that messages from or to `node` may have been lost.
@@ -86,7 +86,7 @@ impl RouterHandle {
 
     /// Sets the wall-clock time, from which the router tells when a tailed stream is due to expire.
     pub fn set_wall_time(&self, wall_time: tailwater_types::UnixMillis) {
-        self.0.borrow_mut().tails.requests.wall_time = wall_time;
+        self.0.borrow_mut().requests.wall_time = wall_time;
     }
 
     /// Runs timers. Call it every [`crate::TICK_INTERVAL`].
@@ -134,7 +134,7 @@ impl RouterHandle {
     /// Returns `None` if a client's write to `name` is admitted. If it is to be refused because of overload,
     /// returns the time until the stream's next turn.
     pub fn check_shedding(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
-        self.inspect_router(|router| router.tails.requests.check_shedding(name, class))
+        self.inspect_router(|router| router.requests.check_shedding(name, class))
     }
 
     /// Executes `operation` at most once, retrying through elections for up to 20 s.
@@ -156,7 +156,7 @@ impl RouterHandle {
         operation: Operation,
         class: ClientClass,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
-        let slot = self.update_router(|router| router.tails.requests.submit_write(name, operation, class));
+        let slot = self.update_router(|router| router.requests.submit_write(name, operation, class));
         ReplyFuture::new(self.clone(), slot, |reply| match reply {
             Reply::Applied { outcome, .. } => outcome,
             other => unreachable!("a write finished with {other:?}"),
@@ -170,8 +170,7 @@ impl RouterHandle {
         request: ReadRequest,
     ) -> impl Future<Output = Result<ReadResult, RouteError>> + Unpin + use<> {
         let request = ReadRequest { subscribes: false, ..request };
-        let slot =
-            self.update_router(|router| router.tails.requests.submit_read(request, Owner::Client(None)));
+        let slot = self.update_router(|router| router.requests.submit_read(request, Owner::Client(None)));
         ReplyFuture::new(self.clone(), slot, |reply| match reply {
             Reply::Read(result) => result,
             other => unreachable!("a read finished with {other:?}"),
@@ -181,7 +180,7 @@ impl RouterHandle {
 
     /// Returns the cluster's group count, or zero before the node has joined a cluster.
     pub fn get_group_count(&self) -> u32 {
-        self.inspect_router(|router| router.tails.requests.config.group_count)
+        self.inspect_router(|router| router.requests.config.group_count)
     }
 
     /// Asks the leader of `group`.
@@ -190,7 +189,7 @@ impl RouterHandle {
         group: GroupId,
         query: Query,
     ) -> impl Future<Output = Result<Answer, RouteError>> + Unpin + use<> {
-        let slot = self.update_router(|router| router.tails.requests.submit_query(group, query));
+        let slot = self.update_router(|router| router.requests.submit_query(group, query));
         ReplyFuture::new(self.clone(), slot, |reply| match reply {
             Reply::Answer(answer) => *answer,
             other => unreachable!("a query finished with {other:?}"),
@@ -204,6 +203,9 @@ impl RouterHandle {
         name: StreamName,
         start: ReadStart,
     ) -> impl Future<Output = Result<Result<Tail, StreamError>, RouteError>> + Unpin + use<> {
-        JoinFuture::new(self.clone(), self.update_router(|router| router.tails.begin_join(name, start)))
+        JoinFuture::new(
+            self.clone(),
+            self.update_router(|router| router.tails.begin_join(&mut router.requests, name, start)),
+        )
     }
 }

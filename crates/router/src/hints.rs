@@ -33,7 +33,7 @@ impl RouterHandle {
     /// Replaces the route map.
     pub fn set_route_map(&self, route_map: Arc<RouteMap>) {
         self.update_router(|router| {
-            let own_node = router.tails.requests.config.node_id;
+            let own_node = router.requests.config.node_id;
             let nodes = (route_map.nodes.iter().filter(|(node, route)| route.is_ready || **node == own_node))
                 .map(|(&node, route)| {
                     (node, Rc::new(RouteHint { url: route.url.to_string(), key: format_route_key(node) }))
@@ -49,13 +49,13 @@ impl RouterHandle {
 
     /// Returns the group of `name`, once the node has joined a cluster.
     pub fn find_group(&self, name: &StreamName) -> Option<GroupId> {
-        self.inspect_router(|router| router.tails.requests.get_group(name).ok())
+        self.inspect_router(|router| router.requests.get_group(name).ok())
     }
 
     /// Returns the leader of `group` if it is known and ready, and otherwise this node.
     pub fn find_hint(&self, group: GroupId) -> Option<Rc<RouteHint>> {
         self.inspect_router(|router| {
-            let (requests, nodes) = (&router.tails.requests, &router.hints.nodes);
+            let (requests, nodes) = (&router.requests, &router.hints.nodes);
             let leader = requests.find_leader(group).and_then(|leader| nodes.get(&leader));
             leader.or_else(|| nodes.get(&requests.config.node_id)).cloned()
         })

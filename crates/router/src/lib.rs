@@ -4,9 +4,9 @@
 //! a [`RouterHandle`] and flushes its output; the gateway's tasks, on the same thread, await its
 //! futures and poll its [`Tail`]s.
 //!
-//! There are two layers. `requests` finds leaders, retries and detects silent nodes. `tails` uses it
-//! for the reads that open, refresh and catch up tails. `procedures` builds forks, purges and listings
-//! from several requests.
+//! `requests` finds leaders, retries and detects silent nodes. `tails` holds the subscriptions, and borrows
+//! `requests` for the reads that open, refresh and catch up tails. `procedures` builds forks, purges and
+//! listings from several requests.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 

@@ -7,6 +7,7 @@ use tailwater_types::{Message, NodeId, Outbox, Reply};
 
 use crate::config::Millis;
 use crate::hints::Hints;
+use crate::requests::Requests;
 use crate::tails::{StreamKey, Tails};
 use crate::{RouterConfig, TailPolicy};
 
@@ -30,6 +31,7 @@ pub struct RouterStats {
 }
 
 pub(crate) struct Router {
+    pub requests: Requests,
     pub tails: Tails,
     pub tail_policy: TailPolicy,
     pub hints: Hints,
@@ -44,6 +46,7 @@ pub(crate) struct Router {
 impl Router {
     pub fn new(config: RouterConfig) -> Self {
         Self {
+            requests: Requests::new(config),
             tails: Tails::new(config),
             tail_policy: TailPolicy::Keep,
             hints: Hints::default(),
@@ -57,18 +60,25 @@ impl Router {
     fn advance_clock(&mut self, now: Duration) {
         let elapsed_time = (now.as_millis() as Millis).saturating_sub(self.last_input_time);
         self.last_input_time += elapsed_time;
-        self.tails.requests.now += elapsed_time.min(MAX_CLOCK_STEP);
+        self.requests.now += elapsed_time.min(MAX_CLOCK_STEP);
+        self.tails.set_time(self.requests.now);
+    }
+
+    fn handle_node_failure(&mut self, node: NodeId) {
+        self.requests.handle_node_failure(node);
+        self.tails.handle_node_failure(&mut self.requests, node);
     }
 
     pub fn receive_message(&mut self, sender: NodeId, message: Message, now: Duration) {
         self.advance_clock(now);
-        let requests = &mut self.tails.requests;
+        let requests = &mut self.requests;
         requests.peers.record_message(sender, matches!(message, Message::Pong { .. }), requests.now);
         match message {
             Message::Reply { request_id, reply, .. } => {
                 match (requests.abandoned_subscribes.remove(&request_id), *reply) {
                     (Some(group), Reply::Read(Ok(page))) => {
                         self.tails.unsubscribe_if_unused(
+                            requests,
                             sender,
                             StreamKey { group, stream_id: page.info.stream_id },
                         );
@@ -77,44 +87,46 @@ impl Router {
                 }
             }
             Message::Push { group, stream_id, event, .. } => {
-                self.tails.receive_push(sender, StreamKey { group, stream_id }, event);
+                self.tails.receive_push(requests, sender, StreamKey { group, stream_id }, event);
             }
-            Message::SubscriptionsLost { group } => self.tails.handle_subscriptions_lost(sender, group),
+            Message::SubscriptionsLost { group } => {
+                self.tails.handle_subscriptions_lost(requests, sender, group)
+            }
             Message::Pong { run_id, .. } if requests.peers.record_run_id(sender, run_id) => {
-                self.tails.handle_node_failure(sender);
+                self.handle_node_failure(sender);
             }
             _ => {}
         }
-        self.tails.process_completions();
+        self.tails.process_completions(&mut self.requests);
     }
 
     pub fn handle_link_reset(&mut self, node: NodeId, now: Duration) {
         self.advance_clock(now);
-        self.tails.handle_node_failure(node);
+        self.handle_node_failure(node);
     }
 
     pub fn handle_tick(&mut self, now: Duration) {
         self.advance_clock(now);
-        let requests = &mut self.tails.requests;
+        let requests = &mut self.requests;
         let RouterConfig { node_id, worker, .. } = requests.config;
         let check = requests.peers.check_liveness(node_id, requests.now);
         requests
             .outgoing
             .extend(check.nodes_to_ping.into_iter().map(|node| (node, Message::Ping { worker })));
         for node in check.silent_nodes {
-            self.tails.handle_node_failure(node);
+            self.handle_node_failure(node);
         }
-        self.tails.requests.advance_timers();
-        self.tails.process_completions();
-        self.tails.advance_timers();
+        self.requests.advance_timers();
+        self.tails.process_completions(&mut self.requests);
+        self.tails.advance_timers(&mut self.requests);
         self.tick_wakers.drain(..).for_each(Waker::wake);
     }
 
     pub fn flush_output(&mut self, outbox: &mut impl Outbox) {
         self.is_flush_requested = false;
-        self.tails.run_time_slice();
-        self.tails.requests.send_queued_writes();
-        for (destination, message) in self.tails.requests.outgoing.drain(..) {
+        self.tails.run_time_slice(&mut self.requests);
+        self.requests.send_queued_writes();
+        for (destination, message) in self.requests.outgoing.drain(..) {
             outbox.send(destination, message);
         }
     }
@@ -122,8 +134,8 @@ impl Router {
     /// Wakes the node if a flush has work.
     pub fn request_flush(&mut self) {
         if !self.is_flush_requested
-            && (!self.tails.requests.outgoing.is_empty()
-                || self.tails.requests.has_sendable_writes()
+            && (!self.requests.outgoing.is_empty()
+                || self.requests.has_sendable_writes()
                 || self.tails.has_deferred_work())
             && let Some(waker) = &self.node_waker
         {
@@ -134,8 +146,8 @@ impl Router {
 
     pub fn get_stats(&self) -> RouterStats {
         RouterStats {
-            request_count: self.tails.requests.get_request_count(),
-            request_bytes: self.tails.requests.get_reserved_bytes(),
+            request_count: self.requests.get_request_count(),
+            request_bytes: self.requests.get_reserved_bytes(),
             subscription_count: self.tails.get_subscription_count(),
             tail_count: self.tails.get_tail_count(),
             window_bytes: self.tails.get_window_bytes(),

@@ -34,7 +34,7 @@ pub struct Tail {
 
 impl Tail {
     pub(crate) fn new(handle: RouterHandle, slot: usize) -> Self {
-        let opened_at = handle.inspect_router(|router| router.tails.requests.now);
+        let opened_at = handle.inspect_router(|router| router.requests.now);
         Self { handle, slot, opened_at }
     }
 
@@ -67,14 +67,14 @@ impl Tail {
 
     /// Yields the next event. It is pending at the tail of an open stream, also on the first call.
     pub fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<TailItem> {
-        self.handle.update_router(|router| router.tails.poll_reader(self.slot, context))
+        self.handle.update_router(|router| router.tails.poll_reader(&mut router.requests, self.slot, context))
     }
 
     /// Returns whether the reader should reconnect, so that a load balancer can choose another node.
     pub fn should_reconnect(&self) -> bool {
         self.handle.inspect_router(|router| {
             router.tail_policy != TailPolicy::Keep
-                && router.tails.requests.now >= self.opened_at + MIN_TAIL_DURATION
+                && router.requests.now >= self.opened_at + MIN_TAIL_DURATION
         })
     }
 

@@ -237,7 +237,7 @@ impl Attempt<'_> {
             queue.increase_depth();
         }
         // The pages that are read ahead would hold their budget for as long as this write waits for it.
-        if !self.router.inspect_router(|router| router.tails.requests.admits_write(data.len())) {
+        if !self.router.inspect_router(|router| router.requests.admits_write(data.len())) {
             *pages = None;
         }
         self.execute_step(ForkStep::Copy { fork_id, offset, data }).await
@@ -246,7 +246,7 @@ impl Attempt<'_> {
     /// Pages that are read ahead stay in the router's budget, which appends need too.
     fn has_spare_budget(&self) -> bool {
         self.router.inspect_router(|router| {
-            let requests = &router.tails.requests;
+            let requests = &router.requests;
             requests.get_reserved_bytes() + MAX_READ_PAGE_BYTES
                 < requests.config.get_request_budget_bytes() / 4
         })

@@ -52,7 +52,7 @@ impl RouterHandle {
     }
 
     async fn query_stream<T: FromAnswer>(&self, name: &StreamName, query: Query) -> Result<T> {
-        let group = self.inspect_router(|router| router.tails.requests.get_group(name))?;
+        let group = self.inspect_router(|router| router.requests.get_group(name))?;
         Ok(T::from_answer(self.submit_query(group, query).await?)?)
     }
 

@@ -31,7 +31,7 @@ impl RouterHandle {
     }
 
     fn get_time(&self) -> Millis {
-        self.inspect_router(|router| router.tails.requests.now)
+        self.inspect_router(|router| router.requests.now)
     }
 
     async fn sleep_until(&self, deadline: Millis) {

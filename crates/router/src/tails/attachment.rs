@@ -13,7 +13,7 @@ use tailwater_types::{GroupId, Message, NodeId};
 use super::subscription::Subscription;
 use super::{StreamKey, Tails};
 use crate::config::Millis;
-use crate::requests::{Attempt, MAX_ATTEMPT_TIMEOUT};
+use crate::requests::{Attempt, MAX_ATTEMPT_TIMEOUT, Requests};
 
 /// An ending is remembered until every earlier attempt has ended.
 const ENDING_RETENTION: Millis = MAX_ATTEMPT_TIMEOUT + 1_000;
@@ -82,13 +82,13 @@ impl Attachments {
 
 impl Tails {
     /// Handles the success of a subscribing read.
-    pub(super) fn attach_subscription(&mut self, slot: usize, attempt: Attempt) {
+    pub(super) fn attach_subscription(&mut self, requests: &mut Requests, slot: usize, attempt: Attempt) {
         let subscription = &self.subscriptions[slot];
         let is_attached = self.attachments.find_list(subscription).is_some();
         if subscription.is_deleted || (is_attached && subscription.node == attempt.node) {
             return;
         }
-        self.detach_subscription(slot);
+        self.detach_subscription(requests, slot);
         let subscription = &mut self.subscriptions[slot];
         if self.attachments.is_superseded(subscription.get_stream_key(), attempt) {
             return self.request_refresh(slot);
@@ -96,10 +96,10 @@ impl Tails {
         subscription.node = attempt.node;
         subscription.attachment =
             Some(self.attachments.add_subscription(attempt.node, subscription.group, slot));
-        self.requests.peers.add_subscription(attempt.node, self.requests.now);
+        requests.peers.add_subscription(attempt.node, self.now);
     }
 
-    pub(super) fn detach_subscription(&mut self, slot: usize) {
+    pub(super) fn detach_subscription(&mut self, requests: &mut Requests, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
         let list = self.attachments.find_list(subscription);
         let Some((attachment, list)) = subscription.attachment.take().zip(list) else { return };
@@ -110,44 +110,39 @@ impl Tails {
         } else if list.subscription_slots.is_empty() {
             self.attachments.lists.remove(&(node, group));
         }
-        self.requests.peers.remove_subscriptions(node, 1);
+        requests.peers.remove_subscriptions(node, 1);
     }
 
-    pub(super) fn record_ending(&mut self, stream: StreamKey) {
-        let number = self.requests.get_last_attempt_number();
+    pub(super) fn record_ending(&mut self, requests: &Requests, stream: StreamKey) {
+        let number = requests.get_last_attempt_number();
         if self.attachments.endings.insert(stream, number) != Some(number) {
-            self.attachments.ending_expiries.push_back((
-                self.requests.now + ENDING_RETENTION,
-                stream,
-                number,
-            ));
+            self.attachments.ending_expiries.push_back((self.now + ENDING_RETENTION, stream, number));
         }
     }
 
-    pub(super) fn send_unsubscribe(&mut self, node: NodeId, stream: StreamKey) {
-        self.record_ending(stream);
+    pub(super) fn send_unsubscribe(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
+        self.record_ending(requests, stream);
         let StreamKey { group, stream_id } = stream;
-        let message = Message::Unsubscribe { group, worker: self.requests.config.worker, stream_id };
-        self.requests.outgoing.push((node, message));
+        let message = Message::Unsubscribe { group, worker: requests.config.worker, stream_id };
+        requests.outgoing.push((node, message));
     }
 
-    pub fn handle_subscriptions_lost(&mut self, node: NodeId, group: GroupId) {
-        self.attachments.group_losses.insert(group, self.requests.get_last_attempt_number());
-        self.mark_list_lost(node, group);
+    pub fn handle_subscriptions_lost(&mut self, requests: &mut Requests, node: NodeId, group: GroupId) {
+        self.attachments.group_losses.insert(group, requests.get_last_attempt_number());
+        self.mark_list_lost(requests, node, group);
     }
 
-    /// Retries the attempts on `node` and replaces its subscriptions.
-    pub fn handle_node_failure(&mut self, node: NodeId) {
-        self.requests.handle_node_failure(node);
+    /// Replaces the subscriptions on `node`.
+    pub fn handle_node_failure(&mut self, requests: &mut Requests, node: NodeId) {
         let node_range = (node, GroupId(0))..=(node, GroupId(u32::MAX));
         while let Some((&(_, group), _)) = self.attachments.lists.range(node_range.clone()).next() {
-            self.mark_list_lost(node, group);
+            self.mark_list_lost(requests, node, group);
         }
     }
 
-    fn mark_list_lost(&mut self, node: NodeId, group: GroupId) {
+    fn mark_list_lost(&mut self, requests: &mut Requests, node: NodeId, group: GroupId) {
         let Some(list) = self.attachments.lists.remove(&(node, group)) else { return };
-        self.requests.peers.remove_subscriptions(node, list.subscription_slots.len());
+        requests.peers.remove_subscriptions(node, list.subscription_slots.len());
         self.attachments.lost_lists.push(list);
     }
 

@@ -8,13 +8,13 @@ use tailwater_types::{OffsetToken, ReadRequest, ReadResult, ReadStart, StreamErr
 use super::window::{MAX_CHUNK_BYTES, build_chunk};
 use super::{StreamKey, TailRead, Tails};
 use crate::config::Millis;
-use crate::requests::Owner;
+use crate::requests::{Owner, Requests};
 use crate::{RouteError, TailItem, UnavailableCause};
 
 const RETRY_DELAY: Millis = 100;
 
 impl Tails {
-    pub(super) fn request_fetch(&mut self, reader_slot: usize) {
+    pub(super) fn request_fetch(&mut self, requests: &mut Requests, reader_slot: usize) {
         let reader = &mut self.readers[reader_slot];
         if std::mem::replace(&mut reader.is_fetching, true) {
             return;
@@ -24,12 +24,12 @@ impl Tails {
             Entry::Occupied(fetch) => fetch.into_mut().push(reader_slot as u32),
             Entry::Vacant(fetch) => {
                 fetch.insert(vec![reader_slot as u32]);
-                self.submit_fetch(subscription_slot, offset);
+                self.submit_fetch(requests, subscription_slot, offset);
             }
         }
     }
 
-    fn submit_fetch(&mut self, subscription_slot: usize, offset: StreamOffset) {
+    fn submit_fetch(&mut self, requests: &mut Requests, subscription_slot: usize, offset: StreamOffset) {
         let subscription = &self.subscriptions[subscription_slot];
         let stream = subscription.get_stream_key();
         let read = ReadRequest {
@@ -39,13 +39,13 @@ impl Tails {
             renews_ttl: false,
             subscribes: false,
         };
-        if self.requests.submit_read(read, Owner::Tails(TailRead::Fetch(stream, offset))).is_err() {
+        if requests.submit_read(read, Owner::Tails(TailRead::Fetch(stream, offset))).is_err() {
             self.delay_fetch(stream, offset);
         }
     }
 
     fn delay_fetch(&mut self, stream: StreamKey, offset: StreamOffset) {
-        self.delayed_fetches.push_back((self.requests.now + RETRY_DELAY, stream, offset));
+        self.delayed_fetches.push_back((self.now + RETRY_DELAY, stream, offset));
     }
 
     /// Ends a fetch, and returns its subscription's slot and the readers that still wait for it.
@@ -61,18 +61,19 @@ impl Tails {
         (!reader_slots.is_empty()).then_some((subscription_slot, reader_slots))
     }
 
-    pub(super) fn retry_delayed_fetches(&mut self) {
-        let now = self.requests.now;
+    pub(super) fn retry_delayed_fetches(&mut self, requests: &mut Requests) {
+        let now = self.now;
         while let Some((_, stream, offset)) = self.delayed_fetches.pop_front_if(|(time, ..)| *time <= now) {
             if let Some((subscription_slot, reader_slots)) = self.take_fetch(stream, offset) {
                 self.fetches.insert((stream, offset), reader_slots);
-                self.submit_fetch(subscription_slot, offset);
+                self.submit_fetch(requests, subscription_slot, offset);
             }
         }
     }
 
     pub(super) fn finish_fetch(
         &mut self,
+        requests: &mut Requests,
         stream: StreamKey,
         offset: StreamOffset,
         result: Result<ReadResult, RouteError>,
@@ -83,7 +84,7 @@ impl Tails {
             return self.delay_fetch(stream, offset);
         }
         let Some((subscription_slot, reader_slots)) = self.take_fetch(stream, offset) else { return };
-        let item = self.convert_page(subscription_slot, offset, result);
+        let item = self.convert_page(requests, subscription_slot, offset, result);
         for slot in &reader_slots {
             let reader = &mut self.readers[*slot as usize];
             reader.is_fetching = false;
@@ -94,6 +95,7 @@ impl Tails {
 
     fn convert_page(
         &mut self,
+        requests: &mut Requests,
         slot: usize,
         offset: StreamOffset,
         result: Result<ReadResult, RouteError>,
@@ -109,7 +111,7 @@ impl Tails {
                 TailItem::Chunk(chunk)
             }
             Ok(Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch)) => {
-                self.mark_deleted(slot);
+                self.mark_deleted(requests, slot);
                 TailItem::Deleted
             }
             Ok(Err(StreamError::OffsetTrimmed(start))) => {

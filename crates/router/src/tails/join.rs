@@ -15,7 +15,7 @@ use tailwater_types::{
 use super::window::MAX_CHUNK_BYTES;
 use super::{TailRead, Tails};
 use crate::RouteError;
-use crate::requests::{Attempt, Owner};
+use crate::requests::{Attempt, Owner, Requests};
 
 /// Holds the new reader's slot on success.
 pub(crate) type JoinResult = Result<Result<usize, StreamError>, RouteError>;
@@ -59,13 +59,13 @@ fn resolve_start(start: ReadStart, info: &StreamInfo) -> Option<StreamOffset> {
 
 impl Tails {
     /// Returns the join's slot.
-    pub fn begin_join(&mut self, name: StreamName, start: ReadStart) -> usize {
+    pub fn begin_join(&mut self, requests: &mut Requests, name: StreamName, start: ReadStart) -> usize {
         let slot = self.joins.insert(Join::Waiting(start, None));
         let join_slots = smallvec![slot as u32];
         match self.join_queues.get_mut(&name) {
-            None => self.submit_join_read(name, join_slots, Some(start)),
+            None => self.submit_join_read(requests, name, join_slots, Some(start)),
             Some(queue) if queue.has_shared_read => queue.waiting_slots.push(slot as u32),
-            Some(_) => self.submit_join_read(name, join_slots, None),
+            Some(_) => self.submit_join_read(requests, name, join_slots, None),
         }
         slot
     }
@@ -73,6 +73,7 @@ impl Tails {
     /// The read is shared unless `individual_start` is present.
     fn submit_join_read(
         &mut self,
+        requests: &mut Requests,
         name: StreamName,
         join_slots: JoinSlots,
         individual_start: Option<ReadStart>,
@@ -82,7 +83,7 @@ impl Tails {
         let read = ReadRequest { name: name.clone(), start, max_bytes, renews_ttl: true, subscribes: true };
         let is_shared = individual_start.is_none();
         let batch = JoinBatch { name: name.clone(), join_slots: join_slots.clone(), is_shared };
-        match self.requests.submit_read(read, Owner::Tails(TailRead::Join(batch))) {
+        match requests.submit_read(read, Owner::Tails(TailRead::Join(batch))) {
             Ok(_) => {
                 let queue = self.join_queues.entry(name).or_default();
                 queue.read_count += 1;
@@ -94,11 +95,12 @@ impl Tails {
 
     pub(super) fn finish_join_read(
         &mut self,
+        requests: &mut Requests,
         batch: JoinBatch,
         result: Result<(ReadResult, Attempt), RouteError>,
     ) {
         match result {
-            Ok((Ok(page), attempt)) => self.admit_joins(&batch, &page, attempt),
+            Ok((Ok(page), attempt)) => self.admit_joins(requests, &batch, &page, attempt),
             Ok((Err(rejection), _)) => self.fail_joins(&batch.join_slots, &Ok(Err(rejection))),
             Err(error) => self.fail_joins(&batch.join_slots, &Err(error)),
         }
@@ -111,14 +113,15 @@ impl Tails {
             self.join_queues.remove(&batch.name);
         }
         if !next_slots.is_empty() {
-            self.submit_join_read(batch.name, next_slots, None);
+            self.submit_join_read(requests, batch.name, next_slots, None);
         }
     }
 
-    fn admit_joins(&mut self, batch: &JoinBatch, page: &ReadPage, attempt: Attempt) {
-        let group = batch.name.get_group(self.requests.config.group_count);
-        let subscription_slot = self.upsert_subscription(&batch.name, group, &page.info, attempt.node);
-        self.attach_subscription(subscription_slot, attempt);
+    fn admit_joins(&mut self, requests: &mut Requests, batch: &JoinBatch, page: &ReadPage, attempt: Attempt) {
+        let group = batch.name.get_group(requests.config.group_count);
+        let subscription_slot =
+            self.upsert_subscription(requests, &batch.name, group, &page.info, attempt.node);
+        self.attach_subscription(requests, subscription_slot, attempt);
         for &slot in &batch.join_slots {
             let Join::Waiting(start, _) = self.joins[slot as usize] else {
                 self.joins.remove(slot as usize);
@@ -134,7 +137,7 @@ impl Tails {
                 self.finish_join(slot as usize, Ok(Ok(reader_slot)), batch.join_slots.len());
             } else {
                 // Only the leader builds rejections.
-                self.submit_join_read(batch.name.clone(), smallvec![slot], Some(start));
+                self.submit_join_read(requests, batch.name.clone(), smallvec![slot], Some(start));
             }
         }
         self.update_linger(subscription_slot);

@@ -50,7 +50,8 @@ pub(crate) enum TailRead {
 }
 
 pub(crate) struct Tails {
-    pub requests: Requests,
+    now: Millis,
+    window_budget_bytes: usize,
     subscriptions: Slab<Subscription>,
     subscription_slots: FxHashMap<StreamKey, u32>,
     readers: Slab<Reader>,
@@ -74,7 +75,8 @@ pub(crate) struct Tails {
 impl Tails {
     pub fn new(config: RouterConfig) -> Self {
         Self {
-            requests: Requests::new(config),
+            now: 0,
+            window_budget_bytes: config.get_window_budget_bytes(),
             subscriptions: Slab::new(),
             subscription_slots: FxHashMap::default(),
             readers: Slab::new(),
@@ -89,6 +91,10 @@ impl Tails {
             window_memory: Budget::new(config.get_window_budget_bytes()).create_reservation(),
             is_draining: false,
         }
+    }
+
+    pub fn set_time(&mut self, now: Millis) {
+        self.now = now;
     }
 
     pub fn get_subscription_count(&self) -> usize {
@@ -109,31 +115,31 @@ impl Tails {
     }
 
     /// Must follow every call that can finish a request.
-    pub fn process_completions(&mut self) {
-        while let Some(Completion { read, result }) = self.requests.completions.pop() {
+    pub fn process_completions(&mut self, requests: &mut Requests) {
+        while let Some(Completion { read, result }) = requests.completions.pop() {
             match read {
-                TailRead::Join(batch) => self.finish_join_read(batch, result),
-                TailRead::Refresh(stream) => self.finish_refresh(stream, result),
+                TailRead::Join(batch) => self.finish_join_read(requests, batch, result),
+                TailRead::Refresh(stream) => self.finish_refresh(requests, stream, result),
                 TailRead::Fetch(stream, offset) => {
-                    self.finish_fetch(stream, offset, result.map(|(result, _)| result));
+                    self.finish_fetch(requests, stream, offset, result.map(|(result, _)| result));
                 }
             }
         }
     }
 
-    pub fn advance_timers(&mut self) {
-        self.attachments.expire_endings(self.requests.now);
+    pub fn advance_timers(&mut self, requests: &mut Requests) {
+        self.attachments.expire_endings(self.now);
         self.refresh_queue.refill_tokens();
-        self.retry_delayed_fetches();
-        self.run_subscription_timers();
+        self.retry_delayed_fetches(requests);
+        self.run_subscription_timers(requests);
     }
 
     /// Runs a bounded part of the deferred work.
-    pub fn run_time_slice(&mut self) {
+    pub fn run_time_slice(&mut self, requests: &mut Requests) {
         self.detach_lost_subscriptions();
         // The active streams can go first only once all lost subscriptions are queued.
         if !self.attachments.has_lost_lists() {
-            self.submit_refreshes();
+            self.submit_refreshes(requests);
         }
         self.begin_wake_slice();
     }

@@ -7,6 +7,7 @@ use tailwater_types::{Bytes, StreamInfo, StreamName, StreamOffset};
 
 use super::Tails;
 use super::window::{build_chunk, is_chunk_current};
+use crate::requests::Requests;
 use crate::{Chunk, TailItem};
 
 pub(super) struct Reader {
@@ -95,8 +96,13 @@ impl Tails {
         (reader.offset, reader.next_item, reader.is_fetching) = (offset, None, false);
     }
 
-    pub fn poll_reader(&mut self, slot: usize, context: &Context<'_>) -> Poll<TailItem> {
-        let item = self.take_next_item(slot);
+    pub fn poll_reader(
+        &mut self,
+        requests: &mut Requests,
+        slot: usize,
+        context: &Context<'_>,
+    ) -> Poll<TailItem> {
+        let item = self.take_next_item(requests, slot);
         let reader = &mut self.readers[slot];
         match (&item, &mut reader.waker) {
             (Some(TailItem::Chunk(chunk)), _) => {
@@ -127,7 +133,7 @@ impl Tails {
     }
 
     /// Starts a fetch if the reader is behind and no bytes are at hand.
-    fn take_next_item(&mut self, slot: usize) -> Option<TailItem> {
+    fn take_next_item(&mut self, requests: &mut Requests, slot: usize) -> Option<TailItem> {
         let reader = &mut self.readers[slot];
         let (subscription_slot, offset) = (reader.subscription_slot as usize, reader.offset);
         let subscription = &self.subscriptions[subscription_slot];
@@ -146,7 +152,7 @@ impl Tails {
                 Some(chunk) => Some(TailItem::Chunk(chunk)),
                 None if is_deleted => Some(TailItem::Deleted),
                 None => {
-                    self.request_fetch(slot);
+                    self.request_fetch(requests, slot);
                     None
                 }
             },

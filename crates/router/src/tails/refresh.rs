@@ -8,7 +8,7 @@ use super::refresh_queue::Priority;
 use super::{StreamKey, TailRead, Tails};
 use crate::RouteError;
 use crate::config::Millis;
-use crate::requests::Attempt;
+use crate::requests::{Attempt, Requests};
 
 /// A stream that has changed within this time is refreshed first.
 const RECENT_ACTIVITY_TIME: Millis = 10_000;
@@ -21,16 +21,16 @@ impl Tails {
         if subscription.is_deleted || std::mem::replace(&mut subscription.is_refreshing, true) {
             return;
         }
-        let is_recent = self.requests.now - subscription.activity_time < RECENT_ACTIVITY_TIME;
+        let is_recent = self.now - subscription.activity_time < RECENT_ACTIVITY_TIME;
         let can_expire = matches!(subscription.info.expiry, Expiry::IdleSeconds(_));
         let is_urgent = (is_recent && !subscription.is_finished()) || can_expire;
         let priority = if is_urgent { Priority::High } else { Priority::Low };
         self.refresh_queue.push_refresh(subscription.get_stream_key(), priority);
     }
 
-    pub(super) fn submit_refreshes(&mut self) {
+    pub(super) fn submit_refreshes(&mut self, requests: &mut Requests) {
         for _ in 0..MAX_REFRESHES_PER_SLICE {
-            let Some(stream) = self.refresh_queue.start_refresh(self.requests.config.group_count) else {
+            let Some(stream) = self.refresh_queue.start_refresh(requests.config.group_count) else {
                 return;
             };
             let Some(slot) = self.find_subscription(stream) else {
@@ -47,19 +47,20 @@ impl Tails {
                 renews_ttl: !subscription.reader_slots.is_empty(),
                 subscribes: true,
             };
-            self.requests.submit_paced_read(stream.group, read, TailRead::Refresh(stream));
+            requests.submit_paced_read(stream.group, read, TailRead::Refresh(stream));
         }
     }
 
     pub(super) fn finish_refresh(
         &mut self,
+        requests: &mut Requests,
         stream: StreamKey,
         result: Result<(ReadResult, Attempt), RouteError>,
     ) {
         self.refresh_queue.finish_refresh(stream.group);
         let Some(slot) = self.find_subscription(stream) else {
             if let Ok((Ok(_), attempt)) = result {
-                self.send_unsubscribe(attempt.node, stream);
+                self.send_unsubscribe(requests, attempt.node, stream);
             }
             return;
         };
@@ -67,13 +68,13 @@ impl Tails {
         match result {
             Ok((Ok(page), attempt)) => {
                 self.merge_info(slot, &page.info);
-                self.attach_subscription(slot, attempt);
-                self.schedule_renewal(slot);
+                self.attach_subscription(requests, slot, attempt);
+                self.schedule_renewal(requests, slot);
             }
             Ok((
                 Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch),
                 _,
-            )) => self.mark_deleted(slot),
+            )) => self.mark_deleted(requests, slot),
             Ok((Err(StreamError::OffsetTrimmed(start)), _)) => {
                 self.advance_start(slot, start.offset);
                 self.schedule_refresh(slot, 0);

@@ -9,6 +9,7 @@ use super::attachment::Attachment;
 use super::window::{BASE_WINDOW_BYTES, MAX_WINDOW_BYTES, Window};
 use super::{StreamKey, Tails};
 use crate::config::Millis;
+use crate::requests::Requests;
 
 /// A subscription outlives its last reader by this long, so that the next long-poll reuses it.
 const LINGER_TIME: Millis = 2_000;
@@ -66,6 +67,7 @@ impl Tails {
     /// Returns the slot of the subscription to the stream that `info` describes, updated with `info`.
     pub(super) fn upsert_subscription(
         &mut self,
+        requests: &Requests,
         name: &StreamName,
         group: GroupId,
         info: &StreamInfo,
@@ -88,14 +90,14 @@ impl Tails {
             needs_wake_pass: false,
             is_deleted: false,
             is_refreshing: false,
-            activity_time: self.requests.now,
+            activity_time: self.now,
             refresh_time: NEVER,
             sweep_time: NEVER,
             removal_time: NEVER,
             timer_time: NEVER,
         });
         self.subscription_slots.insert(stream, slot as u32);
-        self.schedule_renewal(slot);
+        self.schedule_renewal(requests, slot);
         slot
     }
 
@@ -120,19 +122,25 @@ impl Tails {
         if tail_offset > info.tail_offset || (close_reason.is_some() && info.close_reason.is_none()) {
             info.tail_offset = info.tail_offset.max(tail_offset);
             info.close_reason = info.close_reason.or(close_reason);
-            subscription.activity_time = self.requests.now;
+            subscription.activity_time = self.now;
             self.wake_readers(slot);
         }
     }
 
     /// Ends a subscription that `node` holds for an abandoned read. An idle stream has no push that would.
-    pub fn unsubscribe_if_unused(&mut self, node: NodeId, stream: StreamKey) {
+    pub fn unsubscribe_if_unused(&mut self, requests: &mut Requests, node: NodeId, stream: StreamKey) {
         if self.find_subscription(stream).is_none() {
-            self.send_unsubscribe(node, stream);
+            self.send_unsubscribe(requests, node, stream);
         }
     }
 
-    pub fn receive_push(&mut self, sender: NodeId, stream: StreamKey, event: TailEvent) {
+    pub fn receive_push(
+        &mut self,
+        requests: &mut Requests,
+        sender: NodeId,
+        stream: StreamKey,
+        event: TailEvent,
+    ) {
         match (self.find_subscription(stream), event) {
             (Some(_), TailEvent::Appended { data, close_reason: None, .. }) if data.is_empty() => {}
             (Some(slot), TailEvent::Appended { offset, data, close_reason }) => {
@@ -141,27 +149,27 @@ impl Tails {
                 self.update_window(slot, |window| window.add_bytes(offset, data, max_bytes));
                 self.advance_tail(slot, end_offset, close_reason);
             }
-            (Some(slot), TailEvent::Deleted) => self.mark_deleted(slot),
-            (None, TailEvent::Appended { .. }) => self.send_unsubscribe(sender, stream),
+            (Some(slot), TailEvent::Deleted) => self.mark_deleted(requests, slot),
+            (None, TailEvent::Appended { .. }) => self.send_unsubscribe(requests, sender, stream),
             (Some(slot), TailEvent::Unsubscribed) => {
-                self.record_ending(stream);
-                self.detach_subscription(slot);
+                self.record_ending(requests, stream);
+                self.detach_subscription(requests, slot);
                 self.request_refresh(slot);
             }
-            (None, TailEvent::Deleted | TailEvent::Unsubscribed) => self.record_ending(stream),
+            (None, TailEvent::Deleted | TailEvent::Unsubscribed) => self.record_ending(requests, stream),
         }
     }
 
-    pub(super) fn mark_deleted(&mut self, slot: usize) {
+    pub(super) fn mark_deleted(&mut self, requests: &mut Requests, slot: usize) {
         self.subscriptions[slot].is_deleted = true;
-        self.detach_subscription(slot);
+        self.detach_subscription(requests, slot);
         self.wake_readers(slot);
     }
 
     /// Returns the size to which the window of the subscription in `slot` may grow.
     fn get_window_limit(&self, slot: usize) -> usize {
         let own_bytes = self.subscriptions[slot].window.as_ref().map_or(0, |window| window.get_byte_count());
-        let shared_bytes = self.requests.config.get_window_budget_bytes() / 2;
+        let shared_bytes = self.window_budget_bytes / 2;
         shared_bytes
             .saturating_sub(self.get_window_bytes() - own_bytes)
             .clamp(BASE_WINDOW_BYTES, MAX_WINDOW_BYTES)
@@ -181,7 +189,7 @@ impl Tails {
             self.window_memory.shrink_to(other_bytes);
         }
         if subscription.sweep_time == NEVER {
-            subscription.sweep_time = self.requests.now + SWEEP_INTERVAL;
+            subscription.sweep_time = self.now + SWEEP_INTERVAL;
             self.update_timer(slot);
         }
     }
@@ -197,7 +205,7 @@ impl Tails {
     pub(super) fn update_linger(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
         if subscription.reader_slots.is_empty() {
-            subscription.removal_time = self.requests.now + LINGER_TIME;
+            subscription.removal_time = self.now + LINGER_TIME;
             self.free_window(slot);
             self.update_timer(slot);
         } else {
@@ -207,12 +215,12 @@ impl Tails {
 
     /// Schedules the next renewal of `Stream-TTL`, after a third of the TTL, or a read at
     /// `Stream-Expires-At`. That read makes the leader check the deadline, and so ends waiting tails.
-    pub(super) fn schedule_renewal(&mut self, slot: usize) {
+    pub(super) fn schedule_renewal(&mut self, requests: &Requests, slot: usize) {
         let delay = match self.subscriptions[slot].info.expiry {
             Expiry::Retention => return,
             Expiry::IdleSeconds(seconds) => (seconds.saturating_mul(1000) / 3).max(MIN_RENEWAL_INTERVAL),
             Expiry::At(deadline) => {
-                deadline.saturating_distance_from(self.requests.wall_time).max(EXPIRY_CHECK_INTERVAL)
+                deadline.saturating_distance_from(requests.wall_time).max(EXPIRY_CHECK_INTERVAL)
             }
         };
         self.schedule_refresh(slot, delay);
@@ -220,7 +228,7 @@ impl Tails {
 
     pub(super) fn schedule_refresh(&mut self, slot: usize, delay: Millis) {
         let refresh_time = &mut self.subscriptions[slot].refresh_time;
-        *refresh_time = self.requests.now.saturating_add(delay).min(*refresh_time);
+        *refresh_time = self.now.saturating_add(delay).min(*refresh_time);
         self.update_timer(slot);
     }
 
@@ -235,22 +243,22 @@ impl Tails {
         }
     }
 
-    pub(super) fn run_subscription_timers(&mut self) {
+    pub(super) fn run_subscription_timers(&mut self, requests: &mut Requests) {
         for _ in 0..MAX_TIMERS_PER_TICK {
-            let Some(&(_, slot)) = self.timers.first().filter(|(time, _)| *time <= self.requests.now) else {
+            let Some(&(_, slot)) = self.timers.first().filter(|(time, _)| *time <= self.now) else {
                 return;
             };
             self.timers.pop_first();
-            self.run_timer(slot as usize);
+            self.run_timer(requests, slot as usize);
         }
     }
 
-    fn run_timer(&mut self, slot: usize) {
-        let now = self.requests.now;
+    fn run_timer(&mut self, requests: &mut Requests, slot: usize) {
+        let now = self.now;
         let subscription = &mut self.subscriptions[slot];
         subscription.timer_time = NEVER;
         if now >= subscription.removal_time {
-            return self.remove_subscription(slot);
+            return self.remove_subscription(requests, slot);
         }
         if now >= subscription.sweep_time {
             subscription.sweep_time = now + SWEEP_INTERVAL;
@@ -267,17 +275,17 @@ impl Tails {
         self.update_timer(slot);
     }
 
-    fn remove_subscription(&mut self, slot: usize) {
-        self.detach_subscription(slot);
+    fn remove_subscription(&mut self, requests: &mut Requests, slot: usize) {
+        self.detach_subscription(requests, slot);
         let subscription = self.subscriptions.remove(slot);
         assert!(subscription.reader_slots.is_empty(), "subscription to {} has readers", subscription.name);
         self.timers.remove(&(subscription.timer_time, slot as u32));
         let stream = subscription.get_stream_key();
         self.subscription_slots.remove(&stream);
         if subscription.is_deleted {
-            self.record_ending(stream);
+            self.record_ending(requests, stream);
         } else {
-            self.send_unsubscribe(subscription.node, stream);
+            self.send_unsubscribe(requests, subscription.node, stream);
         }
     }
 }
