@@ -36,14 +36,14 @@ def reserve_ports():
 
 
 @contextmanager
-def run_cluster(directory, *settings, group_count=16, options=()):
+def run_cluster(directory, *settings, options=()):
     """Yields the nodes, each with `url` and `pid`."""
     port, lock = reserve_ports()
     command = [
         PROGRAM,
         "dev",
         f"--port={port}",
-        f"--groups={group_count}",
+        "--groups=16",
         f"--data-dir={directory}",
         "--exit-with-stdin",
         *options,
@@ -61,7 +61,7 @@ def run_cluster(directory, *settings, group_count=16, options=()):
 
 
 @contextmanager
-def run_tls_cluster(directory, group_count=16):
+def run_tls_cluster(directory):
     """Yields the nodes and a token for all operations. The certificate authority is `keys/ca.pem`."""
     keys = directory / "keys"
     run_program("keys", "generate", f"--directory={keys}")
@@ -72,7 +72,7 @@ def run_tls_cluster(directory, group_count=16):
         f"http.tls_key={keys}/http-key.pem",
     ]
     options = [f"--ca-file={keys}/ca.pem", f"--token={token}"]
-    with run_cluster(directory / "cluster", *settings, group_count=group_count, options=options) as nodes:
+    with run_cluster(directory / "cluster", *settings, options=options) as nodes:
         yield nodes, token
 
 

@@ -1,21 +1,27 @@
 // Measures the latency from each token's scheduled send to its reader, with all producers in one process.
 
-import { execFileSync, fork } from "node:child_process";
+import { execFileSync, fork, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { loadavg, tmpdir } from "node:os";
 import { join } from "node:path";
+import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { DevCluster, PROGRAM } from "../../../tests/official-client/dev-cluster.js";
-import { WARM_UP_MS } from "./workload.js";
+import { generateResponses, TOKEN_INTERVAL_MS, TOKENS, WARM_UP_MS } from "./workload.js";
 
 const { values: options } = parseArgs({
   options: {
     conversations: { type: "string", default: "5000" },
     seconds: { type: "string", default: "300" },
-    // `pipeFrom`, or `append`, which is awaited for each token and therefore cannot merge a backlog.
-    method: { type: "string", default: "pipeFrom" },
+    // An interpreter that has the Python client, to measure that one.
+    python: { type: "string" },
+    // `pipeFrom` (TypeScript's default), `submit` (Python's), or `append`, which cannot merge a backlog.
+    method: { type: "string" },
+    // Starts a timer for each token, which adds to the cost of the token source.
+    "timer-per-token": { type: "boolean", default: false },
     // The signal for one node in the middle of the run: SIGKILL, or SIGSTOP for a silent failure.
     signal: { type: "string" },
     // Gives the producers a token without the operation `routes`.
@@ -29,6 +35,7 @@ const { values: options } = parseArgs({
 });
 /** Time after the end of the schedule at which a run with a backlog fails. */
 const BACKLOG_TIMEOUT_MS = 60_000;
+const PYTHON_PRODUCERS = "../../python/tests/benchmark_producers.py";
 const durationMs = Number(options.seconds) * 1000;
 const cleanups = [];
 
@@ -38,7 +45,8 @@ async function startSecuredCluster() {
   execFileSync(PROGRAM, ["keys", "generate", "--directory", directory, "--host", "127.0.0.1"], {
     stdio: "ignore",
   });
-  process.env.TAILWATER_CA_FILE = process.env.NODE_EXTRA_CA_CERTS = join(directory, "ca.pem");
+  for (const name of ["TAILWATER_CA_FILE", "NODE_EXTRA_CA_CERTS", "SSL_CERT_FILE"])
+    process.env[name] = join(directory, "ca.pem");
   const keysPath = join(directory, "token-keys.json");
   const settings = [
     "node.threads=4",
@@ -55,10 +63,26 @@ async function startSecuredCluster() {
   return { nodes: cluster.nodes, token: token.trim() };
 }
 
+/** Like `fork`, with lines of JSON on standard input and output as the message channel. */
+function forkPython(url) {
+  const child = spawn(options.python, [fileURLToPath(url)], { stdio: ["pipe", "pipe", "inherit"] });
+  createInterface(child.stdout).on("line", (line) => child.emit("message", JSON.parse(line)));
+  child.send = (message) => child.stdin.write(`${JSON.stringify(message)}\n`);
+  return child;
+}
+
+/** Returns what the workers in Node.js compute themselves. */
+function buildSchedule(conversationIndexes) {
+  const responses = conversationIndexes
+    .flatMap((index) => [...generateResponses(index, { durationMs })])
+    .sort((left, right) => left.startTime - right.startTime);
+  return { responses, tokens: TOKENS, intervalMs: TOKEN_INTERVAL_MS, warmUpMs: WARM_UP_MS };
+}
+
 async function startWorker(fileName) {
-  const child = fork(new URL(fileName, import.meta.url));
+  const child = (fileName === PYTHON_PRODUCERS ? forkPython : fork)(new URL(fileName, import.meta.url));
   const exit = once(child, "exit");
-  cleanups.push(() => child.connected && child.disconnect());
+  cleanups.push(() => child.kill());
   const failure = exit.then(([code]) => Promise.reject(new Error(`${fileName} exited with code ${code}`)));
   const receiveMessage = async () => (await Promise.race([once(child, "message"), failure]))[0];
   await receiveMessage();
@@ -86,10 +110,14 @@ function summarizeLatencies(histograms) {
 async function runBenchmark() {
   const { nodes, token } = await startSecuredCluster();
   const readerCount = Number(options["reader-processes"]);
-  const fileNames = ["producers.js", ...Array(readerCount).fill("readers.js")];
+  const fileNames = [
+    options.python ? PYTHON_PRODUCERS : "producers.js",
+    ...Array(readerCount).fill("readers.js"),
+  ];
   const [runProducers, ...readerRunners] = await Promise.all(fileNames.map(startWorker));
   const endpoints = nodes.map(({ url }) => url);
   const conversationIndexes = [...Array(Number(options.conversations)).keys()];
+  const schedule = options.python && buildSchedule(conversationIndexes);
   const settings = { token, durationMs, startTime: Number(process.hrtime.bigint()) / 1e6 };
   if (options.signal) {
     const { pid } = nodes.at(-1);
@@ -100,13 +128,17 @@ async function runBenchmark() {
     runProducers({
       ...settings,
       clientModule: options.client,
-      method: options.method,
+      ...schedule,
+      leadTimeMs: 1000,
+      method: options.method ?? (options.python ? "submit" : "pipeFrom"),
+      hasOwnTimers: options["timer-per-token"],
       endpoints: options["one-endpoint"] ? endpoints.slice(0, 1) : endpoints,
       conversationIndexes,
     }),
     ...readerRunners.map((runReaders, readerIndex) =>
       runReaders({
         ...settings,
+        leadTimeMs: 500,
         endpoints,
         conversationIndexes: conversationIndexes.filter((index) => index % readerCount === readerIndex),
       }),

@@ -8,7 +8,7 @@ setInterval(() => {
   peakDescriptorCount = Math.max(peakDescriptorCount, readdirSync("/proc/self/fd").length);
 }, 1000);
 
-/** Returns a function that runs a callback at a time. A promise for each wait would cost a third of the core. */
+/** Returns a function that runs a callback at a time. All waits share one timer, like the tokens of one socket. */
 function createScheduler(clock) {
   const callbacksByTime = new Map();
   let currentTime = Math.floor(clock.getTime());
@@ -24,7 +24,8 @@ function createScheduler(clock) {
   };
 }
 
-function pipeTokens(producer, response, scheduleCallback) {
+/** Stands for a model's response: an asynchronous iterable with one promise for each token. */
+function createTokenSource(response, scheduleCallback) {
   let tokenIndex = 0;
   let resolveNext;
   const emitToken = () => resolveNext({ done: false, value: getToken(response, tokenIndex++) });
@@ -33,34 +34,30 @@ function pipeTokens(producer, response, scheduleCallback) {
     if (tokenIndex === response.tokenCount) resolve({ done: true, value: undefined });
     else scheduleCallback(response.startTime + tokenIndex * TOKEN_INTERVAL_MS, emitToken);
   };
-  return producer.pipeFrom({ [Symbol.asyncIterator]: () => ({ next: () => new Promise(scheduleToken) }) });
+  return { [Symbol.asyncIterator]: () => ({ next: () => new Promise(scheduleToken) }) };
 }
 
-function appendTokens(producer, response, scheduleCallback) {
-  return new Promise((resolve, reject) => {
-    let tokenIndex = 0;
-    const appendToken = () => producer.append(getToken(response, tokenIndex++)).then(scheduleToken, reject);
-    const scheduleToken = () => {
-      if (tokenIndex === response.tokenCount) resolve(producer.close());
-      else scheduleCallback(response.startTime + tokenIndex * TOKEN_INTERVAL_MS, appendToken);
-    };
-    scheduleToken();
-  });
-}
-
-async function createWriter({ clientModule, endpoints, token, method }, clock) {
+async function createWriter({ clientModule, endpoints, token, method, hasOwnTimers }, clock) {
   const { Client } = await import(clientModule);
   const client = new Client({ endpoints, token });
-  const scheduleCallback = createScheduler(clock);
-  const writeTokens = { pipeFrom: pipeTokens, append: appendTokens }[method];
+  const startTimer = (time, callback) => {
+    const delayMs = Math.ceil(time - clock.getTime());
+    if (delayMs > 0) setTimeout(callback, delayMs);
+    else callback();
+  };
+  const scheduleCallback = hasOwnTimers ? startTimer : createScheduler(clock);
   return async (response) => {
     const stream = client.getStream(response.name);
     await stream.create({ writerTimeoutSeconds: 60 });
-    await writeTokens(stream.createProducer(), response, scheduleCallback);
+    const producer = stream.createProducer();
+    const source = createTokenSource(response, scheduleCallback);
+    if (method === "pipeFrom") return producer.pipeFrom(source);
+    for await (const value of source) await producer[method](value);
+    return producer.close();
   };
 }
 
-runWorker(1000, createWriter, () => ({
+runWorker(createWriter, () => ({
   peakDescriptorCount,
   peakResidentMib: process.resourceUsage().maxRSS / 1024,
   // The share of the time in which the main thread was runnable, but other work had its CPU.

@@ -99,4 +99,4 @@ function createReader(settings, clock) {
   };
 }
 
-runWorker(500, createReader, () => ({ histograms }));
+runWorker(createReader, () => ({ histograms }));

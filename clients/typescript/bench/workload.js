@@ -16,15 +16,18 @@ const CORPUS = Array.from(
   () => WORDS[drawCorpusInteger(1 + drawCorpusInteger(2000))],
 ).join(" ");
 
-/** Returns 1 to 600 bytes of text. */
+/** Texts of 1 to 600 bytes. A response consists of consecutive ones. */
+export const TOKENS = Array.from({ length: 4099 }, () => {
+  const start = drawCorpusInteger(CORPUS.length - MAX_TOKEN_LENGTH);
+  return CORPUS.slice(start, start + 1 + drawCorpusInteger(MAX_TOKEN_LENGTH));
+});
+
 export function getToken({ seed }, tokenIndex) {
-  const hash = Math.imul(seed + tokenIndex, 0x9e3779b1) >>> 1;
-  const start = hash % (CORPUS.length - MAX_TOKEN_LENGTH);
-  return CORPUS.slice(start, start + 1 + ((hash >>> 8) % MAX_TOKEN_LENGTH));
+  return TOKENS[(seed + tokenIndex) % TOKENS.length];
 }
 
 /** Yields consecutive responses of 20 to 500 tokens. Each has its own stream. */
-function* generateResponses(conversationIndex, { durationMs }) {
+export function* generateResponses(conversationIndex, { durationMs }) {
   const drawInteger = createRandom(1 + (Math.imul(conversationIndex + 1, 0x85ebca6b) >>> 2));
   const endTime = WARM_UP_MS + durationMs;
   for (let startTime = 1000 + drawInteger((WARM_UP_MS * 2) / 3 - 1000); startTime < endTime; ) {
@@ -71,7 +74,7 @@ class Clock {
  * Runs a child process: calls the result of `createHandler` `leadTimeMs` before each response's first token,
  * and sends the result of `buildReport` to the parent.
  */
-export function runWorker(leadTimeMs, createHandler, buildReport) {
+export function runWorker(createHandler, buildReport) {
   process.once("disconnect", () => process.exit());
   process.once("message", async (settings) => {
     const clock = new Clock(settings.startTime);
@@ -79,7 +82,7 @@ export function runWorker(leadTimeMs, createHandler, buildReport) {
     const runConversation = async (conversationIndex) => {
       const results = [];
       for (const response of generateResponses(conversationIndex, settings)) {
-        await clock.waitUntil(response.startTime - leadTimeMs);
+        await clock.waitUntil(response.startTime - settings.leadTimeMs);
         results.push(handleResponse(response));
       }
       await Promise.all(results);
