@@ -6,6 +6,12 @@ import { StreamClosedError } from "@tailwater/client";
 /** If this process dies, the cluster closes its responses after this time, so that pages stop waiting. */
 const WRITER_TIMEOUT_SECONDS = 60;
 
+async function collectData(reader) {
+  const parts = [];
+  for await (const { data } of reader) parts.push(data);
+  return parts.flat();
+}
+
 export class Conversations {
   /** For each response that this process generates, the promise of its start. */
   #activeTurns = new Map();
@@ -28,10 +34,11 @@ export class Conversations {
   startTurn(conversationId, turnId, prompt) {
     const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
     if (!this.#activeTurns.has(stream.name)) {
-      const start = this.#storeTurn(conversationId, stream, { turnId, prompt });
+      const turn = { turnId, prompt };
+      const start = this.#storeTurn(conversationId, stream, turn);
       this.#activeTurns.set(stream.name, start);
       start
-        .then((needsResponse) => needsResponse && this.#writeResponse(stream, prompt))
+        .then((needsResponse) => needsResponse && this.#writeResponse(conversationId, stream, turn))
         .catch((error) => error instanceof StreamClosedError || console.error(`${stream.name}: ${error}`))
         .finally(() => this.#activeTurns.delete(stream.name));
     }
@@ -49,9 +56,27 @@ export class Conversations {
     return !metadata?.closeReason;
   }
 
-  #writeResponse(stream, prompt) {
+  /** Returns the `prompt` and the stored `response` of each turn before `turnId`. */
+  async #readHistory(conversationId, turnId) {
+    const conversation = this.client.getStream(`chat/${conversationId}`);
+    const turns = await collectData(conversation.readMessages({ live: false }));
+    const earlierTurns = turns.slice(
+      0,
+      turns.findIndex((turn) => turn.turnId === turnId),
+    );
+    // A repeated send can have appended its turn twice.
+    const promptsByTurnId = new Map(earlierTurns.map((turn) => [turn.turnId, turn.prompt]));
+    const readTurn = async ([earlierTurnId, prompt]) => {
+      const stream = this.client.getStream(`${conversation.name}/${earlierTurnId}`);
+      return { prompt, response: (await collectData(stream.readText({ live: false }))).join("") };
+    };
+    return Promise.all(Array.from(promptsByTurnId, readTurn));
+  }
+
+  async #writeResponse(conversationId, stream, { turnId, prompt }) {
+    const history = await this.#readHistory(conversationId, turnId);
     const producer = stream.createProducer();
     // The signal aborts after a page has closed the stream.
-    return producer.pipeFrom(this.generateResponse({ prompt, signal: producer.signal }));
+    return producer.pipeFrom(this.generateResponse({ history, prompt, signal: producer.signal }));
   }
 }

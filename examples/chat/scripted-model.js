@@ -11,7 +11,7 @@ repeated. The Stop button closes the stream, which ends the generation on the se
 
 export const RESPONSE_WORDS = RESPONSE_TEXT.split(/(?=\s)/);
 
-/** Replace this with a model request, which also receives the prompt. */
+/** Replace this with a model request, which also receives the `prompt`, and the `history` of `{ prompt, response }`. */
 export async function* generateResponse({ signal }) {
   for (const word of RESPONSE_WORDS) {
     await sleep(WORD_INTERVAL_MS, undefined, { signal });

@@ -1,4 +1,4 @@
-// The AI SDK transport across a real reload, with a route that does not use `includeContinuedMessage`.
+// The AI SDK transport in a page, with a route that does not use `includeContinuedMessage`.
 
 import assert from "node:assert/strict";
 import { createRequire } from "node:module";
@@ -17,20 +17,19 @@ const PAGE_SOURCE = `
   import { Client } from "./dist/index.js";
   import { createMemoryChat } from "./test/memory-chat.js";
 
-  window.openChat = (endpoints, messages) => {
+  window.openChat = (endpoints, messages, onToolCall) => {
     const transport = new TailwaterChatTransport({ client: new Client({ endpoints }) });
-    window.chat = createMemoryChat(sdk, { id: "reload", transport, messages });
+    window.chat = createMemoryChat(sdk, { id: "reload", transport, messages, onToolCall });
   };`;
 
-testInBrowsers("AI SDK: a reload after a tool approval", async (_, { endpoints, server, openPage }) => {
+testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
   const stdin = { contents: PAGE_SOURCE, resolveDir: CLIENT_DIRECTORY };
   const [script] = (await build({ stdin, bundle: true, write: false })).outputFiles;
-  const tool = { needsApproval: true, execute: async () => -5 };
-  const backend = new ChatBackend(createRequire(CLIENT_DIRECTORY)("ai"), new Client({ endpoints }), {
-    tool,
-    includesMessage: false,
-  });
-  backend.gates[1] = createGate();
+  const [sdk, client] = [createRequire(CLIENT_DIRECTORY)("ai"), new Client({ endpoints })];
+  let backend;
+  const startBackend = (options) => {
+    backend = new ChatBackend(sdk, client, { ...options, includesMessage: false });
+  };
   server.on("request", async (request, response) => {
     const { url, method } = request;
     if (url === "/page.js")
@@ -41,29 +40,79 @@ testInBrowsers("AI SDK: a reload after a tool approval", async (_, { endpoints, 
   });
 
   const page = await openPage();
-  await page.evaluate(async (endpoints) => {
-    openChat(endpoints, []);
-    await chat.sendMessage({ text: "Weather?" });
-    await chat.addToolApprovalResponse({ id: chat.lastMessage.parts.at(-1).approval.id, approved: true });
-    chat.sendMessage();
-  }, endpoints);
-  await waitUntil("the second response starts", () =>
-    page.evaluate(() => chat.getResponseText() === "Checking. It is"),
-  );
-  await page.reload();
-  await page.evaluate((...parameters) => openChat(...parameters), endpoints, backend.savedMessages);
-  backend.gates[1].resolve();
-  const messages = JSON.parse(
-    await page.evaluate(() => chat.resumeStream().then(() => JSON.stringify(chat.messages))),
-  );
-  assert.deepEqual(
-    messages.map(({ id }) => id),
-    backend.savedMessages.map(({ id }) => id),
-  );
-  assert.deepEqual(
-    messages[1].parts.map(({ type, text, output, approval }) =>
-      approval ? [approval.approved, output] : (text ?? type),
-    ),
-    ["step-start", "Checking.", [true, -5], "step-start", " It is", " cold."],
-  );
+
+  await context.test("a reload after a tool approval gives the same message", async () => {
+    startBackend({ tool: { needsApproval: true, execute: async () => -5 } });
+    backend.gates[1] = createGate();
+    await page.evaluate(async (endpoints) => {
+      openChat(endpoints, []);
+      await chat.sendMessage({ text: "Weather?" });
+      await chat.addToolApprovalResponse({ id: chat.lastMessage.parts.at(-1).approval.id, approved: true });
+      chat.sendMessage();
+    }, endpoints);
+    await waitUntil("the second response starts", () =>
+      page.evaluate(() => chat.getResponseText() === "Checking. It is"),
+    );
+    await page.reload();
+    await page.evaluate((...parameters) => openChat(...parameters), endpoints, backend.savedMessages);
+    backend.gates[1].resolve();
+    const messages = JSON.parse(
+      await page.evaluate(() => chat.resumeStream().then(() => JSON.stringify(chat.messages))),
+    );
+    assert.deepEqual(
+      messages.map(({ id }) => id),
+      backend.savedMessages.map(({ id }) => id),
+    );
+    assert.deepEqual(
+      messages[1].parts.map(({ type, text, output, approval }) =>
+        approval ? [approval.approved, output] : (text ?? type),
+      ),
+      ["step-start", "Checking.", [true, -5], "step-start", " It is", " cold."],
+    );
+  });
+
+  await context.test("stop and resume call a client tool once, and keep its output", async () => {
+    startBackend({ textAfterCall: " Wait." });
+    backend.gates[0] = createGate();
+    await page.evaluate((endpoints) => {
+      let callCount = 0;
+      openChat(endpoints, [], ({ toolCall: { toolCallId } }) => {
+        chat.addToolOutput({ tool: "lookUp", toolCallId, output: ++callCount });
+      });
+      chat.sendMessage({ text: "Weather?" });
+    }, endpoints);
+    await waitUntil("the tool has an output", () =>
+      page.evaluate(() => chat.lastMessage?.parts.at(-1)?.output),
+    );
+    await page.evaluate(() => chat.stop());
+    backend.gates[0].resolve();
+    await page.evaluate(() => chat.resumeStream());
+    assert.deepEqual(
+      await page.evaluate(() =>
+        chat.lastMessage.parts.map(({ type, text, output }) => output ?? text ?? type),
+      ),
+      ["step-start", "Checking.", 1, " Wait."],
+    );
+  });
+
+  await context.test("cancelResponse aborts a running tool after a reload", async () => {
+    const toolStart = createGate();
+    const execute = (_, { abortSignal }) => {
+      toolStart.resolve(abortSignal);
+      return createGate();
+    };
+    startBackend({ tool: { execute } });
+    await page.evaluate((endpoints) => {
+      openChat(endpoints, []);
+      chat.sendMessage({ text: "Weather?" });
+    }, endpoints);
+    const toolSignal = await toolStart;
+    await page.reload();
+    await page.evaluate((endpoints) => {
+      openChat(endpoints, []);
+      chat.resumeStream();
+      return chat.transport.cancelResponse(chat.id);
+    }, endpoints);
+    await waitUntil("the tool is aborted", () => toolSignal.aborted);
+  });
 });

@@ -11,7 +11,8 @@ class GatedModel {
   isGenerating = false;
   prompts = [];
 
-  async *generateResponse({ prompt, signal }) {
+  async *generateResponse({ history, prompt, signal }) {
+    this.history = history;
     this.prompts.push(prompt);
     this.isGenerating = true;
     try {
@@ -130,6 +131,7 @@ testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin
     await waitForText(secondPage, ".prompt", "<b>Stop</b> this one");
     await waitForText(page, ".prompt", "<b>Stop</b> this one");
     await expectWords(5, [page, secondPage]);
+    assert.deepEqual(model.history, [{ prompt: "What happens if I reload?", response: RESPONSE_TEXT }]);
     await clickButton(secondPage, "#stop");
     await waitForText(page, ".status", "Stopped");
     await waitUntil("the generation ends", () => !model.isGenerating);
