@@ -40,6 +40,13 @@ async def test_send_concurrent_appends_in_few_requests(endpoints):
     assert await read_streams(endpoints, streams[::50]) == [stream.name for stream in streams[::50]]
 
 
+async def test_send_backlog_in_batches_below_bulk_size(endpoints):
+    async with HttpProxy(endpoints[0]) as proxy, AsyncClient([proxy.url]) as client:
+        streams = await create_streams(client, "large", 40)
+        await asyncio.gather(*(stream.create_producer().append("x" * 70_000) for stream in streams))
+    assert 256 * 1024 < max(request.content_length for request in proxy.get_requests("POST")) <= 512 * 1024
+
+
 async def test_report_outcome_of_each_item(endpoints):
     async with AsyncClient(endpoints) as client:
         streams = await create_streams(client, "outcome", 3)

@@ -12,7 +12,7 @@ import type { HttpRequest } from "./transport.js";
 export const UNREACHABLE_SEQUENCE = Number.MAX_SAFE_INTEGER;
 
 /** A larger append is a request of its own. */
-export const MAX_ITEM_BYTES = 64 * 1024;
+export const MAX_ITEM_BYTES = 256 * 1024;
 /** An upper bound of an item's line without its `linePrefix`. */
 const MAX_LINE_SUFFIX_BYTES = 128;
 

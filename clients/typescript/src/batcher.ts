@@ -21,8 +21,8 @@ import type { Transport } from "./transport.js";
 
 /** The server's limit. */
 const MAX_ITEM_COUNT = 1000;
-/** With one more item, a batch stays below the 1 MiB that proxies commonly accept by default. */
-const MAX_BATCH_BYTES = 900 * 1024;
+/** A node delays a larger batch as bulk work, so that a backlog would never end. */
+const MAX_BATCH_BYTES = 512 * 1024;
 /** The interval between a queue's batches, for each of its unfinished batches. */
 const BATCH_INTERVAL_MS = 3;
 const DELAYED_BATCH_INTERVAL_MS = 20;
@@ -48,7 +48,7 @@ function takeBatch({ appends }: Queue): Append[] {
   let batchByteCount = 0;
   for (const append of appends) {
     batchByteCount += append.getMaxItemBytes();
-    if (++itemCount === MAX_ITEM_COUNT || batchByteCount >= MAX_BATCH_BYTES) break;
+    if ((batchByteCount > MAX_BATCH_BYTES && itemCount > 0) || ++itemCount === MAX_ITEM_COUNT) break;
   }
   return appends.splice(0, itemCount);
 }

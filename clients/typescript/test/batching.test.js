@@ -53,6 +53,22 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     await expectTexts(streams, "a😀é\n€");
   });
 
+  await context.test("sends a large backlog in batches that a node does not delay as bulk work", async () => {
+    const byteCounts = [];
+    const measureBatch = (url, request) => {
+      if (isBatch(url)) byteCounts.push(request.body.length);
+      return fetch(url, request);
+    };
+    const { streams, producers } = await createProducers("large", 40, { fetch: measureBatch });
+    const values = ["a".repeat(30_000), "b".repeat(70_000)];
+    for (const value of values) {
+      await appendToAll(producers, value);
+      const maxByteCount = Math.max(...byteCounts.splice(0));
+      assert.ok(maxByteCount > 256 << 10 && maxByteCount <= 512 << 10, `a batch has ${maxByteCount} bytes`);
+    }
+    await expectTexts(streams, values.join(""));
+  });
+
   await context.test("gives each item its own result", async () => {
     const { client, streams, producers } = await createProducers("results", 4);
     const jsonStream = client.getStream("results/json");

@@ -25,8 +25,8 @@ use crate::retry::AttemptFailure;
 
 /// Larger appends gain nothing from a batch.
 const MAX_ITEM_BYTES: usize = 64 << 10;
-/// A batch ends with the item that reaches this size.
-const TARGET_BATCH_BYTES: usize = 1 << 20;
+/// A batch ends with the item that reaches this size. A node delays a batch above 512 KiB as bulk work.
+const TARGET_BATCH_BYTES: usize = (512 << 10) - MAX_ITEM_BYTES;
 const MAX_RESULT_BYTES: usize = MAX_BATCH_ITEM_COUNT * 4096;
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(2);
 
@@ -216,5 +216,19 @@ impl ClientState {
             }
         }
         Err(fail_attempt(&std::io::Error::other("the batch response has no result for the append")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_backlog_below_bulk_size() {
+        let (results, _receivers): (Vec<_>, Vec<_>) = (0..20).map(|_| oneshot::channel()).unzip();
+        let data = Bytes::from(vec![0; 60 << 10]);
+        let items = results.into_iter().map(|result| Item { line: Vec::new(), data: data.clone(), result });
+        let queue = BatchQueue { items: Mutex::new(Some(items.collect())), ..BatchQueue::default() };
+        assert_eq!(queue.take_batch().map(|batch| batch.len()), Some((512 << 10) / data.len()));
     }
 }

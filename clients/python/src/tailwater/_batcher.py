@@ -20,8 +20,8 @@ from ._retry import FIRST_ATTEMPT_TIMEOUT_SECONDS, RetryState, is_endpoint_failu
 from ._routing import Route
 from ._transport import Request, Response
 
-# The default body limit of nginx.
-MAX_REQUEST_BYTES = 1024 * 1024
+# A node delays a larger batch as bulk work, so that a backlog would never end.
+MAX_BATCH_BYTES = 512 * 1024
 MAX_ITEM_COUNT = 1000
 # The delay of the next dispatch, for each queue in the last one, or each batch in flight to one endpoint.
 REQUEST_INTERVAL_SECONDS = 0.005
@@ -145,7 +145,7 @@ class Batcher:
         for _ in range(min(len(queue), max_item_count)):
             append = queue[0]
             byte_count += len(append.head.line_prefix) + len(append.body) + MAX_ITEM_OVERHEAD_BYTES
-            if byte_count > MAX_REQUEST_BYTES and appends:
+            if byte_count > MAX_BATCH_BYTES and appends:
                 break
             append.is_sent = True
             appends.append(queue.popleft())

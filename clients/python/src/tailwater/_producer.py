@@ -15,7 +15,7 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Generic, Self, TypeVar
 
-from ._batcher import MAX_REQUEST_BYTES, Append, AppendHead, Batcher
+from ._batcher import Append, AppendHead, Batcher
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
@@ -24,6 +24,8 @@ from ._protocol import CloseReason, Closure, build_close_headers, parse_closure
 T = TypeVar("T")
 
 MAX_IN_FLIGHT_COUNT = 4
+# The default body limit of nginx.
+MAX_MERGED_BYTES = 1024 * 1024
 # With more unfinished appends in the client, values merge instead of being pipelined, which saves CPU time.
 BUSY_APPEND_COUNT = 64
 YIELD_INTERVAL_SECONDS = 0.001
@@ -147,7 +149,7 @@ class AsyncProducer(Generic[T]):
 
     def _enqueue_bytes(self, data: bytes) -> None:
         appends = self._appends
-        if appends and not appends[-1].is_sent and len(appends[-1].body) + len(data) <= MAX_REQUEST_BYTES:
+        if appends and not appends[-1].is_sent and len(appends[-1].body) + len(data) <= MAX_MERGED_BYTES:
             if data:
                 self._encoder.merge_value(appends[-1].body, data)
         elif data:
