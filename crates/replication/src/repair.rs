@@ -20,6 +20,9 @@ pub const REPAIR_INTERVAL: Duration = Duration::from_millis(100);
 const OWN_CORRUPTION_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_secs(2);
 const PEER_CORRUPTION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A report outlasts corruption that an upload has ended. It confirms that a peer cannot replace this replica
+/// only if it arrives this long after the start of this replica's corruption.
+const CONFIRMATION_DELAY: Duration = Duration::from_secs(1);
 /// The least interval between the snapshots by which a full follower skips ahead.
 const SKIP_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -28,6 +31,7 @@ const _: () = assert!(MAX_ATTEMPT_INTERVAL.as_millis() < PEER_CORRUPTION_TIMEOUT
 /// Allocated when a group first has a corrupt or full replica.
 #[derive(Debug, Default)]
 pub(crate) struct Repair {
+    corrupt_since: Duration,
     corrupt_until: Duration,
     next_attempt_at: Duration,
     attempt_count: u32,
@@ -48,10 +52,15 @@ impl Group {
 
     /// Returns whether this replica is corrupt and another one may answer in its place, if only after an outage.
     pub(crate) fn can_redirect_request(&self, context: &Context) -> bool {
+        let Some(repair) = self.repair.as_ref().filter(|_| self.is_corrupt(context.now)) else {
+            // `Shard::repair_replica` ignores a replica that is being replaced.
+            return self.is_frozen();
+        };
+        let min_expiry_time =
+            context.now.max(repair.corrupt_since + CONFIRMATION_DELAY + PEER_CORRUPTION_TIMEOUT);
         let is_intact_peer =
-            |&node: &NodeId| node != context.config.node_id && !self.is_peer_corrupt(node, context.now);
-        self.is_corrupt(context.now)
-            && self.replica.get_log().get_membership().voters.iter().any(is_intact_peer)
+            |&node: &NodeId| node != context.config.node_id && !self.is_peer_corrupt(node, min_expiry_time);
+        self.replica.get_log().get_membership().voters.iter().any(is_intact_peer)
     }
 
     pub(crate) fn handle_peer_corruption(&mut self, node: NodeId, index: LogIndex, context: &mut Context) {
@@ -112,7 +121,7 @@ impl Group {
         let (now, log) = (context.now, self.replica.get_log());
         let repair = self.repair.get_or_insert_default();
         if now >= repair.corrupt_until {
-            (repair.attempt_count, repair.next_attempt_at) = (0, now);
+            (repair.corrupt_since, repair.attempt_count, repair.next_attempt_at) = (now, 0, now);
         }
         repair.corrupt_until = now + OWN_CORRUPTION_TIMEOUT;
         if now < repair.next_attempt_at {
