@@ -5,9 +5,11 @@
 //! marker in the bucket until no object that a restore would use has the stream's bytes.
 
 use std::mem;
+use std::pin::pin;
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
+use tailwater_budget::Reservation;
 use tailwater_replica_store::GroupView;
 use tailwater_segment::{Eraser, StoredSegment};
 use tailwater_streams::{
@@ -15,9 +17,9 @@ use tailwater_streams::{
 };
 use tailwater_types::{Bytes, SegmentId};
 
-use super::Result;
 use super::erasure_plan::ErasurePlan;
 use super::rewrite::ManifestEditor;
+use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::phase::get_phase_delay;
 
@@ -27,7 +29,7 @@ const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 4;
 const SMALL_GROUP_BYTES: u64 = 1 << 20;
 const KEYS_PER_PURGE: usize = 512;
 /// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
-const REWRITES_PER_BATCH: usize = 8;
+const MAX_REWRITES_PER_GROUP: usize = 8;
 
 impl<Host: TieringHost> ManifestEditor<'_, Host> {
     /// Starts a round if one is due, and advances it as far as is possible without waiting for DELETEs.
@@ -93,30 +95,36 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
 
     /// Rewrites the objects that the current phase has not reached. Returns the round's state.
     async fn erase_objects(&mut self, new_round_end: Option<SegmentId>) -> Result<ErasureProgress> {
-        let limits = self.task.limits;
-        let mut reservation = limits.plan_memory.reserve_bytes(limits.max_plan_bytes).await;
-        let mut plan = ErasurePlan::new(self.erasure.clone(), new_round_end, limits.max_plan_bytes);
-        while !plan.is_complete {
-            plan = self.read_manifest(|view| Ok(plan.add_tombstones(view)?)).await?;
+        let (task, mut progress) = (self.task, self.erasure.clone());
+        progress.segments.end = new_round_end.unwrap_or(progress.segments.end);
+        let planner =
+            Planner { task, progress: progress.clone(), manifest_version: self.get_manifest_version() };
+        let first_plan = planner.build_plan(progress.next_segment).await?;
+        if new_round_end.is_some() {
+            progress.erased_bytes += first_plan.plan.removed_bytes;
         }
-        reservation.shrink_to(plan.get_memory_bytes());
-        let erasures = Arc::new(plan.erasures);
-        let mut objects = plan.objects.into_values();
-        while objects.len() > 0 {
-            let create_eraser =
-                |mut inputs: Vec<StoredSegment>| Eraser::new(inputs.remove(0), erasures.clone());
-            let batch = objects.by_ref().take(REWRITES_PER_BATCH);
-            let rewrites =
-                batch.map(async |object| (object, self.prepare_rewrite(&[object], create_eraser).await));
-            // `next_segment` requires commits in order. After a failure, the sweep deletes the later outputs.
-            for (object, rewrite) in join_all(rewrites).await {
-                let next_segment = SegmentId(object.last_segment.0 + 1);
-                let progress = ErasureProgress { next_segment, ..plan.progress.clone() };
-                let is_changed = self.commit_rewrite(&[object], rewrite?, progress).await?;
-                self.task.context.metrics.erased_objects.add(is_changed.into());
-            }
+        let later_plans = planner.stream_plans(first_plan.plan.end_segment);
+        let plans = stream::iter([Ok(first_plan)]).chain(later_plans);
+        let rewrites = plans.map_ok(|ReservedPlan { mut plan, reservation }| {
+            let (erasures, reservation) = (Arc::new(plan.take_erasures()), Arc::new(reservation));
+            stream::iter(plan.objects.into_values()).map(move |object| {
+                let (erasures, reservation) = (erasures.clone(), reservation.clone());
+                Result::<_>::Ok(async move {
+                    let _reservation = reservation;
+                    let create_eraser =
+                        |mut inputs: Vec<StoredSegment>| Eraser::new(inputs.remove(0), erasures);
+                    Ok((object, task.prepare_rewrite(&[object], create_eraser).await?))
+                })
+            })
+        });
+        // `next_segment` requires commits in order. After a failure, the sweep deletes the later outputs.
+        let mut rewrites = pin!(rewrites.try_flatten().try_buffered(MAX_REWRITES_PER_GROUP));
+        while let Some((object, rewrite)) = rewrites.try_next().await? {
+            progress.next_segment = SegmentId(object.last_segment.0 + 1);
+            let is_changed = self.commit_rewrite(&[object], rewrite, progress.clone()).await?;
+            task.context.metrics.erased_objects.add(is_changed.into());
         }
-        Ok(plan.progress)
+        Ok(progress)
     }
 
     /// Deletes the round's tombstones, and the page and producer rows of its deleted streams.
@@ -135,6 +143,50 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                 return Ok(());
             }
         }
+    }
+}
+
+struct ReservedPlan {
+    plan: ErasurePlan,
+    reservation: Reservation,
+}
+
+/// Builds the plans of one phase.
+struct Planner<'a, Host> {
+    task: &'a GroupTask<'a, Host>,
+    progress: ErasureProgress,
+    /// The version at the start of the pass. Later versions differ only in the objects of earlier plans,
+    /// or else the pass's next commit is rejected.
+    manifest_version: u64,
+}
+
+impl<Host: TieringHost> Planner<'_, Host> {
+    async fn build_plan(&self, next_segment: SegmentId) -> Result<ReservedPlan> {
+        let Self { task, manifest_version, .. } = *self;
+        let max_bytes = task.limits.max_plan_bytes;
+        let mut reservation = task.limits.plan_memory.reserve_bytes(max_bytes).await;
+        let mut plan = ErasurePlan::new(ErasureProgress { next_segment, ..self.progress.clone() }, max_bytes);
+        while !plan.is_complete {
+            let add_tombstones = move |view: &GroupView, header: &GroupHeader| {
+                if header.manifest_version < manifest_version {
+                    return Err(MaintenanceError::Outdated);
+                }
+                Ok(plan.add_tombstones(view)?)
+            };
+            plan = task.read_view(add_tombstones).await?;
+        }
+        reservation.shrink_to(plan.get_memory_bytes());
+        Ok(ReservedPlan { plan, reservation })
+    }
+
+    /// Returns the plans from `first_segment` to the end of the phase.
+    fn stream_plans(&self, first_segment: Option<SegmentId>) -> impl Stream<Item = Result<ReservedPlan>> {
+        stream::try_unfold(first_segment, move |next_segment| async move {
+            let Some(next_segment) = next_segment else { return Ok(None) };
+            let reserved_plan = self.build_plan(next_segment).await?;
+            let end_segment = reserved_plan.plan.end_segment;
+            Ok(Some((reserved_plan, end_segment)))
+        })
     }
 }
 

@@ -1,4 +1,7 @@
 //! Finds what one phase of an erasure round removes, and the objects that hold it.
+//!
+//! A plan covers as many consecutive objects as its memory allows, with all of the round's erasures for them.
+//! Little memory therefore costs more scans of the tombstones, but no further rewrite.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,34 +17,44 @@ use tailwater_types::{ObjectDescriptor, SegmentId};
 
 const TOMBSTONES_PER_STEP: usize = 1024;
 
-/// Built in steps, all of which must see the same manifest version.
+struct PlannedErasure {
+    erasure: Erasure,
+    /// The first segment of the plan from which it removes something.
+    first_segment: SegmentId,
+}
+
+/// Built in steps, all of which must see the same objects from `progress.next_segment` on.
 pub(super) struct ErasurePlan {
-    pub progress: ErasureProgress,
+    progress: ErasureProgress,
     /// Once the plan is complete, one for each stream, in ascending order.
-    pub erasures: Vec<Erasure>,
-    /// The length of `erasures` after the last [`Self::coalesce_erasures`].
-    coalesced_count: usize,
+    erasures: Vec<PlannedErasure>,
+    /// The length of `erasures` after the last [`Self::limit_erasures`].
+    limited_count: usize,
+    /// The limit of `limited_count`, unless one object needs more.
+    max_erasure_count: usize,
+    previous_tombstone: Option<Tombstone>,
     /// The objects to rewrite, by last segment.
     pub objects: BTreeMap<SegmentId, ObjectDescriptor>,
+    /// Where the next plan starts. Absent in the last plan of a phase.
+    pub end_segment: Option<SegmentId>,
+    /// The sum of the scanned tombstones' sizes. A plan that starts at segment zero scans the whole round.
+    pub removed_bytes: u64,
     pub is_complete: bool,
-    /// Present for a new round, which takes no further segment once `erasures` has this size. `objects`
-    /// does not count: one tombstone can need the whole manifest, and each round would rewrite it again.
-    max_bytes: Option<usize>,
-    previous_tombstone: Option<Tombstone>,
 }
 
 impl ErasurePlan {
-    /// Plans the phase of `progress` or, given `new_round_end`, a round that ends there or earlier.
-    pub fn new(mut progress: ErasureProgress, new_round_end: Option<SegmentId>, max_bytes: usize) -> Self {
-        progress.segments.end = new_round_end.unwrap_or(progress.segments.end);
+    /// Plans the phase of `progress` from its `next_segment`, with at most `max_bytes` of erasures.
+    pub fn new(progress: ErasureProgress, max_bytes: usize) -> Self {
         Self {
             progress,
             erasures: Vec::new(),
-            coalesced_count: 0,
-            objects: BTreeMap::new(),
-            is_complete: false,
-            max_bytes: new_round_end.map(|_| max_bytes),
+            limited_count: 0,
+            max_erasure_count: max_bytes / size_of::<PlannedErasure>(),
             previous_tombstone: None,
+            objects: BTreeMap::new(),
+            end_segment: None,
+            removed_bytes: 0,
+            is_complete: false,
         }
     }
 
@@ -49,47 +62,65 @@ impl ErasurePlan {
         size_of_val(&self.erasures[..]) + 2 * self.objects.len() * size_of::<ObjectDescriptor>()
     }
 
+    pub fn take_erasures(&mut self) -> Vec<Erasure> {
+        std::mem::take(&mut self.erasures).into_iter().map(|planned| planned.erasure).collect()
+    }
+
     /// Adds the next tombstones. Blocks on disk.
     pub fn add_tombstones(mut self, view: &GroupView) -> io::Result<Self> {
-        let segments = self.progress.segments.clone();
+        // A tombstone removes nothing from the segments after its own.
+        let ErasureProgress { segments, next_segment, .. } = self.progress.clone();
+        let segments = next_segment.clamp(segments.start, segments.end)..segments.end;
         let tombstones =
             list_tombstones(view, segments, self.previous_tombstone.as_ref(), TOMBSTONES_PER_STEP)?;
         self.is_complete = tombstones.len() < TOMBSTONES_PER_STEP;
         for tombstone in tombstones {
-            if self.max_bytes.is_some_and(|max_bytes| size_of_val(&self.erasures[..]) >= max_bytes)
-                && self
-                    .previous_tombstone
-                    .as_ref()
-                    .is_some_and(|previous| previous.segment_id < tombstone.segment_id)
-            {
-                (self.progress.segments.end, self.is_complete) = (tombstone.segment_id, true);
-                break;
-            }
             self.add_tombstone(view, &tombstone)?;
             self.previous_tombstone = Some(tombstone);
-            if self.erasures.len() > self.coalesced_count + self.coalesced_count / 2 {
-                self.coalesce_erasures();
+            if self.erasures.len() > self.limited_count + self.limited_count / 4 {
+                self.limit_erasures();
             }
         }
         if self.is_complete {
-            self.coalesce_erasures();
+            self.limit_erasures();
             self.erasures.shrink_to_fit();
         }
         Ok(self)
     }
 
-    /// Retains each stream's greatest erasure, which includes its others.
-    fn coalesce_erasures(&mut self) {
-        self.erasures.sort_unstable_by_key(|erasure| (erasure.stream_id, Reverse(erasure.scope)));
-        self.erasures.dedup_by_key(|erasure| erasure.stream_id);
-        self.coalesced_count = self.erasures.len();
+    /// Retains each stream's greatest erasure, which includes its others. If too many remain, ends the plan earlier.
+    fn limit_erasures(&mut self) {
+        self.erasures
+            .sort_unstable_by_key(|planned| (planned.erasure.stream_id, Reverse(planned.erasure.scope)));
+        self.erasures.dedup_by(|planned, retained| {
+            let is_included = planned.erasure.stream_id == retained.erasure.stream_id;
+            if is_included {
+                retained.first_segment = retained.first_segment.min(planned.first_segment);
+            }
+            is_included
+        });
+        if let Some(end_segment) = self.find_earlier_end() {
+            self.erasures.retain(|planned| planned.first_segment < end_segment);
+            self.objects.split_off(&end_segment);
+            self.end_segment = Some(end_segment);
+        }
+        self.limited_count = self.erasures.len();
+    }
+
+    /// Returns the start of the first object whose erasures do not fit. The plan's first object always fits.
+    fn find_earlier_end(&self) -> Option<SegmentId> {
+        if self.erasures.len() <= self.max_erasure_count {
+            return None;
+        }
+        let mut first_segments: Vec<_> = self.erasures.iter().map(|planned| planned.first_segment).collect();
+        let excess_segment = *first_segments.select_nth_unstable(self.max_erasure_count).1;
+        let mut later_objects = self.objects.values().skip(1);
+        later_objects.find(|object| object.last_segment >= excess_segment).map(|object| object.first_segment)
     }
 
     fn add_tombstone(&mut self, view: &GroupView, tombstone: &Tombstone) -> io::Result<()> {
-        if self.max_bytes.is_some() {
-            self.progress.erased_bytes += tombstone.byte_count;
-        }
-        let (scope, segments) = match (self.progress.phase, &tombstone.kind) {
+        self.removed_bytes += tombstone.byte_count;
+        let (scope, mut segments) = match (self.progress.phase, &tombstone.kind) {
             (ErasurePhase::Content, TombstoneKind::Trimmed { range }) => {
                 (ErasureScope::Prefix(range.end), list_tombstone_segments(view, tombstone)?)
             }
@@ -99,8 +130,13 @@ impl ErasurePlan {
             (_, TombstoneKind::Deleted { .. }) => (ErasureScope::All, vec![tombstone.segment_id]),
             (_, TombstoneKind::Trimmed { .. }) => return Ok(()),
         };
-        self.erasures.push(Erasure { stream_id: tombstone.stream_id, scope });
-        for segment in segments.into_iter().filter(|&segment| segment >= self.progress.next_segment) {
+        segments.retain(|&segment| {
+            segment >= self.progress.next_segment && self.end_segment.is_none_or(|end| segment < end)
+        });
+        let erasure = Erasure { stream_id: tombstone.stream_id, scope };
+        self.erasures
+            .extend(segments.first().map(|&first_segment| PlannedErasure { erasure, first_segment }));
+        for segment in segments {
             let next_object = self.objects.range(segment..).next();
             if next_object.is_none_or(|(_, object)| object.first_segment > segment) {
                 self.objects.extend(find_object(view, segment)?.map(|object| (object.last_segment, object)));

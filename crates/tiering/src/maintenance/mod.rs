@@ -44,7 +44,7 @@ use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, UploadProgres
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_REWRITES: usize = 16;
 const MAX_CONCURRENT_BATCHES: usize = 4;
-/// Rounds follow each other, so a round that takes too few tombstones would fall behind.
+/// Each plan scans the tombstones of its round, so plans with few erasures are slow.
 const MIN_PLAN_BYTES: usize = 2 << 10;
 const MAX_REQUEST_ATTEMPTS: u32 = 6;
 const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -75,7 +75,9 @@ pub(crate) struct Maintenance {
     rewrites: ConcurrencyLimit,
     /// Batches of proposals. They use the workers' CPU time, which requests need.
     batches: ConcurrencyLimit,
-    rewrite_memory: Budget,
+    /// The two halves of the memory for rewrites, so that one downloads while another uploads.
+    input_memory: Budget,
+    output_memory: Budget,
     plan_memory: Budget,
     bandwidth: RateLimit,
     max_object_bytes: u64,
@@ -93,7 +95,8 @@ impl Maintenance {
             requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
             rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),
             batches: ConcurrencyLimit::new(MAX_CONCURRENT_BATCHES),
-            rewrite_memory: Budget::new(rewrite_bytes),
+            input_memory: Budget::new(rewrite_bytes / 2),
+            output_memory: Budget::new(rewrite_bytes / 2),
             plan_memory: Budget::new(plan_bytes),
             bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),

@@ -81,42 +81,11 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         erasure: ErasureProgress,
         create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
     ) -> Result<bool> {
-        let rewrite = self.prepare_rewrite(inputs, create_rewriter).await?;
+        let rewrite = self.task.prepare_rewrite(inputs, create_rewriter).await?;
         self.commit_rewrite(inputs, rewrite, erasure).await
     }
 
-    /// Downloads and rewrites `inputs`, and uploads the output. The result holds no permit and no memory budget.
-    pub async fn prepare_rewrite<R: Rewriter + Send + 'static>(
-        &self,
-        inputs: &[ObjectDescriptor],
-        create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
-    ) -> Result<PreparedRewrite<'a>> {
-        let GroupTask { limits, context, led_group, .. } = *self.task;
-        let input_bytes: u64 = inputs.iter().map(|input| input.byte_count).sum();
-        let decoded_bytes: u64 =
-            inputs.iter().map(|input| MAX_DECODED_BYTES.min(DECODED_BYTES_FACTOR * input.byte_count)).sum();
-        let _permit = limits.rewrites.acquire_slot().await;
-        let mut reservation =
-            limits.rewrite_memory.reserve_bytes((2 * input_bytes + decoded_bytes) as usize).await;
-        limits.bandwidth.wait_for_bytes(input_bytes).await;
-        let downloads = stream::iter(inputs).map(|&input| self.task.download_object(&context.bucket, input));
-        let rewriter = create_rewriter(downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?);
-        Ok(match self.run_rewriter(rewriter, inputs[0]).await? {
-            RewriteOutput::Unchanged => PreparedRewrite::Unchanged,
-            RewriteOutput::Empty => PreparedRewrite::Changed(None),
-            RewriteOutput::Segment(segment) => {
-                reservation.shrink_to(segment.bytes.len());
-                let (first_segment, last_segment) =
-                    (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
-                let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
-                let uploaded = self.task.upload_object(identity, &segment).await?;
-                context.metrics.rewritten_bytes.add(segment.byte_count);
-                PreparedRewrite::Changed(Some(uploaded))
-            }
-        })
-    }
-
-    /// The second step of [`Self::rewrite_objects`], after [`Self::prepare_rewrite`] of the same `inputs`.
+    /// The second step of [`Self::rewrite_objects`], after [`GroupTask::prepare_rewrite`] of the same `inputs`.
     pub async fn commit_rewrite(
         &mut self,
         inputs: &[ObjectDescriptor],
@@ -128,22 +97,6 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         let output = uploaded.as_ref().map(|uploaded| uploaded.descriptor);
         let result = self.commit_replacement(inputs, output, erasure).await;
         result.inspect_err(|_| context.metrics.commit_failures.add(output.is_some().into())).map(|()| true)
-    }
-
-    async fn run_rewriter(
-        &self,
-        mut rewriter: impl Rewriter + Send + 'static,
-        first_input: ObjectDescriptor,
-    ) -> Result<RewriteOutput> {
-        let executor = &self.task.context.executor;
-        loop {
-            let result;
-            (result, rewriter) =
-                executor.run(Priority::Background, || (rewriter.advance(STEP_BYTES), rewriter)).await;
-            if result.map_err(|cause| MaintenanceError::Corrupt { key: first_input.key, cause })? {
-                return Ok(executor.run(Priority::Background, || rewriter.finish()).await);
-            }
-        }
     }
 
     async fn commit_replacement(
@@ -167,6 +120,56 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
+    /// Downloads and rewrites `inputs`, and uploads the output. The result holds no permit and no memory budget.
+    pub async fn prepare_rewrite<R: Rewriter + Send + 'static>(
+        &self,
+        inputs: &[ObjectDescriptor],
+        create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
+    ) -> Result<PreparedRewrite<'_>> {
+        let GroupTask { limits, context, led_group, .. } = *self;
+        let input_bytes: u64 = inputs.iter().map(|input| input.byte_count).sum();
+        let decoded_bytes: u64 =
+            inputs.iter().map(|input| MAX_DECODED_BYTES.min(DECODED_BYTES_FACTOR * input.byte_count)).sum();
+        let _permit = limits.rewrites.acquire_slot().await;
+        let input_reservation = limits.input_memory.reserve_bytes(input_bytes as usize).await;
+        limits.bandwidth.wait_for_bytes(input_bytes).await;
+        let downloads = stream::iter(inputs).map(|&input| self.download_object(&context.bucket, input));
+        let segments = downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?;
+        let mut output_reservation =
+            limits.output_memory.reserve_bytes((input_bytes + decoded_bytes) as usize).await;
+        let output = self.run_rewriter(create_rewriter(segments), inputs[0]).await?;
+        drop(input_reservation);
+        Ok(match output {
+            RewriteOutput::Unchanged => PreparedRewrite::Unchanged,
+            RewriteOutput::Empty => PreparedRewrite::Changed(None),
+            RewriteOutput::Segment(segment) => {
+                output_reservation.shrink_to(segment.bytes.len());
+                let (first_segment, last_segment) =
+                    (inputs[0].first_segment, inputs[inputs.len() - 1].last_segment);
+                let identity = SegmentIdentity { group: led_group.group, first_segment, last_segment };
+                let uploaded = self.upload_object(identity, &segment).await?;
+                context.metrics.rewritten_bytes.add(segment.byte_count);
+                PreparedRewrite::Changed(Some(uploaded))
+            }
+        })
+    }
+
+    async fn run_rewriter(
+        &self,
+        mut rewriter: impl Rewriter + Send + 'static,
+        first_input: ObjectDescriptor,
+    ) -> Result<RewriteOutput> {
+        let executor = &self.context.executor;
+        loop {
+            let result;
+            (result, rewriter) =
+                executor.run(Priority::Background, || (rewriter.advance(STEP_BYTES), rewriter)).await;
+            if result.map_err(|cause| MaintenanceError::Corrupt { key: first_input.key, cause })? {
+                return Ok(executor.run(Priority::Background, || rewriter.finish()).await);
+            }
+        }
+    }
+
     pub(super) async fn upload_object(
         &self,
         identity: SegmentIdentity,

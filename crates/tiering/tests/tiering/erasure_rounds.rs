@@ -1,25 +1,68 @@
-//! The number of rounds that erasure needs for a backlog.
+//! The rounds, rewrites and time that erasure needs for a backlog, with little memory.
 
 use std::time::Duration;
 
-use tailwater_tiering::{LifecycleConfig, TieringConfig};
-use tailwater_types::{OffsetToken, Operation, StreamId, StreamOffset};
+use object_store::ObjectStoreExt;
+use tailwater_segment::Footer;
+use tailwater_streams::list_objects;
+use tailwater_tiering::{LifecycleConfig, TieringConfig, WriteAccess, format_object_path};
+use tailwater_types::{ClusterId, OffsetToken, Operation, SegmentId, StreamId, StreamOffset};
 
-use crate::node::{GROUP, TestNode, build_config};
+use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
+
+fn start_node(compaction_interval: Duration, compaction_budget_bytes: usize) -> TestNode {
+    let lifecycle = LifecycleConfig {
+        compaction_interval,
+        gc_interval: Duration::from_secs(1),
+        gc_grace: Duration::ZERO,
+        ..Default::default()
+    };
+    TestNode::start(1, TieringConfig { lifecycle, compaction_budget_bytes, ..build_config() })
+}
+
+/// Returns the stream name of each run in the manifest's objects.
+async fn list_stored_names(node: &TestNode) -> Vec<String> {
+    let mut names = Vec::new();
+    for object in list_objects(&node.shard.open_view(), SegmentId(0), usize::MAX).unwrap() {
+        let path = format_object_path(ClusterId(1), GROUP, object.key);
+        let bytes = node.store.objects.get(&path).await.unwrap().bytes().await.unwrap();
+        let runs = Footer::decode(&bytes).unwrap().decode_runs(&bytes, u64::MAX).unwrap();
+        names.extend(runs.into_iter().map(|run| run.name.to_string()));
+    }
+    names
+}
+
+/// Returns a node with `object_count` objects that cannot merge. In each but the last `lifetime`,
+/// `stream_count` streams start, which are deleted `lifetime` objects later. Nothing is erased yet.
+async fn start_with_backlog(object_count: u64, stream_count: u64, lifetime: u64) -> TestNode {
+    let mut node = start_node(Duration::from_secs(1), 100);
+    node.shard.write_access.set(WriteAccess::Upload);
+    for object_index in 0..object_count {
+        node.append_bytes(100);
+        for first_index in
+            object_index.saturating_sub(lifetime)..(object_index + 1).min(object_count - lifetime)
+        {
+            let operation = match object_index - first_index {
+                0 => build_create("secret".into()),
+                age if age == lifetime => Operation::Delete,
+                age => build_append("producer", age - 1, "secret".into()),
+            };
+            for stream_index in 0..stream_count {
+                node.shard.apply_named_operation(&format!("{first_index}-{stream_index}"), operation.clone());
+            }
+        }
+        node.drain_to_store().await;
+    }
+    node.shard.write_access.set(WriteAccess::Delete);
+    node
+}
 
 #[tokio::test(start_paused = true)]
 async fn erase_many_trims_of_one_stream_in_few_rounds_with_little_plan_memory() {
     const SEGMENT_COUNT: u64 = 32;
     const TRIMS_PER_SEGMENT: u64 = 50;
     const TRIMMED_BYTES: u64 = SEGMENT_COUNT * TRIMS_PER_SEGMENT;
-    let lifecycle = LifecycleConfig {
-        compaction_interval: Duration::from_secs(5),
-        gc_interval: Duration::from_secs(1),
-        gc_grace: Duration::ZERO,
-        ..Default::default()
-    };
-    let mut node =
-        TestNode::start(1, TieringConfig { lifecycle, compaction_budget_bytes: 8 << 10, ..build_config() });
+    let mut node = start_node(Duration::from_secs(5), 8 << 10);
     node.append_bytes(TRIMMED_BYTES as usize + 8);
     for offset in 1..=TRIMMED_BYTES {
         node.shard.apply_operation(
@@ -35,4 +78,39 @@ async fn erase_many_trims_of_one_stream_in_few_rounds_with_little_plan_memory() 
     let round_count = node.get_metrics().erasure_rounds.get_value();
     assert!(round_count <= SEGMENT_COUNT / 4, "{round_count} rounds erased {SEGMENT_COUNT} segments");
     assert_eq!(node.verify_page(GROUP, TRIMMED_BYTES as usize, 100).await, Ok(8));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rewrite_each_object_once_per_phase_if_erasures_exceed_plan_memory() {
+    // A plan holds 32 erasures: those of a few objects in the first case, and of less than one in the second.
+    for stream_count in [4, 40] {
+        let mut node = start_with_backlog(24, stream_count, 5).await;
+        node.run_with_checkpoints(200).await;
+        assert_eq!(list_stored_names(&node).await, ["chat"; 24]);
+        let header = node.shard.open_view().get_header().cloned().unwrap();
+        assert_eq!(header.erasure.erased_bytes, header.removed_bytes);
+        let rewrite_count = node.get_metrics().rewrite_gets.get_value();
+        assert!(rewrite_count <= 2 * 24, "{rewrite_count} rewrites with stream_count {stream_count}");
+        node.verify_streams().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn erase_everything_if_leadership_changes_between_plans() {
+    let mut node = start_with_backlog(24, 4, 5).await;
+    node.store.state.lock().latency = Duration::from_millis(200);
+    for _ in 0..40 {
+        node.run_with_checkpoints(3).await;
+        node.shard.term.set(node.shard.term.get() + 1);
+    }
+    assert_eq!(list_stored_names(&node).await, ["chat"; 24]);
+    node.verify_streams().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_next_object_during_upload_if_objects_exceed_rewrite_memory() {
+    let mut node = start_with_backlog(24, 1, 23).await;
+    node.store.state.lock().latency = Duration::from_secs(1);
+    node.run_with_checkpoints(28).await;
+    assert_eq!(node.get_metrics().erased_objects.get_value(), 23);
 }

@@ -37,6 +37,7 @@ pub struct Shard {
     pub ignores_checkpoint_requests: Cell<bool>,
     /// How far the upper time bound is ahead.
     pub clock_error_ms: Cell<u64>,
+    pub write_access: Cell<WriteAccess>,
 }
 
 impl Shard {
@@ -133,7 +134,7 @@ impl TieringHost for Host {
     }
 
     fn get_write_access(&self) -> WriteAccess {
-        WriteAccess::Delete
+        self.0.write_access.get()
     }
 
     fn get_time(&self) -> QuorumTime {
@@ -220,6 +221,7 @@ impl TestNode {
             commit_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
             clock_error_ms: Cell::new(0),
+            write_access: Cell::new(WriteAccess::Delete),
         });
         for group in shard.list_groups() {
             shard.machines.borrow_mut().open_group(group, None);
