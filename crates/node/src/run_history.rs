@@ -1,7 +1,7 @@
 //! Lets `cluster trust-disk` find out whether a node has served from another data directory.
 //!
-//! A serving node publishes its WAL position as a key in `<cluster ID>/positions/<node ID>/`, and then deletes the
-//! other keys there. The file `runs` holds the last position of each earlier run of the directory. A directory that
+//! A serving node publishes its WAL position as a key in `<cluster ID>/positions/`, and then deletes its
+//! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
 //! lacks a published position is outdated.
 
 use std::sync::atomic::Ordering;
@@ -10,10 +10,11 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
+use tailwater_placement::MemberState;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_tiering::{WriteAccess, get_transfer_timeout};
 use tailwater_types::{NodeId, RunId, Trust};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Node;
 use crate::service::Shared;
@@ -25,6 +26,8 @@ const MAX_RUN_COUNT: usize = 4096;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The pause between a node's PUTs is this multiplied by the number of nodes, which bounds the cluster's cost.
 const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
+/// An idle node publishes too, which deletes the key of a late PUT.
+const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The last WAL position of each earlier run of the data directory, newest first.
@@ -55,24 +58,39 @@ impl RunHistory {
     }
 }
 
-fn parse_position(path: &Path) -> Option<WalPosition> {
-    let mut numbers = path.filename()?.split('-').map(|text| u64::from_str_radix(text, 16).ok());
-    Some(WalPosition { run_id: RunId(numbers.next()??), sequence: numbers.next()?? })
+/// A key in `<cluster ID>/positions/`.
+struct PositionRecord {
+    path: Path,
+    node: NodeId,
+    position: WalPosition,
+}
+
+impl PositionRecord {
+    fn parse_path(path: Path) -> Option<Self> {
+        let mut numbers = path.filename()?.split('-').map(|text| u64::from_str_radix(text, 16).ok());
+        let node = NodeId(path.parts().nth(2)?.as_ref().parse().ok()?);
+        let position = WalPosition { run_id: RunId(numbers.next()??), sequence: numbers.next()?? };
+        Some(Self { path, node, position })
+    }
+
+    fn is_replaced(&self, records: &[Self]) -> bool {
+        records.iter().any(|other| other.position.run_id == self.position.run_id && other.path > self.path)
+    }
 }
 
 impl Node {
-    fn build_position_prefix(&self, node: NodeId) -> Path {
+    fn build_position_prefix(&self) -> Path {
         let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
-        Path::from(format!("{cluster_id}/positions/{node}"))
+        Path::from(format!("{cluster_id}/positions"))
     }
 
     /// An old directory looks verified until a leader refuses it, so the node must be voting in two polls.
     pub(crate) async fn publish_wal_positions(&self, shared: &Shared) {
-        let (mut published_sequence, mut was_voting) = (shared.wal.recovered_sequence, false);
+        let (mut published, mut was_voting) = ((shared.wal.recovered_sequence, Instant::now()), false);
         for poll_index in 0u64.. {
             sleep(POLL_INTERVAL).await;
             let sequence = shared.wal.synced_sequence.load(Ordering::Acquire);
-            let is_voting = sequence > published_sequence
+            let is_voting = (sequence > published.0 || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
                 && self.get_write_access(Duration::MAX) > WriteAccess::None
                 && self.is_voting().await;
             if std::mem::replace(&mut was_voting, is_voting)
@@ -80,7 +98,7 @@ impl Node {
                 && let Ok(Ok(())) =
                     timeout(get_transfer_timeout(0), self.publish_position(sequence, poll_index)).await
             {
-                (published_sequence, was_voting) = (sequence, false);
+                (published, was_voting) = ((sequence, Instant::now()), false);
                 sleep(PUBLICATION_INTERVAL_PER_NODE * self.addresses.count_nodes() as u32).await;
             }
         }
@@ -88,19 +106,27 @@ impl Node {
 
     /// `attempt` keeps a retry from reusing a key.
     async fn publish_position(&self, sequence: u64, attempt: u64) -> object_store::Result<()> {
-        let (node, store) = (self.config.node_id, &self.environment.object_store);
-        let name = format!("{:016x}-{sequence:016x}-{attempt:x}", self.environment.run_id.0);
-        let path = self.build_position_prefix(node).join(name);
+        let (node, run_id, store) =
+            (self.config.node_id, self.environment.run_id, &self.environment.object_store);
+        let path = self
+            .build_position_prefix()
+            .join(node.to_string())
+            .join(format!("{:016x}-{sequence:016x}-{attempt:016x}", run_id.0));
         store.put(&path, PutPayload::new()).await?;
-        for other_path in self.list_position_paths(node).await?.iter().filter(|&listed| *listed != path) {
-            store.delete(other_path).await?;
+        let (records, map) = (self.list_position_records().await?, self.get_map());
+        let is_removed = |node| map.get_member_state(node) == MemberState::Removed;
+        for record in records.iter().filter(|record| record.path != path) {
+            if record.node == node || is_removed(record.node) || record.is_replaced(&records) {
+                store.delete(&record.path).await?;
+            }
         }
         Ok(())
     }
 
-    async fn list_position_paths(&self, node: NodeId) -> object_store::Result<Vec<Path>> {
-        let listing = self.environment.object_store.list(Some(&self.build_position_prefix(node)));
-        listing.map_ok(|object| object.location).try_collect().await
+    async fn list_position_records(&self) -> object_store::Result<Vec<PositionRecord>> {
+        let listing = self.environment.object_store.list(Some(&self.build_position_prefix()));
+        let objects: Vec<_> = listing.try_collect().await?;
+        Ok(objects.into_iter().filter_map(|object| PositionRecord::parse_path(object.location)).collect())
     }
 
     async fn is_voting(&self) -> bool {
@@ -119,7 +145,8 @@ impl Node {
             return Err("cannot read cluster.json".into());
         }
         let result =
-            timeout(READ_TIMEOUT, self.list_position_paths(node)).await.map_err(|error| error.to_string())?;
-        Ok(result.map_err(|error| error.to_string())?.iter().filter_map(parse_position).collect())
+            timeout(READ_TIMEOUT, self.list_position_records()).await.map_err(|error| error.to_string())?;
+        let records = result.map_err(|error| error.to_string())?;
+        Ok(records.iter().filter(|record| record.node == node).map(|record| record.position).collect())
     }
 }

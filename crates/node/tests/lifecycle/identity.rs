@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::{DUPLICATE_PATH, NodeError, TrustDiskError};
 use tailwater_storage::Disk;
 use tailwater_types::{NodeId, Trust};
@@ -273,4 +275,20 @@ fn trust_current_directory_after_repeated_reboots() {
             check_streams(&processes[0], 20).await;
         });
     }
+}
+
+#[test]
+fn delete_late_positions_of_idle_and_dead_nodes() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(5)).await;
+        processes.pop();
+        let prefix = format!("{}/positions", processes[0].node.get_descriptor().unwrap().cluster_id);
+        for (node, run_id) in [(2, 9), (3, 3)] {
+            let path = format!("{prefix}/{node}/{run_id:016x}-{:016x}-0", 0);
+            launcher.object_store.put(&path.into(), "".into()).await.unwrap();
+        }
+        wait_until(async || launcher.object_store.list(Some(&prefix.as_str().into())).count().await == 3)
+            .await;
+    });
 }
