@@ -68,6 +68,4 @@ An independent review on real processes broke the first version twice:
 - A snapshot with memory continues the original's session.
 - Copies that reach the original's nodes can split off under its last announcement, and delete until the next check.
 - `cluster recover` on a copy of a stopped cluster writes a record that fences the original's replicas at their next start.
-- Between a copy's uploads and the sweep after a claim, a restore may use the copy's objects. The simulator showed this in 10 of 452
-  seeds when the next sweep was 10 minutes away. A claim now starts a sweep, but a change of leader can interrupt it.
 - Objects in a wrong bucket are not uploaded again. The followers keep the bytes until an operator copies the objects.

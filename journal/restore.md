@@ -51,7 +51,30 @@ it restored 156 of 32,260 bytes, revived a deleted stream and exited 0. It also 
 Every other segment must now be in some object. The [heartbeat](bucket-ownership.md) holds each group's first uncommitted segment, which
 reveals missing last objects at no further request. An overtaken upload now also fails the command, because it cannot be told from a loss.
 
+## Copies of the cluster
+
+A [copy](bucket-ownership.md) uploads under the same prefix, usually in later terms, which a restore preferred. The sweep after a claim only
+narrowed that window. Separately, a restore took a missing heartbeat for a bucket of release 0.1, and exited 0 without a whole group.
+
+| Option | Verdict |
+|---|---|
+| Fail until every group has swept after a claim | The cluster is lost by then, and the operator has nothing to choose from |
+| Chain the objects by hashes in their footers | A new segment format. If the original's group is idle, the copy's object extends its chain |
+| List the cluster's runs in the heartbeat | It grows with each start of a node, and is committed every 30 s |
+| Each group publishes a reference list after a full restart | A LIST at each election, and a copy may write no list |
+| One empty record for each run names its *branch*, and the heartbeat lists the branch's ancestors | Chosen: one PUT for each start of a node, and 10 bytes for each start of the whole cluster |
+
+Keys already name their run, because attempt numbers start at a random value. Runs alone are not enough: after a rollback to snapshots, the
+original's runs are ancestors, and also wrote discarded objects. So a later branch's object overrules any that it overlaps, and a group's
+report in a later branch bounds what it took from its ancestors. Reports therefore carry the applied state, not the checkpoint's.
+
+The bucket cannot tell a move from a drill on a stopped cluster. During the takeover delay, a heartbeat thus also keeps the previous
+owner's progress, and the operator chooses. Catalog version 2, or any run record, shows that a heartbeat must exist.
+
 ## What remains
+
+If the original erased bytes after the snapshot that a cluster was rolled back to, that cluster lacks objects. Until its sweep, a restore
+uses the original's rewritten ones in their place. A snapshot with memory continues the original's branch.
 
 A group that `cluster recover` started empty ignores its earlier objects after its first erasure round. They are not
 deleted, because they may be the only copy. The same reason keeps the sweep out of earlier epochs.

@@ -15,10 +15,10 @@ use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
 use tailwater_placement::{BootstrapLayout, ClusterDescriptor, ClusterMap, DescriptorError, NodeDescriptor};
 use tailwater_tiering::{
-    CatalogError, accept_restore_loss, create_catalog, create_initial_heartbeat, delete_catalog,
-    find_catalog, find_restore_source,
+    CatalogError, RestoreOptions, RestoreSelection, accept_restore_loss, create_catalog,
+    create_initial_heartbeat, delete_catalog, find_catalog, find_restore_source,
 };
-use tailwater_types::{ClusterId, NodeId, Priority, RestoreSource, codec};
+use tailwater_types::{ClusterId, NodeId, Priority, codec};
 use tokio::time::sleep;
 
 use crate::cluster::CachedMap;
@@ -71,39 +71,41 @@ impl Node {
         self.bootstrap_cluster(self.collect_empty_nodes().await?, group_count, replica_count, None).await
     }
 
-    /// Like [`Self::initialize_cluster`], but the groups then restore themselves from the objects of
-    /// `source_id`, or of the only cluster in the bucket.
+    /// Like [`Self::initialize_cluster`], but the groups then restore themselves from a lost cluster's objects.
+    /// `options.accepts_loss` also applies to a restore that has started.
     pub async fn restore_cluster(
         &self,
-        source_id: Option<ClusterId>,
-        replica_count: Option<u8>,
-    ) -> Result<ClusterDescriptor, InitError> {
-        let nodes = self.collect_empty_nodes().await?;
-        let (mut source, group_count) =
-            find_restore_source(&*self.environment.object_store, source_id).await?;
-        let last_epoch = self.find_last_epoch(source.cluster_id).await;
-        let last_epoch = last_epoch.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
-        source.last_epoch = source.last_epoch.max(last_epoch);
-        self.bootstrap_cluster(nodes, group_count, replica_count, Some(source)).await
-    }
-
-    /// Like [`Self::restore_cluster`], but groups finish without missing objects. Also applies to a started restore.
-    pub async fn restore_cluster_with_loss(
-        &self,
-        source_id: Option<ClusterId>,
+        options: RestoreOptions,
         replica_count: Option<u8>,
     ) -> Result<ClusterDescriptor, InitError> {
         let is_started = |descriptor: &&ClusterDescriptor| {
-            descriptor.restore_source.is_some_and(|source| source_id.is_none_or(|id| id == source.cluster_id))
+            descriptor
+                .restore_source
+                .is_some_and(|source| options.cluster_id.is_none_or(|id| id == source.cluster_id))
         };
         let descriptor = match self.get_descriptor().filter(is_started) {
-            Some(descriptor) => descriptor.clone(),
-            None => self.restore_cluster(source_id, replica_count).await?,
+            Some(descriptor) if options.accepts_loss && options.branch_id.is_none() => descriptor.clone(),
+            _ => self.start_restore(options, replica_count).await?,
         };
-        accept_restore_loss(&*self.environment.object_store, descriptor.cluster_id)
-            .await
-            .map_err(CatalogError::from)?;
+        if options.accepts_loss {
+            accept_restore_loss(&*self.environment.object_store, descriptor.cluster_id)
+                .await
+                .map_err(CatalogError::from)?;
+        }
         Ok(descriptor)
+    }
+
+    async fn start_restore(
+        &self,
+        options: RestoreOptions,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        let nodes = self.collect_empty_nodes().await?;
+        let mut selection = find_restore_source(&self.environment.object_store, options).await?;
+        let last_epoch = self.find_last_epoch(selection.source.cluster_id).await;
+        let last_epoch = last_epoch.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+        selection.source.last_epoch = selection.source.last_epoch.max(last_epoch);
+        self.bootstrap_cluster(nodes, selection.group_count, replica_count, Some(selection)).await
     }
 
     async fn bootstrap_cluster(
@@ -111,7 +113,7 @@ impl Node {
         nodes: Vec<NodeDescriptor>,
         group_count: u32,
         replica_count: Option<u8>,
-        restore_source: Option<RestoreSource>,
+        selection: Option<RestoreSelection>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
         let default_layout = BootstrapLayout::choose_default(nodes.len());
@@ -120,7 +122,7 @@ impl Node {
             group_count,
             replica_count,
             nodes,
-            restore_source,
+            restore_source: selection.map(|selection| selection.source),
             bootstrap_layout: self.config.tuning.bootstrap_layout.unwrap_or(default_layout),
         };
         // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
@@ -128,7 +130,7 @@ impl Node {
         let cluster_id = ClusterId(StdRng::seed_from_u64(seed).next_u64());
         descriptor.cluster_id = cluster_id;
         descriptor.validate()?;
-        self.create_shared_catalog(&descriptor).await?;
+        self.create_shared_catalog(&descriptor, selection).await?;
 
         let build_request = |requires_initial_voter| ControlRequest::Join {
             descriptor: descriptor.clone(),
@@ -153,10 +155,14 @@ impl Node {
     }
 
     /// Creates the catalog, and checks that a majority of the nodes reads it. The others will not start.
-    async fn create_shared_catalog(&self, descriptor: &ClusterDescriptor) -> Result<(), CatalogError> {
-        let ClusterDescriptor { cluster_id, group_count, restore_source, ref nodes, .. } = *descriptor;
+    async fn create_shared_catalog(
+        &self,
+        descriptor: &ClusterDescriptor,
+        selection: Option<RestoreSelection>,
+    ) -> Result<(), CatalogError> {
+        let ClusterDescriptor { cluster_id, group_count, ref nodes, .. } = *descriptor;
         let store = &*self.environment.object_store;
-        create_catalog(store, cluster_id, group_count, restore_source).await?;
+        create_catalog(store, cluster_id, group_count, selection).await?;
         let addresses: Vec<_> = nodes.iter().map(|node| node.address.clone()).collect();
         let results = self.call_nodes(&addresses, &ControlRequest::FindCatalog(cluster_id)).await;
         let list_nodes = |expected: Option<bool>| -> Vec<_> {

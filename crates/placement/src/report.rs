@@ -32,8 +32,8 @@ pub struct GroupReport {
     pub is_settled: bool,
     /// Requests a second since the previous report, weighted by size.
     pub load: u32,
-    /// The first segment that is in no object, as of the leader's last checkpoint.
-    pub first_uncommitted_segment: SegmentId,
+    /// The first segment that is in no object. Absent until the leader has applied all earlier terms.
+    pub first_uncommitted_segment: Option<SegmentId>,
 }
 
 /// A node's use of its resources.

@@ -10,7 +10,7 @@ use serde_json::json;
 use tailwater_gateway::{AdminRequest, AdminResponse};
 use tailwater_node::{InitError, MemberChange, MemberChangeError};
 use tailwater_placement::ClusterDescriptor;
-use tailwater_tiering::CatalogError;
+use tailwater_tiering::{CatalogError, RestoreOptions};
 use tailwater_types::NodeId;
 
 use crate::metrics::render_metrics;
@@ -31,6 +31,7 @@ struct InitRequest {
 #[serde(deny_unknown_fields)]
 struct RestoreRequest {
     from: Option<String>,
+    branch: Option<String>,
     #[serde(default)]
     accept_loss: bool,
     replicas: Option<u8>,
@@ -127,18 +128,18 @@ async fn restore_cluster(server: &Server, body: &[u8]) -> AdminResponse {
         Ok(request) => request,
         Err(error) => return build_problem(400, "invalid_cluster", error),
     };
-    match request.from.as_deref().map(str::parse).transpose() {
-        Ok(source_id) if request.accept_loss => {
-            describe_bootstrap(
-                server,
-                server.node.restore_cluster_with_loss(source_id, request.replicas).await,
-            )
-            .await
+    match (
+        request.from.as_deref().map(str::parse).transpose(),
+        request.branch.as_deref().map(str::parse).transpose(),
+    ) {
+        (Ok(cluster_id), Ok(branch_id)) => {
+            let options = RestoreOptions { cluster_id, branch_id, accepts_loss: request.accept_loss };
+            describe_bootstrap(server, server.node.restore_cluster(options, request.replicas).await).await
         }
-        Ok(source_id) => {
-            describe_bootstrap(server, server.node.restore_cluster(source_id, request.replicas).await).await
+        (Err(error), _) => build_problem(400, "invalid_source", error),
+        (_, Err(error)) => {
+            build_problem(400, "invalid_source", format!("branch is not a hexadecimal ID: {error}"))
         }
-        Err(error) => build_problem(400, "invalid_source", error),
     }
 }
 

@@ -100,6 +100,8 @@ pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub cluster_id: ClusterId,
     pub durations: RequestDurations,
+    /// Below every attempt number of this process run.
+    pub first_attempt: u64,
     attempts: Mutex<Attempts>,
     /// The size of the largest failed PUT, or zero once one of at least that size has succeeded.
     failed_put_bytes: AtomicU64,
@@ -108,11 +110,13 @@ pub(crate) struct Bucket {
 impl Bucket {
     /// Attempt numbers start at a value derived from `seed`, which must be random in each process run.
     pub fn new(store: Arc<dyn ObjectStore>, cluster_id: ClusterId, seed: u64) -> Self {
-        let attempts = Mutex::new(Attempts { last_attempt: seed >> 1, live: BTreeSet::new() });
+        let first_attempt = seed >> 1;
+        let attempts = Mutex::new(Attempts { last_attempt: first_attempt, live: BTreeSet::new() });
         Self {
             store,
             cluster_id,
             durations: RequestDurations::default(),
+            first_attempt,
             attempts,
             failed_put_bytes: AtomicU64::new(0),
         }
@@ -152,12 +156,12 @@ impl Bucket {
         self.put_bytes(path, content.into(), timeout).await
     }
 
-    pub async fn get_metadata(&self, path: &Path) -> Result<Bytes, RequestError> {
-        measure_request(
-            &self.durations.get,
-            send_request(LIST_TIMEOUT, async { self.store.get(path).await?.bytes().await }),
-        )
-        .await
+    pub async fn get_object(&self, path: &Path) -> Result<(ObjectMeta, Bytes), RequestError> {
+        let request = async {
+            let response = self.store.get(path).await?;
+            Ok((response.meta.clone(), response.bytes().await?))
+        };
+        measure_request(&self.durations.get, send_request(LIST_TIMEOUT, request)).await
     }
 
     /// Returns all objects below `prefix` in ascending order, whatever the order of the store's listing.

@@ -2,6 +2,7 @@
 //!
 //! Only `cluster init` and `cluster restore` create it, so it also identifies the cluster's bucket.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,17 +11,47 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, RestoreSource};
 
-use crate::bucket::{RequestError, send_request};
+use crate::BranchId;
+use crate::bucket::{Bucket, RequestError, send_request};
+use crate::history::select_branch;
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
+/// Has no `source_branch`, and its cluster may never have written a heartbeat.
+const RELEASE_0_1_VERSION: u32 = 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct CatalogEntry {
     version: u32,
     group_count: u32,
     /// The epochs whose stream IDs were used by the clusters that this one was restored from.
     inherited_epoch_count: u32,
+    /// The hexadecimal [`RestoreSelection::branch_id`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    source_branch: Option<String>,
+}
+
+/// The operator's arguments to a restore.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct RestoreOptions {
+    /// The default is the bucket's only cluster.
+    pub cluster_id: Option<ClusterId>,
+    /// The default is the cluster's only branch that is neither replaced nor discarded.
+    pub branch_id: Option<BranchId>,
+    /// Whether to restore without missing objects.
+    pub accepts_loss: bool,
+}
+
+/// What a new cluster restores.
+#[derive(Debug, Clone, Copy)]
+pub struct RestoreSelection {
+    /// The lost cluster.
+    pub source: RestoreSource,
+    /// Its number of groups.
+    pub group_count: u32,
+    /// Absent if the operator has accepted that the heartbeats are lost.
+    pub branch_id: Option<BranchId>,
 }
 
 /// Why a catalog cannot be created, or a bucket has no cluster to restore.
@@ -40,7 +71,21 @@ pub enum CatalogError {
         /// The clusters in the bucket.
         cluster_ids: Vec<ClusterId>,
     },
-    /// The cluster's catalog object is missing, corrupt or of an unknown version.
+    /// The bucket does not have the requested branch, or has several and none was named.
+    #[error("{cause}; choose the one to restore with --branch: {}", .branches.join(", "))]
+    BranchSelection {
+        /// What is wrong.
+        cause: &'static str,
+        /// Each branch's ID and state.
+        branches: Vec<String>,
+    },
+    /// The cluster has written heartbeats, but none is listed.
+    #[error(
+        "the heartbeat in {0}/owners/ is missing; --accept-loss restores without it, and then notices neither a \
+         group's missing last objects nor the objects of another copy of the cluster"
+    )]
+    MissingHeartbeat(ClusterId),
+    /// The catalog or a heartbeat is missing, corrupt or of an unknown version.
     #[error("cannot use {path}: {cause}")]
     Invalid {
         /// The object.
@@ -71,11 +116,15 @@ pub async fn create_catalog(
     store: &dyn ObjectStore,
     cluster_id: ClusterId,
     group_count: u32,
-    restore_source: Option<RestoreSource>,
+    selection: Option<RestoreSelection>,
 ) -> Result<(), CatalogError> {
-    let inherited_epoch_count = restore_source.map_or(0, |source| source.count_used_epochs());
-    let entry = CatalogEntry { version: FORMAT_VERSION, group_count, inherited_epoch_count };
-    let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has only numbers"));
+    let entry = CatalogEntry {
+        version: FORMAT_VERSION,
+        group_count,
+        inherited_epoch_count: selection.map_or(0, |selection| selection.source.count_used_epochs()),
+        source_branch: selection.and_then(|selection| Some(selection.branch_id?.to_string())),
+    };
+    let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has no map"));
     let path = build_catalog_path(cluster_id);
     let requests = async {
         store.put(&path, bytes.clone().into()).await?;
@@ -104,14 +153,14 @@ pub async fn find_catalog(store: &dyn ObjectStore, cluster_id: ClusterId, timeou
     }
 }
 
-/// Returns `cluster_id`, or else the bucket's only cluster, and its group count.
+/// Chooses the cluster and the branch to restore.
 pub async fn find_restore_source(
-    store: &dyn ObjectStore,
-    cluster_id: Option<ClusterId>,
-) -> Result<(RestoreSource, u32), CatalogError> {
+    store: &Arc<dyn ObjectStore>,
+    options: RestoreOptions,
+) -> Result<RestoreSelection, CatalogError> {
     let mut cluster_ids = list_directories(store, None, |name| name.parse().ok()).await?;
     cluster_ids.sort_unstable();
-    let cluster_id = match (cluster_id, &cluster_ids[..]) {
+    let cluster_id = match (options.cluster_id, &cluster_ids[..]) {
         (Some(cluster_id), _) if cluster_ids.contains(&cluster_id) => cluster_id,
         (None, &[cluster_id]) => cluster_id,
         (None, [_, _, ..]) => {
@@ -119,23 +168,41 @@ pub async fn find_restore_source(
         }
         _ => return Err(CatalogError::Selection { cause: "the cluster was not found", cluster_ids }),
     };
-    let path = build_catalog_path(cluster_id);
-    let reject = |cause| CatalogError::Invalid { path: path.clone(), cause };
-    let bytes = match send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await {
-        Err(error) if error.is_not_found() => return Err(reject(error.to_string())),
-        result => result?,
-    };
-    let CatalogEntry { group_count, inherited_epoch_count, .. } = decode_catalog(&bytes).map_err(reject)?;
+    let CatalogEntry { version, group_count, inherited_epoch_count, .. } =
+        load_catalog(store, cluster_id).await?;
+    let bucket = Bucket::new(store.clone(), cluster_id, 0);
+    let branch_id = select_branch(&bucket, version == RELEASE_0_1_VERSION, options).await?;
     let prefix = Path::from(cluster_id.to_string());
     let epochs: Vec<u32> = list_directories(store, Some(&prefix), |name| name.parse().ok()).await?;
     let last_epoch = epochs.into_iter().max().unwrap_or(0);
-    Ok((RestoreSource { cluster_id, last_epoch, inherited_epoch_count }, group_count))
+    let source = RestoreSource { cluster_id, last_epoch, inherited_epoch_count };
+    Ok(RestoreSelection { source, group_count, branch_id })
+}
+
+/// Returns the [`RestoreSelection::branch_id`] that the cluster of `bucket` was created with.
+pub(crate) async fn load_source_branch(bucket: &Bucket) -> Result<Option<BranchId>, CatalogError> {
+    let Some(text) = load_catalog(&bucket.store, bucket.cluster_id).await?.source_branch else {
+        return Ok(None);
+    };
+    text.parse().map(Some).map_err(|error| CatalogError::Invalid {
+        path: build_catalog_path(bucket.cluster_id),
+        cause: format!("source_branch {text:?}: {error}"),
+    })
+}
+
+async fn load_catalog(store: &dyn ObjectStore, cluster_id: ClusterId) -> Result<CatalogEntry, CatalogError> {
+    let path = build_catalog_path(cluster_id);
+    let reject = |cause| CatalogError::Invalid { path: path.clone(), cause };
+    match send_request(REQUEST_TIMEOUT, async { store.get(&path).await?.bytes().await }).await {
+        Err(error) if error.is_not_found() => Err(reject(error.to_string())),
+        result => decode_catalog(&result?).map_err(reject),
+    }
 }
 
 /// Checks the version first, because another version may have other fields.
 fn decode_catalog(bytes: &[u8]) -> Result<CatalogEntry, String> {
     let value: serde_json::Value = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
-    if value["version"] != FORMAT_VERSION {
+    if value["version"] != FORMAT_VERSION && value["version"] != RELEASE_0_1_VERSION {
         return Err(format!("version is {}; expected {FORMAT_VERSION}", value["version"]));
     }
     serde_json::from_value(value).map_err(|error| error.to_string())

@@ -17,6 +17,7 @@ mod catalog;
 mod confirmation;
 mod context;
 mod flush;
+mod history;
 mod host;
 #[allow(clippy::disallowed_methods, reason = "the simulator uses no real directory")]
 mod local_directory;
@@ -30,15 +31,19 @@ mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
 pub use bucket::{RequestError, format_object_path, get_transfer_timeout, parse_object_path};
-pub use catalog::{CatalogError, create_catalog, delete_catalog, find_catalog, find_restore_source};
+pub use catalog::{
+    CatalogError, RestoreOptions, RestoreSelection, create_catalog, delete_catalog, find_catalog,
+    find_restore_source,
+};
 pub use context::{TieringConfig, TieringContext};
+pub use history::{BranchId, UploadHistory};
 pub use host::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 pub use maintenance::{LifecycleConfig, MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 pub use metrics::{Counter, TieringMetrics};
 pub use object_store::ObjectStore;
 pub use ownership::{
     Arbiter, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
-    OwnershipAction, UploadProgress, create_initial_heartbeat,
+    OwnershipAction, create_initial_heartbeat,
 };
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tailwater_tiering::RestoreOptions;
 use tailwater_types::NodeId;
 use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, timeout};
@@ -45,12 +46,12 @@ impl Cluster {
     /// Starts the machines and bootstraps a cluster on them.
     pub async fn bootstrap(settings: Settings) -> Rc<Self> {
         let bucket = Bucket::new(settings.max_store_delay);
-        Self::start(settings, bucket, false).await
+        Self::start(settings, bucket, None).await
     }
 
     /// Starts new machines and restores the only cluster in `bucket` on them.
-    pub async fn restore(settings: Settings, bucket: Arc<Bucket>) -> Rc<Self> {
-        Self::start(settings, bucket, true).await
+    pub async fn restore(settings: Settings, bucket: Arc<Bucket>, options: RestoreOptions) -> Rc<Self> {
+        Self::start(settings, bucket, Some(options)).await
     }
 
     fn create_without_machines(settings: Settings, bucket: Arc<Bucket>, invariants: Invariants) -> Rc<Self> {
@@ -88,7 +89,11 @@ impl Cluster {
         copy
     }
 
-    async fn start(settings: Settings, bucket: Arc<Bucket>, is_restore: bool) -> Rc<Self> {
+    async fn start(
+        settings: Settings,
+        bucket: Arc<Bucket>,
+        restore_options: Option<RestoreOptions>,
+    ) -> Rc<Self> {
         tracing::info!(?settings);
         let cluster = Self::create_without_machines(settings, bucket, Invariants::default());
         (0..cluster.settings.node_count).for_each(|_| drop(cluster.add_machine()));
@@ -99,9 +104,9 @@ impl Cluster {
         let (group_count, replica_count) = (*group_count, Some(*replica_count));
         let result = initial_voter
             .run(async move {
-                match is_restore {
-                    true => node.restore_cluster(None, replica_count).await.map(drop),
-                    false => node.initialize_cluster(group_count, replica_count).await.map(drop),
+                match restore_options {
+                    Some(options) => node.restore_cluster(options, replica_count).await.map(drop),
+                    None => node.initialize_cluster(group_count, replica_count).await.map(drop),
                 }
             })
             .await;

@@ -23,8 +23,8 @@ impl BucketCensus {
             if is_below(&["owners", "positions", "references"]) {
                 census.excess_keys.extend((!directories.insert(directory)).then(|| key.to_owned()));
             } else {
-                // A clean stop or an operator's command writes each of these once.
-                let is_permanent = is_below(&["claims", "recoveries", "unconfirmed"]);
+                // A start, a clean stop or an operator's command writes each of these once.
+                let is_permanent = is_below(&["claims", "recoveries", "runs", "unconfirmed"]);
                 let has_fixed_name = ["cluster.json", "probe", "accepted-loss"].contains(&name);
                 census.segment_object_count += usize::from(!is_permanent && !has_fixed_name);
             }

@@ -54,6 +54,9 @@ enum Operation {
         /// ID of the lost cluster [default: the only one in the bucket]
         #[arg(long, value_name = "CLUSTER_ID")]
         from: Option<String>,
+        /// Which copy of the cluster to restore. The command lists the IDs if the bucket has several
+        #[arg(long, value_name = "BRANCH_ID")]
+        branch: Option<String>,
         /// Finish without missing objects, which loses their bytes. Also applies to a restore that has started
         #[arg(long)]
         accept_loss: bool,
@@ -112,9 +115,10 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
             )?;
             format_status(&client.wait_for_leaders(is_expired)?)
         }
-        Operation::Restore { from, accept_loss, replicas, timeout } => {
+        Operation::Restore { from, branch, accept_loss, replicas, timeout } => {
             let start_time = Instant::now();
-            let request = json!({ "from": from, "accept_loss": accept_loss, "replicas": replicas });
+            let request =
+                json!({ "from": from, "branch": branch, "accept_loss": accept_loss, "replicas": replicas });
             client.bootstrap_cluster("restore", request, || start_time.elapsed() >= timeout)?;
             eprintln!("Restoring. Each group becomes available when all of its objects are copied.");
             format_status(&client.wait_for_restore(accept_loss)?)

@@ -64,6 +64,7 @@ struct ShardSummary {
     unverified_replica_count: usize,
     lost_replica_count: usize,
     upload_backlog_segments: u64,
+    first_uncommitted_segments: Vec<(GroupId, SegmentId)>,
 }
 
 fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
@@ -80,6 +81,11 @@ fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
         summary.led_groups.extend(status.is_available.then_some(status));
     }
     summary.upload_backlog_segments = crate::status::count_backlog_segments(context);
+    summary.first_uncommitted_segments = context
+        .shard
+        .iter_led_groups()
+        .map(|led| (led.group, led.status.first_uncommitted_segment))
+        .collect();
     summary
 }
 
@@ -96,7 +102,7 @@ fn describe_group(
     leader: NodeId,
     status: GroupStatus,
     load: u32,
-    first_uncommitted_segment: SegmentId,
+    first_uncommitted_segment: Option<SegmentId>,
 ) -> GroupReport {
     let GroupStatus { group, term, membership, healthy_followers, is_membership_committed, .. } = status;
     let is_unhealthy = |node: &NodeId| *node != leader && !healthy_followers.contains(node);
@@ -200,14 +206,14 @@ impl Node {
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
         };
         let leaderless_groups = list_leaderless_groups(self.config.node_id, &map, &summaries);
+        let first_segments: BTreeMap<_, _> =
+            summaries.iter().flat_map(|summary| &summary.first_uncommitted_segments).copied().collect();
         let led_groups: Vec<_> = summaries.into_iter().flat_map(|summary| summary.led_groups).collect();
         let mut load_meter = self.cluster.load_meter.lock();
         load_meter.measure_loads(&led_groups);
         let groups = led_groups.into_iter().map(|status| {
             let load = load_meter.get_load(status.group);
-            let view = shared.store.open_view(status.group);
-            let header = view.get_header().filter(|header| !header.restore.is_partial());
-            let first_segment = header.map(|header| header.first_uncommitted_segment).unwrap_or_default();
+            let first_segment = first_segments.get(&status.group).copied();
             describe_group(self.config.node_id, status, load, first_segment)
         });
         NodeReport {

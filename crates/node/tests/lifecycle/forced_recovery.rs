@@ -403,7 +403,7 @@ fn plan_nothing_while_quorum_can_form() {
 pub async fn restore_cluster(launcher: &mut Launcher) -> Vec<Process> {
     launcher.address_prefix = "b";
     let processes = launcher.start_nodes(&Default::default());
-    processes[0].node.restore_cluster(None, None).await.unwrap();
+    processes[0].node.restore_cluster(Default::default(), None).await.unwrap();
     sleep(Duration::from_secs(10)).await;
     processes
 }

@@ -32,7 +32,7 @@ async fn prepare_bucket(launcher: &mut Launcher, suffix: &str, content: Vec<u8>)
 async fn assert_restore_fails(mut launcher: Launcher, suffix: &str, content: Vec<u8>, expected_cause: &str) {
     let path = prepare_bucket(&mut launcher, suffix, content).await;
     let processes = launcher.start_nodes(&Default::default());
-    let message = processes[0].node.restore_cluster(None, None).await.unwrap_err().to_string();
+    let message = processes[0].node.restore_cluster(Default::default(), None).await.unwrap_err().to_string();
     assert!(message.ends_with(&format!("cannot use {path}: {expected_cause}")), "{message}");
     assert!(processes.iter().all(|process| process.node.get_descriptor().is_none()));
 }
@@ -65,9 +65,9 @@ fn ignore_unknown_version_of_cached_cluster_map() {
 
 #[test]
 fn refuse_unknown_version_of_catalog() {
-    let content = br#"{"version": 2}"#.to_vec();
+    let content = br#"{"version": 3}"#.to_vec();
     run_test(async |launcher| {
-        assert_restore_fails(launcher, "cluster.json", content, "version is 2; expected 1").await
+        assert_restore_fails(launcher, "cluster.json", content, "version is 3; expected 2").await
     });
 }
 

@@ -13,6 +13,7 @@ mod membership;
 mod ownership;
 mod pipelining;
 mod restore;
+mod restore_branches;
 mod store_binding;
 
 use std::time::Duration;

@@ -19,9 +19,9 @@ use crate::restore::{copy_objects, enable_frequent_erasure, erase_streams};
 use crate::store_binding::{connect_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
 
-const STREAM_COUNT: usize = 24;
+pub const STREAM_COUNT: usize = 24;
 
-async fn create_tiered_cluster(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+pub async fn create_tiered_cluster(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
     enable_frequent_erasure(launcher);
     let (machines, processes) = launcher.create_cluster().await;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
@@ -31,11 +31,11 @@ async fn create_tiered_cluster(launcher: &mut Launcher) -> ([Machine; 3], Vec<Pr
     (machines, processes)
 }
 
-fn copy_machines(machines: &[Machine; 3]) -> [Machine; 3] {
+pub fn copy_machines(machines: &[Machine; 3]) -> [Machine; 3] {
     machines.each_ref().map(|machine| Machine { marker: Default::default(), ..machine.copy_disk() })
 }
 
-async fn wait_for_ownership(processes: &[Process], expected: Ownership) {
+pub async fn wait_for_ownership(processes: &[Process], expected: Ownership) {
     wait_until(async || {
         processes.iter().all(|process| process.node.get_bucket_ownership() == Some(expected))
     })

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_tiering::{format_object_path, parse_object_path};
+use tailwater_tiering::{RestoreOptions, format_object_path, parse_object_path};
 use tailwater_types::*;
 use tokio::time::sleep;
 
@@ -19,7 +19,7 @@ use crate::store_binding::connect_store;
 use crate::{build_name, check_streams, create_streams};
 
 /// Covers a seal, a checkpoint, an upload and its commit.
-const UPLOAD_DELAY: Duration = Duration::from_secs(6);
+pub const UPLOAD_DELAY: Duration = Duration::from_secs(6);
 
 pub fn enable_frequent_erasure(launcher: &mut Launcher) {
     let (lifecycle, interval) = (&mut launcher.lifecycle, Duration::from_millis(500));
@@ -81,7 +81,11 @@ fn ignore_put_that_completes_after_its_streams_are_erased() {
         let source_id = processes[0].node.get_descriptor().unwrap().cluster_id;
         drop(processes);
         let processes = launcher.start_nodes(&Default::default());
-        processes[0].node.restore_cluster(Some(source_id), None).await.unwrap();
+        processes[0]
+            .node
+            .restore_cluster(RestoreOptions { cluster_id: Some(source_id), ..Default::default() }, None)
+            .await
+            .unwrap();
         sleep(Duration::from_secs(10)).await;
         for index in STREAM_COUNT..2 * STREAM_COUNT {
             let info = get_stream_info(&processes[0], index).await;
@@ -152,9 +156,9 @@ async fn upload_three_objects(launcher: &mut Launcher) -> Vec<Path> {
     listings[1].keys().filter(|path| !listings[0].contains_key(path)).cloned().collect()
 }
 
-async fn delete_heartbeats(launcher: &Launcher) {
+pub async fn delete_objects(launcher: &Launcher, path_part: &str) {
     let listing: Vec<_> = launcher.object_store.list(None).try_collect().await.unwrap();
-    for object in listing.iter().filter(|object| object.location.as_ref().contains("/owners/")) {
+    for object in listing.iter().filter(|object| object.location.as_ref().contains(path_part)) {
         launcher.object_store.delete(&object.location).await.unwrap();
     }
 }
@@ -217,12 +221,21 @@ fn skip_lost_object_or_end_at_overtaken_upload_on_request() {
             for path in upload_three_objects(&mut launcher).await {
                 launcher.object_store.delete(&path).await.unwrap();
             }
-            if !was_committed {
-                delete_heartbeats(&launcher).await;
-            }
-            let processes = restore_cluster(&mut launcher).await;
-            assert!(!processes[0].node.get_cluster_status().await.restore_errors.is_empty());
-            processes[1].node.restore_cluster_with_loss(None, None).await.unwrap();
+            let processes = if was_committed {
+                let processes = restore_cluster(&mut launcher).await;
+                assert!(!processes[0].node.get_cluster_status().await.restore_errors.is_empty());
+                processes
+            } else {
+                delete_objects(&launcher, "/owners/").await;
+                let processes = launcher.start_nodes(&Default::default());
+                processes[0].node.restore_cluster(Default::default(), None).await.unwrap_err();
+                processes
+            };
+            processes[1]
+                .node
+                .restore_cluster(RestoreOptions { accepts_loss: true, ..Default::default() }, None)
+                .await
+                .unwrap();
             sleep(UPLOAD_DELAY).await;
             let info = get_stream_info(&processes[0], 0).await;
             assert_eq!(info.start_offset.0 as usize..info.tail_offset.0 as usize, expected_range);

@@ -37,9 +37,10 @@ use self::rewrite::ManifestEditor;
 use self::sweep::SweepCursor;
 use crate::bucket::RequestError;
 use crate::budget::{ConcurrencyLimit, RateLimit};
+use crate::history::Attribution;
 use crate::host::propose_command;
 use crate::phase::get_phase_delay;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, UploadProgress, WriteAccess};
+use crate::{CatalogError, LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_REWRITES: usize = 16;
@@ -64,6 +65,17 @@ enum MaintenanceError {
     Corrupt { key: ObjectKey, cause: SegmentError },
     #[error("{0}")]
     Metadata(String),
+    #[error("object store request failed: {0}")]
+    Unavailable(String),
+}
+
+impl From<CatalogError> for MaintenanceError {
+    fn from(error: CatalogError) -> Self {
+        match error {
+            CatalogError::Unavailable(cause) => Self::Unavailable(cause),
+            error => Self::Metadata(error.to_string()),
+        }
+    }
 }
 
 type Result<T, E = MaintenanceError> = std::result::Result<T, E>;
@@ -82,8 +94,8 @@ pub(crate) struct Maintenance {
     bandwidth: RateLimit,
     max_object_bytes: u64,
     max_plan_bytes: usize,
-    /// From the last heartbeat of the cluster that is being restored.
-    source_progress: OnceCell<UploadProgress>,
+    /// For the cluster that is being restored.
+    source_attribution: OnceCell<Attribution>,
 }
 
 impl Maintenance {
@@ -101,7 +113,7 @@ impl Maintenance {
             bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,
-            source_progress: OnceCell::new(),
+            source_attribution: OnceCell::new(),
             context,
         }
     }
@@ -191,8 +203,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             MaintenanceError::Outdated => {
                 tracing::debug!(%group, pass, %error, "maintenance was interrupted")
             }
-            MaintenanceError::Request(_) if !self.context.take_warning_permit() => {}
-            MaintenanceError::Request(_) => tracing::warn!(%group, pass, %error, "maintenance failed"),
+            MaintenanceError::Request(_) | MaintenanceError::Unavailable(_)
+                if !self.context.take_warning_permit() => {}
+            MaintenanceError::Request(_) | MaintenanceError::Unavailable(_) => {
+                tracing::warn!(%group, pass, %error, "maintenance failed")
+            }
             _ => tracing::error!(%group, pass, %error, "maintenance failed"),
         }
     }

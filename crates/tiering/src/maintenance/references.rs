@@ -13,12 +13,13 @@ use serde::{Deserialize, Serialize};
 use tailwater_replica_store::GroupView;
 use tailwater_storage::FileFormat;
 use tailwater_streams::{Command, GroupHeader, list_objects, list_referenced_keys};
-use tailwater_types::{GroupId, ObjectKey, SegmentId};
+use tailwater_types::{GroupId, ObjectKey, SegmentId, Term};
 use tokio::time::sleep;
 
 use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
+use crate::history::{Attribution, Origin};
 use crate::{LedGroup, TieringHost};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 2, corruption_message: "it is damaged" };
@@ -36,6 +37,9 @@ pub(super) struct ReferenceList {
     pub epoch: u32,
     /// The segments that may be in no object, unless there is a later list. In ascending order.
     pub gaps: Vec<Range<SegmentId>>,
+    /// From the list's path.
+    #[serde(skip)]
+    pub key: ObjectKey,
 }
 
 impl ReferenceList {
@@ -45,18 +49,13 @@ impl ReferenceList {
     }
 
     fn decode(path: &Path, bytes: &[u8]) -> Result<Self, String> {
+        let key = parse_key(path).ok_or("its name is not a key");
         let Ok((first_uncommitted_segment, fence, referenced_keys)) = FORMAT_1.decode(bytes) else {
-            return FORMAT.decode(bytes);
+            let list = FORMAT.decode(bytes)?;
+            return Ok(Self { key: key?, ..list });
         };
-        let epoch = path.filename().and_then(|name| u32::from_str_radix(name.split('-').next()?, 16).ok());
         let gaps = vec![SegmentId(0)..first_uncommitted_segment];
-        Ok(Self {
-            first_uncommitted_segment,
-            fence,
-            referenced_keys,
-            epoch: epoch.ok_or("its name has no epoch")?,
-            gaps,
-        })
+        Ok(Self { first_uncommitted_segment, fence, referenced_keys, epoch: key?.epoch, gaps, key: key? })
     }
 }
 
@@ -69,6 +68,25 @@ pub(super) struct GapCursor {
 
 fn build_prefix(bucket: &Bucket, group: GroupId) -> Path {
     Path::from(format!("{}/references/{group}", bucket.cluster_id))
+}
+
+fn parse_key(path: &Path) -> Option<ObjectKey> {
+    let mut numbers = path.filename()?.split('-').map(|text| u64::from_str_radix(text, 16).ok());
+    Some(ObjectKey {
+        epoch: numbers.next()??.try_into().ok()?,
+        term: Term(numbers.next()??),
+        attempt: numbers.next()??,
+    })
+}
+
+/// Removes the lists of other copies of the cluster, and those that a later branch has replaced.
+fn remove_foreign_lists(paths: &mut Vec<Path>, attribution: &Attribution) {
+    let keys: Vec<_> = paths.iter().filter_map(parse_key).collect();
+    let is_foreign = |key| {
+        attribution.get_key_origin(key) == Origin::Foreign
+            || keys.iter().any(|&other_key| attribution.is_from_later_branch(other_key, key))
+    };
+    paths.retain(|path| !parse_key(path).is_some_and(is_foreign));
 }
 
 fn list_gaps(view: &GroupView, header: &GroupHeader) -> Result<Vec<Range<SegmentId>>> {
@@ -99,7 +117,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let gaps = self.read_view(list_gaps).await?;
         if cursor.published_gaps.is_none() && (!gaps.is_empty() || self.get_header().removed_bytes > 0) {
-            match self.load_references(&self.context.bucket).await {
+            match self.load_references(&self.context.bucket, None).await {
                 Err(MaintenanceError::Metadata(_)) => self.publish_references().await?,
                 list => cursor.published_gaps = Some(list?.gaps),
             }
@@ -116,9 +134,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let bucket = &self.context.bucket;
         self.wait_for_inherited_manifest().await;
         let put_list = async || {
-            let ObjectKey { epoch, term, attempt } = self.allocate_key();
-            let name = format!("{epoch:08x}-{:016x}-{attempt:016x}", term.0);
-            let bytes = self.read_view(|view, header| {
+            let key = self.allocate_key();
+            let name = format!("{:08x}-{:016x}-{:016x}", key.epoch, key.term.0, key.attempt);
+            let bytes = self.read_view(move |view, header| {
                 let GroupHeader { first_uncommitted_segment, fence, epoch, .. } = *header;
                 let (referenced_keys, gaps) = (list_referenced_keys(view)?, list_gaps(view, header)?);
                 Ok(FORMAT.encode(&ReferenceList {
@@ -127,6 +145,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     referenced_keys,
                     epoch,
                     gaps,
+                    key,
                 }))
             });
             let bytes = bytes.await?;
@@ -136,23 +155,36 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         self.retry_request(put_list).await
     }
 
+    /// Keeps the last list of this cluster. A discarded copy's can have a higher key.
     pub(super) async fn delete_older_lists(&self) -> Result<()> {
-        let delete_lists = async || {
-            let mut paths = list_paths(&self.context.bucket, self.led_group.group).await?;
+        let bucket = &self.context.bucket;
+        let mut paths = self.retry_request(async || list_paths(bucket, self.led_group.group).await).await?;
+        if paths.last().and_then(parse_key) > Some(self.allocate_key()) {
+            // Its commit shows that no later leader had published a list at the time of the listing.
+            self.publish_orphans().await?;
+        } else {
             paths.pop();
+        }
+        self.retry_request(async || {
             self.require_delete_access()?;
-            Ok(self.context.bucket.delete_paths(paths).await?)
-        };
-        self.retry_request(delete_lists).await
+            Ok(bucket.delete_paths(paths.clone()).await?)
+        })
+        .await
     }
 
     /// Returns the group's last list in `bucket`, or one without orphans and gaps.
-    pub(super) async fn load_references(&self, bucket: &Bucket) -> Result<ReferenceList> {
+    pub(super) async fn load_references(
+        &self,
+        bucket: &Bucket,
+        attribution: Option<&Attribution>,
+    ) -> Result<ReferenceList> {
         let load_list = async || {
-            let Some(path) = list_paths(bucket, self.led_group.group).await?.pop() else {
+            let mut paths = list_paths(bucket, self.led_group.group).await?;
+            attribution.inspect(|attribution| remove_foreign_lists(&mut paths, attribution));
+            let Some(path) = paths.pop() else {
                 return Ok(ReferenceList::default());
             };
-            ReferenceList::decode(&path, &bucket.get_metadata(&path).await?)
+            ReferenceList::decode(&path, &bucket.get_object(&path).await?.1)
                 .map_err(|cause| MaintenanceError::Metadata(format!("cannot use {path}: {cause}")))
         };
         self.retry_request(load_list).await

@@ -3,6 +3,7 @@
 //! Each object is verified, indexed through the log, and copied into this cluster's prefix. The source
 //! is only read, so a restore can be abandoned or repeated, and two clusters never share an object.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -17,7 +18,9 @@ use tokio::time::{Instant, sleep};
 use super::restore_plan::{RestorePlan, get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::{Bucket, RequestError, get_transfer_timeout, send_request};
-use crate::{OwnerRecords, TieringContext, TieringHost, UploadProgress, WriteAccess, format_object_path};
+use crate::catalog::load_source_branch;
+use crate::history::{Attribution, Origin, load_branch};
+use crate::{TieringContext, TieringHost, WriteAccess, format_object_path};
 
 /// The start of the restore error that [`accept_restore_loss`] resolves.
 pub const MISSING_SEGMENTS_MESSAGE: &str = "missing objects for the segments";
@@ -63,7 +66,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 continue;
             }
             let start_time = Instant::now();
-            let Err(error) = self.restore_group(&bucket, source).await else { return };
+            let Err(error) = self.restore_group(&bucket, source, failure_count > 0).await else { return };
             let cause = match &error {
                 MaintenanceError::Corrupt { key, cause } => Some(format!(
                     "{} is corrupt: {cause}",
@@ -84,9 +87,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Continues from the checkpoint. If the log is ahead of it, the first entry is rejected.
-    async fn restore_group(&self, bucket: &Bucket, source: RestoreSource) -> Result<()> {
+    async fn restore_group(&self, bucket: &Bucket, source: RestoreSource, is_retry: bool) -> Result<()> {
         let RestoreProgress { next_segment, mut next_run_index, .. } = self.get_header().restore;
-        let objects = self.plan_restore(bucket, source, next_segment).await?;
+        let objects = self.plan_restore(bucket, source, next_segment, is_retry).await?;
         for &object in &objects {
             self.restore_object(bucket, object, std::mem::take(&mut next_run_index)).await?;
             self.context.restore_errors.lock().remove(&self.led_group.group);
@@ -108,16 +111,27 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         bucket: &Bucket,
         source: RestoreSource,
         next_segment: SegmentId,
+        is_retry: bool,
     ) -> Result<Vec<ObjectDescriptor>> {
         let (group, _permit) = (self.led_group.group, self.limits.rewrites.acquire_slot().await);
-        let progress = self.load_source_progress(bucket).await?.get(&group).copied().unwrap_or_default();
+        let mut attribution = self.load_attribution(bucket).await?;
         let mut entries = Vec::new();
         for epoch in 0..=source.last_epoch {
             entries
                 .extend(self.retry_request(async || Ok(bucket.list_all_objects(group, epoch).await?)).await?);
         }
-        let references = self.load_references(bucket).await?;
-        entries.retain(|&(key, _)| !references.is_orphan(key));
+        let reloaded_attribution;
+        if is_retry {
+            // A record may have been missing.
+            reloaded_attribution =
+                self.retry_request(async || Ok(attribution.reload_records(bucket).await?)).await?;
+            attribution = &reloaded_attribution;
+        }
+        let references = self.load_references(bucket, Some(attribution)).await?;
+        entries.retain(|&(key, _)| {
+            attribution.get_key_origin(key) != Origin::Foreign
+                && (!references.is_orphan(key) || attribution.is_from_later_branch(key, references.key))
+        });
         // An operator replaces a corrupt object with an empty one, to restore the objects after it.
         let skipped_count = entries.extract_if(.., |(_, byte_count)| *byte_count == 0).count();
         let reads = stream::iter(entries).map(|(key, byte_count)| {
@@ -128,8 +142,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             self.host.load_epoch_starts(source.cluster_id, group).await.map_err(MaintenanceError::Metadata)
         };
         let starts = if source.last_epoch > 0 { self.retry_request(load_starts).await? } else { Vec::new() };
-        let mut plan = RestorePlan::compute(objects, &references, progress, &starts, next_segment);
-        if plan.missing_segments.len() > skipped_count {
+        let mut plan = RestorePlan::compute(group, objects, &references, attribution, &starts, next_segment);
+        if plan.missing_segments.len() > skipped_count || !plan.unattributed_keys.is_empty() {
             match self
                 .context
                 .bucket
@@ -137,13 +151,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 .await
             {
                 Ok(_) => {
-                    tracing::warn!(%group, ?plan.missing_segments, "restoring without the missing segments")
+                    tracing::warn!(%group, ?plan.missing_segments, ?plan.unattributed_keys, "restoring without the missing segments")
                 }
                 Err(error) if error.is_not_found() => {
-                    return Err(MaintenanceError::Metadata(describe_missing_segments(
+                    return Err(MaintenanceError::Metadata(describe_missing_objects(
                         source.cluster_id,
                         group,
                         &plan,
+                        attribution,
                     )));
                 }
                 Err(error) => return Err(error.into()),
@@ -153,10 +168,15 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         Ok(plan.objects)
     }
 
-    async fn load_source_progress(&self, bucket: &Bucket) -> Result<&UploadProgress> {
-        let load_progress =
-            async || OwnerRecords(bucket).load_upload_progress().await?.map_err(MaintenanceError::Metadata);
-        self.limits.source_progress.get_or_try_init(|| self.retry_request(load_progress)).await
+    async fn load_attribution(&self, bucket: &Bucket) -> Result<&Attribution> {
+        let load_attribution = async || {
+            let Some(branch_id) = load_source_branch(&self.context.bucket).await? else {
+                return Ok(Attribution::load(bucket, None).await?);
+            };
+            let branch = load_branch(bucket, branch_id).await?;
+            Ok(Attribution::load(bucket, Some(Arc::new(branch))).await?)
+        };
+        self.limits.source_attribution.get_or_try_init(|| self.retry_request(load_attribution)).await
     }
 
     /// Builds an object's manifest entry from its footer.
@@ -250,7 +270,20 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 }
 
-fn describe_missing_segments(cluster_id: ClusterId, group: GroupId, plan: &RestorePlan) -> String {
+fn describe_missing_objects(
+    cluster_id: ClusterId,
+    group: GroupId,
+    plan: &RestorePlan,
+    attribution: &Attribution,
+) -> String {
+    if let Some(&key) = plan.unattributed_keys.first() {
+        return format!(
+            "{MISSING_SEGMENTS_MESSAGE} in {}, which another copy of the cluster may have written; if the restored \
+             copy did, create the empty object {}",
+            format_object_path(cluster_id, group, key),
+            attribution.build_missing_record_path(key)
+        );
+    }
     let descriptions = plan.missing_segments.iter().take(MAX_REPORTED_RANGE_COUNT).map(|missing| {
         let position = match plan.objects.iter().rfind(|object| object.last_segment < missing.start) {
             Some(previous) => format!("after {}", format_object_path(cluster_id, group, previous.key)),

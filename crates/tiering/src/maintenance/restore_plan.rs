@@ -8,30 +8,37 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use tailwater_types::{EpochStart, ObjectDescriptor, SegmentId};
+use tailwater_types::{EpochStart, GroupId, ObjectDescriptor, ObjectKey, SegmentId};
 
 use super::references::ReferenceList;
+use crate::history::{Attribution, Origin};
 
 /// The objects to restore, and what the bucket's records show that they lack.
 pub(super) struct RestorePlan {
     /// Disjoint and in ascending order.
     pub objects: Vec<ObjectDescriptor>,
     pub missing_segments: Vec<Range<SegmentId>>,
+    /// Objects of unknown origin with segments that `objects` lack.
+    pub unattributed_keys: Vec<ObjectKey>,
     /// The earlier segments are known to have been in committed objects.
     committed_end: SegmentId,
 }
 
 impl RestorePlan {
-    /// `progress` is the group's entry in the last heartbeat. The segments before `next_segment` are restored.
+    /// The segments before `next_segment` are restored.
     pub fn compute(
+        group: GroupId,
         mut objects: Vec<ObjectDescriptor>,
         references: &ReferenceList,
-        progress: (u32, SegmentId),
+        attribution: &Attribution,
         starts: &[EpochStart],
         next_segment: SegmentId,
     ) -> Self {
+        let get_origin = |object: &ObjectDescriptor| attribution.get_object_origin(group, object);
+        objects.retain(|object| get_origin(object) != Origin::Foreign);
+        let progress = attribution.get_progress(group);
         let epochs: BTreeSet<_> =
-            objects.iter().map(|object| object.key.epoch).chain([references.epoch, progress.0]).collect();
+            objects.iter().map(|object| object.key.epoch).chain([references.epoch, progress.epoch]).collect();
         // A record holds up to where a later epoch continued the log. An epoch without a start began empty.
         let limit_end = |record_epoch: u32, end: SegmentId| {
             let is_emptied = epochs
@@ -43,19 +50,35 @@ impl RestorePlan {
                 .fold(if is_emptied { SegmentId(0) } else { end }, Ord::min)
         };
         let listed_end = limit_end(references.epoch, references.first_uncommitted_segment);
+        let listed_end = attribution
+            .find_inherited_end(group, references.key)
+            .map_or(listed_end, |end| end.min(listed_end));
         let committed_end = starts
             .iter()
             .map(|start| limit_end(start.epoch, start.first_segment))
-            .fold(listed_end.max(limit_end(progress.0, progress.1)), Ord::max);
+            .fold(listed_end.max(limit_end(progress.epoch, progress.first_uncommitted_segment)), Ord::max);
 
         remove_discarded_objects(&mut objects, starts);
+        let unattributed: Vec<_> =
+            objects.extract_if(.., |object| get_origin(object) == Origin::Unknown).collect();
+        remove_overruled_objects(&mut objects, attribution);
         let mut objects = choose_objects(objects);
         let end = objects.last().map_or(committed_end, |last| committed_end.max(get_segments(last).end));
         objects.retain(|object| object.first_segment >= next_segment);
         let gaps = references.gaps.iter().map(|gap| gap.start..gap.end.min(listed_end));
-        let missing_segments =
-            subtract_ranges(next_segment..end, objects.iter().map(get_segments).chain(gaps));
-        Self { objects, missing_segments, committed_end }
+        let uncovered_segments =
+            subtract_ranges(next_segment..SegmentId(u64::MAX), objects.iter().map(get_segments).chain(gaps));
+        let is_needed = |object: &&ObjectDescriptor| {
+            uncovered_segments
+                .iter()
+                .any(|range| range.start <= object.last_segment && object.first_segment < range.end)
+        };
+        let unattributed_keys = unattributed.iter().filter(is_needed).map(|object| object.key).collect();
+        let missing_segments = (uncovered_segments.into_iter())
+            .map(|range| range.start..range.end.min(end))
+            .filter(|range| !range.is_empty())
+            .collect();
+        Self { objects, missing_segments, unattributed_keys, committed_end }
     }
 
     /// Ends the plan at the first missing segment that is not known to have been committed.
@@ -102,6 +125,22 @@ fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, starts: &[Epoch
             });
         }
     }
+}
+
+/// Removes each object that overlaps one of a later branch. Its writer may have run on beside that branch.
+fn remove_overruled_objects(objects: &mut Vec<ObjectDescriptor>, attribution: &Attribution) {
+    objects.sort_unstable_by_key(|object| object.first_segment);
+    let mut overruled_keys = BTreeSet::new();
+    for (index, object) in objects.iter().enumerate() {
+        for other in
+            objects[index + 1..].iter().take_while(|other| other.first_segment <= object.last_segment)
+        {
+            for (key, other_key) in [(object.key, other.key), (other.key, object.key)] {
+                overruled_keys.extend(attribution.is_from_later_branch(key, other_key).then_some(other_key));
+            }
+        }
+    }
+    objects.retain(|object| !overruled_keys.contains(&object.key));
 }
 
 fn count_segments(objects: &[ObjectDescriptor]) -> u64 {
@@ -153,8 +192,6 @@ fn find_exact_cover(mut objects: Vec<ObjectDescriptor>) -> Option<Vec<ObjectDesc
 
 #[cfg(test)]
 mod tests {
-    use tailwater_types::ObjectKey;
-
     use super::*;
 
     /// Takes segment ranges in upload order, and returns the indexes of the chosen ones.

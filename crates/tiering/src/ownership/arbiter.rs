@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Heartbeat, OwnerListing, OwnerSessionId, Ownership, UploadProgress};
+use super::{Heartbeat, OwnerListing, OwnerSessionId, Ownership};
+use crate::UploadHistory;
 
 /// How long a running cluster has to answer a challenge. If it is late, both copies are contested.
 const CHALLENGE_DURATION: Duration = Duration::from_secs(3);
@@ -23,8 +24,8 @@ pub struct Lineage {
     sessions: Vec<Heartbeat>,
     /// The rest of the takeover delay.
     remaining_delay: Duration,
-    /// The content of the heartbeats, by which a restore notices that a group's last objects are missing.
-    pub upload_progress: UploadProgress,
+    /// Tells a restore which objects to expect.
+    pub history: UploadHistory,
 }
 
 impl Lineage {
@@ -45,7 +46,8 @@ impl Lineage {
         self.sessions.iter().chain([&self.get_last_heartbeat()]).any(|last| last.session_id == session_id)
     }
 
-    fn contains_heartbeat(&self, heartbeat: &Heartbeat) -> bool {
+    /// Returns whether this cluster has committed or discarded `heartbeat`.
+    pub fn contains_heartbeat(&self, heartbeat: &Heartbeat) -> bool {
         self.sessions
             .iter()
             .chain([&Heartbeat::default()])

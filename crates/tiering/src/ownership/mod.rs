@@ -14,7 +14,7 @@ mod records;
 use serde::{Deserialize, Serialize};
 
 pub use self::arbiter::{Arbiter, Continuity, Lineage, OwnershipAction};
-pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, UploadProgress, create_initial_heartbeat};
+pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat};
 use crate::WriteAccess;
 
 /// Identifies the heartbeats of one term as coordinator. Zero precedes the first one.

@@ -1,23 +1,19 @@
 //! The objects in `<cluster ID>/owners/`. Ownership depends only on their names.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use object_store::ObjectStore;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
-use tailwater_types::{ClusterId, GroupId, SegmentId};
+use tailwater_types::ClusterId;
 
 use super::{Lineage, OwnerSessionId};
-use crate::TieringContext;
 use crate::bucket::{Bucket, RequestError};
+use crate::{CatalogError, TieringContext};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWHB", version: 1, corruption_message: "it is damaged" };
 const CHALLENGE_PREFIX: &str = "challenge-";
-
-/// Each group's epoch, and the first segment that it is not known to have in a committed object.
-pub type UploadProgress = BTreeMap<GroupId, (u32, SegmentId)>;
 
 /// The name of a heartbeat object. Those of one [`Lineage`] are ordered by age.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -70,7 +66,7 @@ impl<'a> OwnerRecords<'a> {
         Self(&context.bucket)
     }
 
-    fn build_prefix(&self) -> Path {
+    pub(crate) fn build_prefix(&self) -> Path {
         Path::from(format!("{}/owners", self.0.cluster_id))
     }
 
@@ -93,15 +89,12 @@ impl<'a> OwnerRecords<'a> {
         })
     }
 
-    /// Returns the content of the last heartbeat, or why it cannot be used. Release 0.1 wrote none.
-    pub(crate) async fn load_upload_progress(&self) -> Result<Result<UploadProgress, String>, RequestError> {
-        let Some(heartbeat) = self.list_records().await?.heartbeats.into_iter().max() else {
-            return Ok(Ok(UploadProgress::new()));
-        };
+    /// Returns the lineage that ends with `heartbeat`.
+    pub async fn load_heartbeat(&self, heartbeat: Heartbeat) -> Result<(Lineage, ObjectMeta), CatalogError> {
         let path = self.build_heartbeat_path(heartbeat);
-        Ok(FORMAT
-            .decode(&self.0.get_metadata(&path).await?)
-            .map_err(|cause| format!("cannot use {path}: {cause}")))
+        let (object, bytes) =
+            self.0.get_object(&path).await.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+        Ok((FORMAT.decode(&bytes).map_err(|cause| CatalogError::Invalid { path, cause })?, object))
     }
 
     /// Asks a running cluster to write a heartbeat.
@@ -112,7 +105,7 @@ impl<'a> OwnerRecords<'a> {
     /// Writes the last heartbeat of `lineage`, which must be committed.
     pub async fn put_heartbeat(&self, lineage: &Lineage) -> Result<(), RequestError> {
         let path = self.build_heartbeat_path(lineage.get_last_heartbeat());
-        self.0.put_metadata(&path, FORMAT.encode(&lineage.upload_progress)).await
+        self.0.put_metadata(&path, FORMAT.encode(lineage)).await
     }
 
     /// Deletes the records of `listing` that the last heartbeat of `lineage` has replaced or answered.

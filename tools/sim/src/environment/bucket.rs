@@ -170,6 +170,9 @@ impl ObjectStore for BucketClient {
         payload.iter().for_each(|chunk| extend_trace(chunk));
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
         let is_probe = path.filename().is_some_and(|name| name == "probe" || name.starts_with("challenge-"));
+        // A run record is empty, so a retry replaces nothing.
+        let is_run_record =
+            payload.content_length() == 0 && path.parts().nth(1).is_some_and(|part| part.as_ref() == "runs");
         // Concurrent recoveries compete for the next version of their record, and save the same entries.
         // Successors compete for the claim of a clean stop.
         let is_conditional_record = options.mode == object_store::PutMode::Create
@@ -179,7 +182,7 @@ impl ObjectStore for BucketClient {
                 .is_some_and(|part| ["claims", "recoveries", "unconfirmed"].contains(&part.as_ref()));
         verify!(
             "object key reuse",
-            is_new || is_probe || is_conditional_record,
+            is_new || is_probe || is_run_record || is_conditional_record,
             "node {} sent a second PUT for {path}",
             self.node
         );

@@ -3,14 +3,14 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tailwater_tiering::parse_object_path;
+use tailwater_tiering::{Ownership, RestoreOptions, parse_object_path};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadStart, StreamId, StreamOffset};
 use tokio::time::sleep;
 
 use crate::client::Client;
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
-use crate::faults::{inject_matching_faults, inject_random_faults};
+use crate::faults::inject_random_faults;
 use crate::model::{DURABILITY, Stream};
 use crate::random::draw_duration;
 use crate::run_state::{count_path, verify};
@@ -45,12 +45,7 @@ pub(super) async fn run_retention() {
 pub(super) async fn run_restore() {
     let source = Cluster::bootstrap(Settings::draw_swarm()).await;
     start_random_workloads(&source);
-    // Only the periodic sweep is certain to remove a discarded copy's objects, which a restore would use.
-    let is_allowed: fn(&str) -> bool = match source.settings.node.lifecycle.gc_interval < RECOVERY_TIMEOUT {
-        true => |_| true,
-        false => |name| !name.contains("cluster_copy"),
-    };
-    source.spawn_fault(inject_matching_faults(source.clone(), is_allowed));
+    source.spawn_fault(inject_random_faults(source.clone()));
     sleep(source.settings.fault_duration).await;
     source.verify_recovery().await;
     // Only uploaded changes can be restored, and the samples of that check may predate its last appends.
@@ -62,12 +57,17 @@ pub(super) async fn run_restore() {
     for stream in &streams {
         expected_contents.push(read_content(&source, stream).await);
     }
+    // Until its takeover delay ends, the source looks like a backup drill, so the operator has to name it.
+    let branch_id = (source.list_serving_processes().iter().map(|process| process.get_node()))
+        .find(|node| node.get_bucket_ownership() == Some(Ownership::Waiting))
+        .and_then(|node| node.get_branch_id());
     // The source must not delete objects during the restore.
     let _outages: Vec<_> = source.list_machines().iter().map(|machine| machine.hold_down()).collect();
     source.list_machines().iter().for_each(|machine| machine.kill_process());
     sleep(Duration::from_secs(10)).await;
 
-    let restored = Cluster::restore(source.settings.clone(), source.bucket.clone()).await;
+    let options = RestoreOptions { branch_id, ..Default::default() };
+    let restored = Cluster::restore(source.settings.clone(), source.bucket.clone(), options).await;
     restored.spawn_fault(inject_random_faults(restored.clone()));
     sleep(restored.settings.fault_duration).await;
     restored.verify_recovery().await;

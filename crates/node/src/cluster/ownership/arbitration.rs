@@ -7,8 +7,8 @@ use tailwater_raft::get_epoch;
 use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
-    Arbiter, Continuity, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership, OwnershipAction,
-    ProposalResult, RequestError, get_transfer_timeout,
+    Arbiter, CatalogError, Continuity, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
+    OwnershipAction, ProposalResult, RequestError, get_transfer_timeout,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
@@ -32,6 +32,8 @@ const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
 enum CheckError {
     #[error(transparent)]
     Request(#[from] RequestError),
+    #[error(transparent)]
+    Heartbeat(#[from] CatalogError),
     #[error("the lineage was not committed")]
     Uncommitted,
     #[error("the catalog was not read")]
@@ -95,21 +97,6 @@ impl Node {
         }
         self.get_continuity(lineage)
     }
-
-    /// Adds the leaders' reports to `lineage`. Returns whether that changed it.
-    fn update_upload_progress(&self, lineage: &mut Lineage) -> bool {
-        let mut is_changed = false;
-        for report in
-            self.collect_cached_reports().unwrap_or_default().into_values().flat_map(|report| report.groups)
-        {
-            let progress = (get_epoch(report.term), report.first_uncommitted_segment);
-            if progress > lineage.upload_progress.get(&report.group).copied().unwrap_or_default() {
-                lineage.upload_progress.insert(report.group, progress);
-                is_changed = true;
-            }
-        }
-        is_changed
-    }
 }
 
 impl Arbitration<'_> {
@@ -157,7 +144,7 @@ impl Arbitration<'_> {
             self.arbiter.start_claim(&listing);
         }
         let has_new_progress = self.heartbeat_time.elapsed() >= node.config.flush_interval / 2
-            && node.update_upload_progress(&mut lineage);
+            && node.update_upload_progress(&mut lineage.history);
         match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
             OwnershipAction::Wait => {}
             OwnershipAction::Challenge(session_id) => {
@@ -177,7 +164,11 @@ impl Arbitration<'_> {
                     self.records.delete_outdated_records(&lineage, &listing).await?;
                 }
             }
-            OwnershipAction::Heartbeat(lineage, ownership) => {
+            OwnershipAction::Heartbeat(mut next_lineage, ownership) => {
+                let heartbeat = next_lineage.get_last_heartbeat();
+                next_lineage.history =
+                    node.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
+                let lineage = next_lineage;
                 self.commit_lineage(&lineage).await?;
                 node.join_session(lineage.get_last_heartbeat().session_id);
                 node.broadcast_ownership_message(OwnershipMessage::Running(
@@ -227,6 +218,7 @@ impl Arbitration<'_> {
             self.node.broadcast_ownership_message(OwnershipMessage::Announcement(
                 ownership,
                 lineage.get_last_heartbeat(),
+                lineage.history.get_branch_id(),
             ));
         }
     }

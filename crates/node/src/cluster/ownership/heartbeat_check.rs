@@ -11,11 +11,15 @@ const CHECKS_PER_SESSION: usize = 2;
 impl Node {
     pub(super) async fn check_announced_heartbeats(&self) {
         let state = &self.cluster.ownership;
-        let records = OwnerRecords::new(&self.shared.get().expect("services run after recovery").tiering);
+        let tiering = &self.shared.get().expect("services run after recovery").tiering;
+        let records = OwnerRecords::new(tiering);
         let mut found_heartbeats = Vec::<Heartbeat>::new();
+        let mut recorded_branch_id = None;
         loop {
             state.heartbeat_announced.notified().await;
-            let Some((coordinator, heartbeat)) = state.knowledge.lock().announced_heartbeat else { continue };
+            let Some((coordinator, heartbeat, branch_id)) = state.knowledge.lock().announced_heartbeat else {
+                continue;
+            };
             found_heartbeats.retain(|found| found.session_id == heartbeat.session_id);
             if found_heartbeats.len() == CHECKS_PER_SESSION
                 || found_heartbeats.contains(&heartbeat)
@@ -32,6 +36,11 @@ impl Node {
                 result => result,
             };
             let Some(is_found) = result else { continue };
+            if is_found && recorded_branch_id != Some(branch_id) {
+                let Ok(()) = tiering.put_run_record(branch_id).await else { continue };
+                tracing::info!(%branch_id, "recorded the branch of this run in the bucket");
+                recorded_branch_id = Some(branch_id);
+            }
             let previous = state.knowledge.lock().has_current_bucket.replace(is_found);
             if is_found {
                 found_heartbeats.push(heartbeat);

@@ -2,6 +2,7 @@
 
 mod arbitration;
 mod heartbeat_check;
+mod history;
 mod permit;
 mod session_file;
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{Heartbeat, OwnerSessionId, Ownership, WriteAccess};
+use tailwater_tiering::{BranchId, Heartbeat, OwnerSessionId, Ownership, WriteAccess};
 use tailwater_types::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -33,7 +34,7 @@ const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) enum OwnershipMessage {
     /// From the coordinator, after a listing of the bucket.
-    Announcement(Ownership, Heartbeat),
+    Announcement(Ownership, Heartbeat, BranchId),
     /// To the coordinator: the sender's bucket lacks the announced heartbeat.
     HeartbeatMissing,
     /// From a new coordinator. A node that has been part of the session in this run answers `Running`.
@@ -52,7 +53,7 @@ struct OwnershipKnowledge {
     announcement: Option<(Ownership, Instant)>,
     first_announcement_time: Option<Instant>,
     /// With the coordinator that announced it.
-    announced_heartbeat: Option<(NodeId, Heartbeat)>,
+    announced_heartbeat: Option<(NodeId, Heartbeat, BranchId)>,
     /// Whether the last check has found the announced heartbeat in this node's bucket.
     has_current_bucket: Option<bool>,
     /// When another node last reported [`OwnershipMessage::HeartbeatMissing`].
@@ -86,6 +87,11 @@ impl Node {
     /// Returns the coordinator's last announcement in this run.
     pub fn get_bucket_ownership(&self) -> Option<Ownership> {
         Some(self.cluster.ownership.knowledge.lock().announcement?.0)
+    }
+
+    /// Returns the last announced branch, by which `cluster restore` names this copy of the cluster.
+    pub fn get_branch_id(&self) -> Option<BranchId> {
+        Some(self.cluster.ownership.knowledge.lock().announced_heartbeat?.2)
     }
 
     /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
@@ -138,8 +144,8 @@ impl Node {
     pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
         let knowledge = &self.cluster.ownership.knowledge;
         match message {
-            OwnershipMessage::Announcement(ownership, heartbeat) => {
-                self.receive_announcement(source, ownership, heartbeat)
+            OwnershipMessage::Announcement(ownership, heartbeat, branch_id) => {
+                self.receive_announcement(source, ownership, heartbeat, branch_id)
             }
             OwnershipMessage::HeartbeatMissing => {
                 knowledge.lock().missing_heartbeat_time = Some(Instant::now())
@@ -157,7 +163,13 @@ impl Node {
         }
     }
 
-    fn receive_announcement(&self, source: NodeId, ownership: Ownership, heartbeat: Heartbeat) {
+    fn receive_announcement(
+        &self,
+        source: NodeId,
+        ownership: Ownership,
+        heartbeat: Heartbeat,
+        branch_id: BranchId,
+    ) {
         let state = &self.cluster.ownership;
         state.knowledge.lock().first_announcement_time.get_or_insert_with(Instant::now);
         let previous = state.knowledge.lock().announcement.replace((ownership, Instant::now()));
@@ -166,7 +178,7 @@ impl Node {
                 Some(restriction) => tracing::warn!(?ownership, "{restriction}"),
                 None => tracing::info!("the cluster owns its prefix in the bucket"),
             }
-            // A restore would use the objects of a discarded copy.
+            // The objects of a discarded copy can hold erased bytes.
             self.shared
                 .get()
                 .filter(|_| previous.is_some() && ownership == Ownership::Owner)
@@ -175,7 +187,7 @@ impl Node {
         self.set_permit_denied(ownership == Ownership::Superseded);
         if ownership != Ownership::Superseded {
             self.join_session(heartbeat.session_id);
-            state.knowledge.lock().announced_heartbeat = Some((source, heartbeat));
+            state.knowledge.lock().announced_heartbeat = Some((source, heartbeat, branch_id));
             state.heartbeat_announced.notify_one();
         }
     }

@@ -1,0 +1,61 @@
+//! Keeps the [`UploadHistory`] in the heartbeats up to date.
+
+use futures::TryFutureExt;
+use tailwater_raft::get_epoch;
+use tailwater_tiering::{
+    BranchId, CatalogError, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, Ownership,
+    UploadHistory,
+};
+
+use crate::Node;
+
+impl Node {
+    /// Returns the history for `heartbeat`, which follows the last one of `lineage`.
+    pub(super) async fn build_next_history(
+        &self,
+        lineage: Lineage,
+        listing: &OwnerListing,
+        heartbeat: Heartbeat,
+        continuity: Continuity,
+        ownership: Ownership,
+    ) -> Result<UploadHistory, CatalogError> {
+        let (discarded, conflicting): (Vec<&Heartbeat>, Vec<_>) = (listing.heartbeats.iter())
+            .filter(|listed| !lineage.contains_heartbeat(listed))
+            .partition(|listed| listed.epoch < heartbeat.epoch);
+        let is_first_in_epoch = lineage.get_last_heartbeat().epoch < heartbeat.epoch;
+        let mut history = lineage.history;
+        let records = OwnerRecords::new(&self.shared.get().expect("services run after recovery").tiering);
+        for &listed in discarded.into_iter().rev().filter(|_| is_first_in_epoch) {
+            // The second GET tells a damaged response from a damaged object.
+            match records.load_heartbeat(listed).or_else(|_| records.load_heartbeat(listed)).await {
+                Ok((later, _)) => history.recover_branches(later.history),
+                Err(error @ CatalogError::Invalid { .. }) => tracing::warn!(%error, "ignoring a heartbeat"),
+                Err(error) => return Err(error),
+            }
+        }
+        if continuity != Continuity::Running || history.get_branch_id() == BranchId::default() {
+            history.start_branch(BranchId(heartbeat.session_id.0));
+        }
+        if !conflicting.is_empty() {
+            history.record_conflict();
+        }
+        if ownership == Ownership::Owner {
+            history.confirm_ownership();
+        }
+        self.update_upload_progress(&mut history);
+        Ok(history)
+    }
+
+    /// Adds the leaders' reports to `history`. Returns whether that changed it.
+    pub(super) fn update_upload_progress(&self, history: &mut UploadHistory) -> bool {
+        let mut is_changed = false;
+        for report in
+            self.collect_cached_reports().unwrap_or_default().into_values().flat_map(|report| report.groups)
+        {
+            if let Some(segment) = report.first_uncommitted_segment {
+                is_changed |= history.record_progress(report.group, get_epoch(report.term), segment);
+            }
+        }
+        is_changed
+    }
+}

@@ -1,0 +1,199 @@
+//! `cluster restore` from a bucket that lacks its heartbeats, or that several copies of the cluster have used.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use tailwater_tiering::{BranchId, Ownership, RestoreOptions};
+use tailwater_types::*;
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Process, run_test};
+use crate::failover::build_append;
+use crate::ownership::{STREAM_COUNT, copy_machines, create_tiered_cluster, wait_for_ownership};
+use crate::restore::{UPLOAD_DELAY, copy_objects, delete_objects};
+use crate::{build_name, create_streams};
+
+async fn append_and_upload(process: &Process, indexes: std::ops::Range<usize>, text: &'static str) {
+    let router = process.wait_for_router().await;
+    for name in indexes.map(build_name) {
+        let result = router.submit_write(name, build_append(text)).await;
+        assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
+    }
+    sleep(UPLOAD_DELAY).await;
+}
+
+async fn check_suffixes(process: &Process, indexes: std::ops::Range<usize>, expected_suffix: &str) {
+    let router = process.wait_for_router().await;
+    for name in indexes.map(build_name) {
+        let (start, expected) = (ReadStart::Beginning, format!("{name}{expected_suffix}"));
+        let request = ReadRequest { name, start, max_bytes: 100, renews_ttl: false, subscribes: false };
+        assert_eq!(router.submit_read(request).await.unwrap().unwrap().data, expected);
+    }
+}
+
+async fn put_objects(launcher: &Launcher, objects: BTreeMap<Path, Bytes>) {
+    for (path, bytes) in objects {
+        launcher.object_store.put(&path, bytes.into()).await.unwrap();
+    }
+}
+
+fn build_options(process: &Process, branch_id: Option<BranchId>) -> RestoreOptions {
+    RestoreOptions {
+        cluster_id: Some(process.node.get_descriptor().unwrap().cluster_id),
+        branch_id,
+        accepts_loss: false,
+    }
+}
+
+async fn run_restore(launcher: &mut Launcher, options: RestoreOptions) -> Result<Vec<Process>, String> {
+    launcher.switch_to_new_network();
+    let processes = launcher.start_nodes(&Default::default());
+    processes[0].node.restore_cluster(options, None).await.map_err(|error| error.to_string())?;
+    sleep(Duration::from_secs(10)).await;
+    Ok(processes)
+}
+
+#[test]
+fn fail_without_heartbeat_unless_loss_is_accepted() {
+    for is_upgraded in [false, true] {
+        run_test(async |mut launcher| {
+            let options = build_options(&create_tiered_cluster(&mut launcher).await.1[0], None);
+            delete_objects(&launcher, &format!("/0/{}/", build_name(0).get_group(8))).await;
+            delete_objects(&launcher, "/owners/").await;
+            if is_upgraded {
+                let path = Path::from(format!("{}/cluster.json", options.cluster_id.unwrap()));
+                let catalog = r#"{"version":1,"group_count":8,"inherited_epoch_count":0}"#;
+                put_objects(&launcher, [(path, catalog.into())].into()).await;
+            } else {
+                delete_objects(&launcher, "/runs/").await;
+            }
+            let message = run_restore(&mut launcher, options).await.err().unwrap();
+            assert!(message.contains("/owners/ is missing"), "{message}");
+            let processes =
+                run_restore(&mut launcher, RestoreOptions { accepts_loss: true, ..options }).await.unwrap();
+            let index =
+                (1..).find(|&index| build_name(index).get_group(8) != build_name(0).get_group(8)).unwrap();
+            check_suffixes(&processes[0], index..index + 1, "").await;
+        });
+    }
+}
+
+#[test]
+fn wait_for_missing_run_records() {
+    run_test(async |mut launcher| {
+        let options = build_options(&create_tiered_cluster(&mut launcher).await.1[0], None);
+        delete_objects(&launcher, "/runs/").await;
+        let processes = run_restore(&mut launcher, options).await.unwrap();
+        let errors = processes[0].node.get_cluster_status().await.restore_errors;
+        assert!(errors.contains_key(&build_name(0).get_group(8).0), "{errors:?}");
+        let paths = errors.values().map(|cause| cause.split_once("create the empty object ").unwrap().1);
+        put_objects(&launcher, paths.map(|path| (path.into(), Bytes::new())).collect()).await;
+        sleep(UPLOAD_DELAY).await;
+        check_suffixes(&processes[0], 0..STREAM_COUNT, "").await;
+    });
+}
+
+#[test]
+fn restore_chosen_copy_before_claim_and_original_after_it() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        let default_options = build_options(&originals[0], None);
+        let original_options = build_options(&originals[0], originals[0].node.get_branch_id());
+        drop(originals);
+        // Each start raises the copy's terms.
+        let snapshots = copy_machines(&machines);
+        wait_for_ownership(&launcher.start_nodes(&snapshots), Ownership::Waiting).await;
+        let copies = launcher.start_nodes(&snapshots);
+        wait_for_ownership(&copies, Ownership::Waiting).await;
+        for _ in 0..2 {
+            append_and_upload(&copies[0], 0..STREAM_COUNT, "-copy").await;
+        }
+        let copy_options = build_options(&copies[0], copies[0].node.get_branch_id());
+        drop(copies);
+        let objects = copy_objects(&launcher, 0).await;
+
+        let message = run_restore(&mut launcher, default_options).await.err().unwrap();
+        for (options, suffix) in [(original_options, ""), (copy_options, "-copy-copy")] {
+            assert!(message.contains(&options.branch_id.unwrap().to_string()), "{message}");
+            check_suffixes(&run_restore(&mut launcher, options).await.unwrap()[0], 0..STREAM_COUNT, suffix)
+                .await;
+        }
+
+        let originals = launcher.start_nodes(&machines);
+        wait_for_ownership(&originals, Ownership::Superseded).await;
+        assert!(originals[0].node.claim_bucket());
+        wait_for_ownership(&originals, Ownership::Owner).await;
+        append_and_upload(&originals[0], 0..4, "-original").await;
+        drop(originals);
+        // The sweep was interrupted.
+        put_objects(&launcher, objects).await;
+        let processes = run_restore(&mut launcher, default_options).await.unwrap();
+        check_suffixes(&processes[0], 0..4, "-original").await;
+        check_suffixes(&processes[0], 4..STREAM_COUNT, "").await;
+    });
+}
+
+#[test]
+fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
+    run_test(async |mut launcher| {
+        let (machines, mut originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        let (snapshots, options) = (copy_machines(&machines), build_options(&originals[0], None));
+        // A rolling restart raises the original's terms within its branch.
+        for index in [0, 1, 2, 0, 1, 2] {
+            originals.remove(index);
+            sleep(Duration::from_secs(3)).await;
+            originals.insert(index, launcher.start_node(index as u32 + 1, &machines[index]).unwrap());
+            sleep(Duration::from_secs(3)).await;
+            append_and_upload(&originals[0], 0..STREAM_COUNT, "-original").await;
+        }
+        drop(originals);
+        let objects = copy_objects(&launcher, 0).await;
+
+        let copies = launcher.start_nodes(&snapshots);
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        assert!(copies[0].node.claim_bucket());
+        wait_for_ownership(&copies, Ownership::Owner).await;
+        append_and_upload(&copies[0], 0..4, "-copy").await;
+        drop(copies);
+        put_objects(&launcher, objects).await;
+        let processes = run_restore(&mut launcher, options).await.unwrap();
+        check_suffixes(&processes[0], 0..4, "-copy").await;
+        check_suffixes(&processes[0], 4..STREAM_COUNT, "").await;
+    });
+}
+
+#[test]
+fn restore_either_of_two_contested_copies_on_request() {
+    run_test(async |mut launcher| {
+        let (machines, originals) = create_tiered_cluster(&mut launcher).await;
+        launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2, 3]));
+        let original_network = launcher.switch_to_new_network();
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        wait_for_ownership(&copies, Ownership::Waiting).await;
+        launcher.network = original_network;
+        launcher.clear_faults();
+        let mut cases = Vec::new();
+        for (processes, indexes, suffix) in
+            [(&originals, 0..STREAM_COUNT, "-original"), (&copies, 0..4, "-copy")]
+        {
+            wait_for_ownership(processes, Ownership::Contested).await;
+            append_and_upload(&processes[0], indexes.clone(), suffix).await;
+            cases.push((build_options(&processes[0], processes[0].node.get_branch_id()), indexes, suffix));
+        }
+        let default_options = build_options(&originals[0], None);
+        drop((originals, copies));
+        let message = run_restore(&mut launcher, default_options).await.err().unwrap();
+        for (options, indexes, suffix) in cases {
+            assert!(message.contains(&options.branch_id.unwrap().to_string()), "{message}");
+            let processes = run_restore(&mut launcher, options).await.unwrap();
+            check_suffixes(&processes[0], indexes.end..STREAM_COUNT, "").await;
+            check_suffixes(&processes[0], indexes, suffix).await;
+        }
+    });
+}
