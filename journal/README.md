@@ -68,6 +68,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
 | [TypeScript batching](typescript-batching.md) | Thousands of conversations in one Node.js process |
 | [Python client](python-client.md) | The HTTP library, and batching under chat load |
+| [Review of the clients](client-review.md) | A collapse after overload, lost tool outputs, and the official proxy's tests |
 
 ## Testing and measurement
 
