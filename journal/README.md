@@ -89,4 +89,5 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |
 | [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, what was fixed, and what is open |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
+| [Phases of a node](node-phases.md) | Why `Node` became three phases and twenty services, and how its behaviour was compared |
 | [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |

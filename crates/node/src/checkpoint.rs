@@ -13,9 +13,11 @@ use tailwater_types::Priority;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::NodeError;
+use crate::local_node::LocalNode;
 use crate::service::Shared;
 use crate::worker::ShardContext;
-use crate::{Node, NodeError};
+use crate::worker_request::WorkerRequest;
 
 const MAX_INTERVAL: Duration = Duration::from_secs(5);
 /// The pause after each checkpoint. It lets requests, as for many snapshots, share one checkpoint.
@@ -62,7 +64,7 @@ impl CheckpointState {
 
     /// Turns the requests of moves into about one checkpoint in each [`MOVE_INTERVAL`]. The jitter keeps
     /// a group's replicas from checkpointing together.
-    async fn pace_move_requests(&self, node: &Node) -> Result<(), NodeError> {
+    async fn pace_move_requests(&self, node: &LocalNode) -> Result<(), NodeError> {
         loop {
             self.requested_for_move.notified().await;
             self.request_now();
@@ -76,14 +78,14 @@ impl CheckpointState {
 }
 
 /// A group's capture, with the snapshot if its action is to install one.
-type Capture = (GroupCapture, Option<StagedSnapshot>);
+pub(crate) type Capture = (GroupCapture, Option<StagedSnapshot>);
 
-pub(crate) async fn run_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+pub(crate) async fn run_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result<(), NodeError> {
     futures::try_join!(shared.checkpoints.pace_move_requests(node), write_due_checkpoints(node, shared))
         .map(drop)
 }
 
-async fn write_due_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
+async fn write_due_checkpoints(node: &LocalNode, shared: &Arc<Shared>) -> Result<(), NodeError> {
     let state = &shared.checkpoints;
     let interval = MAX_INTERVAL.min(node.config.flush_interval);
     let upload_interval = interval.min(node.config.flush_interval / CHECKPOINTS_PER_FLUSH_INTERVAL);
@@ -111,11 +113,11 @@ async fn write_due_checkpoints(node: &Node, shared: &Arc<Shared>) -> Result<(), 
 }
 
 /// Returns the number of saved groups.
-async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<usize, NodeError> {
+async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usize, NodeError> {
     let start_time = Instant::now();
     let is_forced = shared.checkpoints.is_forced.swap(false, Ordering::Acquire);
     let wal_replay_from = shared.wal.queue.get_next_sequence();
-    node.call_workers(|context| context.shard.begin_checkpoint()).await;
+    node.workers.call_all(WorkerRequest::BeginCheckpoint).await;
     let captures = capture_groups(node).await;
     let wall_time = node.get_wall_time();
     if captures.is_empty() && !is_forced && !shared.store.is_maintenance_due(wall_time) {
@@ -140,7 +142,7 @@ async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<usize, No
         .map_err(NodeError::wrap_io_error("write a checkpoint"))?;
     *shared.disk_health.checkpoint_start_time.lock() = None;
 
-    node.call_workers(|context| context.shard.finish_checkpoint()).await;
+    node.workers.call_all(WorkerRequest::FinishCheckpoint).await;
     shared.wal.queue.release_before(wal_replay_from);
     shared.checkpoints.committed_count.fetch_add(1, Ordering::Relaxed);
     shared.checkpoints.committed.notify_one();
@@ -148,18 +150,18 @@ async fn write_checkpoint(node: &Node, shared: &Arc<Shared>) -> Result<usize, No
     Ok(group_count)
 }
 
-async fn capture_groups(node: &Node) -> Vec<Capture> {
+async fn capture_groups(node: &LocalNode) -> Vec<Capture> {
     let mut captures = Vec::new();
     loop {
         let previous_count = captures.len();
-        captures.extend(node.call_workers(capture_next_groups).await.into_iter().flatten());
+        captures.extend(node.workers.call_all(WorkerRequest::CaptureGroups).await.into_iter().flatten());
         if captures.len() == previous_count {
             return captures;
         }
     }
 }
 
-fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
+pub(crate) fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
     let captures = context.shard.capture_checkpoint(GROUPS_PER_CAPTURE).into_iter();
     captures
         .map(|capture| {

@@ -5,6 +5,7 @@
 //! position's object under `<cluster ID>/claims/` is verified. Any other rejoins as after a reboot.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -17,8 +18,12 @@ use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalRecovery, Wa
 use tailwater_types::{Priority, Trust};
 use tokio::time::{sleep, timeout};
 
+use crate::NodeError;
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
-use crate::{Node, NodeError};
+use crate::local_node::LocalNode;
+use crate::store_binding::StoreBinding;
+use crate::wal::SharedWal;
 
 const PATH: &str = "clean-stop";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 1, corruption_message: "it is damaged" };
@@ -36,7 +41,7 @@ struct StopRecord {
     store_address: (String, Option<String>),
 }
 
-/// The result of [`Node::claim_clean_stop`].
+/// The result of [`crate::JoinedNode::claim_clean_stop`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StopClaim {
     /// The data directory records no clean stop.
@@ -107,23 +112,37 @@ fn save_stop_record(
     disk.replace_file(PATH, &FORMAT.encode(&Some(record)))
 }
 
-impl Node {
-    /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
-    /// accept a claim now. The process must then exit.
-    pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
+/// Records and claims clean stops.
+pub(crate) struct StopClaims {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    binding: Arc<StoreBinding>,
+}
+
+impl StopClaims {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        binding: &Arc<StoreBinding>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
+    }
+
+    pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) {
         // A sole voter verifies itself.
-        let has_peers = self.get_descriptor().is_some_and(|descriptor| descriptor.replica_count > 1);
-        let Some(shared) = self.shared.get().filter(|_| has_peers) else { return };
+        if !self.cluster.has_other_replicas() {
+            return;
+        }
         if let Err(cause) = self.create_claim("probe", "", STOP_TIMEOUT).await {
             return tracing::warn!(
                 %cause,
                 "recording no clean stop; only the freshness marker can verify this disk"
             );
         }
-        let (disk, queue) = (self.environment.disk.clone(), shared.wal.queue.clone());
+        let (disk, queue) = (self.node.environment.disk.clone(), wal.queue.clone());
         let store_address = normalize_store_address(url, endpoint);
         let (sender, receiver) = oneshot::channel();
-        shared.wal.close_writer(move |writer| {
+        wal.close_writer(move |writer| {
             match save_stop_record(&*disk, &queue, writer, store_address) {
                 Ok(()) => tracing::info!("recorded a clean stop"),
                 Err(error) => tracing::warn!(%error, "cannot record a clean stop"),
@@ -135,10 +154,14 @@ impl Node {
         }
     }
 
-    /// Claims the clean stop that the data directory records, if any. Pass the result to [`Node::recover`].
-    pub async fn claim_clean_stop(&self, url: &str, endpoint: Option<&str>) -> Result<StopClaim, NodeError> {
-        let disk = self.environment.disk.clone();
-        let content = self.environment.executor.run(Priority::Checkpoint, move || disk.read_file(PATH)).await;
+    pub(crate) async fn claim_clean_stop(
+        &self,
+        url: &str,
+        endpoint: Option<&str>,
+    ) -> Result<StopClaim, NodeError> {
+        let disk = self.node.environment.disk.clone();
+        let content =
+            self.node.environment.executor.run(Priority::Checkpoint, move || disk.read_file(PATH)).await;
         let Some(content) = content.map_err(NodeError::wrap_io_error("read the file `clean-stop`"))? else {
             return Ok(StopClaim::Absent);
         };
@@ -149,9 +172,9 @@ impl Node {
                 return Ok(StopClaim::Failed);
             }
         };
-        let name = format!("{}-{}", self.config.node_id, position.run_id);
+        let name = format!("{}-{}", self.node.config.node_id, position.run_id);
         while let Err(cause) =
-            self.create_claim(&name, &self.environment.run_id.to_string(), CLAIM_TIMEOUT).await
+            self.create_claim(&name, &self.node.environment.run_id.to_string(), CLAIM_TIMEOUT).await
         {
             if matches!(cause, ClaimError::Unavailable(_)) && !self.can_reach_all_voters().await {
                 tracing::warn!(%cause, "not starting until the object store or every other voter answers");
@@ -169,9 +192,11 @@ impl Node {
 
     /// Giving up a claim is final, and a rejoin may need every other voter.
     async fn can_reach_all_voters(&self) -> bool {
-        let addresses = self.list_replication_peers();
-        let results =
-            self.call_nodes::<Option<ClusterDescriptor>>(&addresses, &ControlRequest::GetDescriptor).await;
+        let addresses = self.cluster.list_replication_peers();
+        let results = self
+            .node
+            .call_nodes::<Option<ClusterDescriptor>>(&addresses, &ControlRequest::GetDescriptor)
+            .await;
         results.iter().all(Result::is_ok)
     }
 
@@ -179,13 +204,13 @@ impl Node {
     ///
     /// That resolves an ambiguous PUT, and proves that the store enforces create-only PUTs.
     async fn create_claim(&self, name: &str, token: &str, max_duration: Duration) -> Result<(), ClaimError> {
-        let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
+        let cluster_id = self.cluster.descriptor.cluster_id;
         let (store, path) =
-            (&self.environment.object_store, Path::from(format!("{cluster_id}/claims/{name}")));
+            (&self.node.environment.object_store, Path::from(format!("{cluster_id}/claims/{name}")));
         let mut cause = format!("the object store did not answer in {max_duration:?}");
         let create_and_read = async {
             let mut is_created = false;
-            while !self.verify_catalog(max_duration).await {
+            while !self.binding.verify_catalog(max_duration).await {
                 sleep(RETRY_INTERVAL).await;
             }
             loop {

@@ -12,15 +12,15 @@ use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, MemberChangeError, NodeDescriptor};
+use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, NodeDescriptor};
 use tailwater_types::{Bytes, ClusterId, NodeId, codec};
 
-use crate::Node;
+use crate::local_node::LocalNode;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_CALLS: usize = 128;
 
-/// Delivers a request to [`Node::handle_control_request`] of the node at an address.
+/// Delivers a request to [`crate::Node::handle_control_request`] of the node at an address.
 pub trait ControlTransport: Send + Sync {
     /// Returns the response. The caller applies a timeout.
     fn call<'a>(&'a self, address: &'a str, request: Bytes) -> BoxFuture<'a, io::Result<Bytes>>;
@@ -101,75 +101,7 @@ pub(crate) enum ControlRequest {
     ReadUncommitted(crate::forced_recovery::UncommittedRequest),
 }
 
-impl Node {
-    /// Answers a request that another node made through its [`ControlTransport`].
-    pub async fn handle_control_request(self: &Arc<Self>, request: &[u8]) -> Result<Bytes, String> {
-        let response = match codec::decode(request).map_err(|error| error.to_string())? {
-            ControlRequest::Introduce(introduction) => {
-                self.record_address(&introduction);
-                codec::encode(&self.build_introduction())
-            }
-            ControlRequest::GetDescriptor => codec::encode(&self.get_descriptor()),
-            ControlRequest::Join { descriptor, requires_initial_voter } => {
-                if requires_initial_voter && !self.is_initial_voter_of(&descriptor) {
-                    return Err(format!("node {} restarted during initialization", self.config.node_id));
-                }
-                codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
-            }
-            ControlRequest::FindCatalog(id) => codec::encode(&self.find_catalog_for_peer(id).await),
-            ControlRequest::ProbeStore => codec::encode(&self.probe_store_for_peer().await),
-            ControlRequest::Recover(request) => codec::encode(&self.handle_recovery_request(request).await),
-            ControlRequest::ReadUncommitted(request) => {
-                codec::encode(&self.handle_uncommitted_request(request).await)
-            }
-            ControlRequest::GetIncumbent { cluster_id, node, is_starting } => {
-                let shared = self.shared.get().filter(|_| self.belongs_to(cluster_id));
-                codec::encode(&shared.and_then(|shared| shared.incumbents.answer_request(node, is_starting)))
-            }
-            ControlRequest::ListGenerations { cluster_id, node } => {
-                codec::encode(&self.list_generations(cluster_id, node).await)
-            }
-            ControlRequest::TrustDisk { cluster_id, node, evidence } => {
-                codec::encode(&self.trust_own_disk(cluster_id, node, evidence).await)
-            }
-            ControlRequest::GetReport => codec::encode(&self.build_status_report().await),
-            ControlRequest::GetCachedStatus => codec::encode(&self.build_cached_status()),
-            ControlRequest::GetMapUpdate { cluster_id, base_version } => {
-                codec::encode(&self.belongs_to(cluster_id).then(|| self.build_map_update(base_version)))
-            }
-            ControlRequest::ChangeMembers { cluster_id, change, may_forward } => {
-                codec::encode(&match self.belongs_to(cluster_id) {
-                    true => self.submit_member_change(change, may_forward).await,
-                    false => Err(MemberChangeError::Unavailable),
-                })
-            }
-        };
-        Ok(response.into())
-    }
-
-    pub(crate) fn build_introduction(&self) -> Introduction {
-        let node = NodeDescriptor {
-            id: self.config.node_id,
-            run_id: self.environment.run_id,
-            zone: self.config.zone.clone(),
-            address: self.config.address.clone(),
-        };
-        Introduction { node, cluster_id: self.get_descriptor().map(|descriptor| descriptor.cluster_id) }
-    }
-
-    pub(crate) fn record_address(&self, introduction: &Introduction) {
-        let Introduction { node, cluster_id } = introduction;
-        if cluster_id.is_some_and(|cluster_id| self.belongs_to(cluster_id))
-            && self.get_map().members.contains_key(&node.id)
-        {
-            self.addresses.set_address(node.id, &node.address);
-        }
-    }
-
-    pub(crate) fn belongs_to(&self, cluster_id: ClusterId) -> bool {
-        self.get_descriptor().is_some_and(|descriptor| descriptor.cluster_id == cluster_id)
-    }
-
+impl LocalNode {
     pub(crate) async fn call_node<T: DeserializeOwned>(
         &self,
         address: &str,

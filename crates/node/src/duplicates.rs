@@ -6,7 +6,8 @@
 //! two processes from each other, both later ask the same peer, and the one that is not its incumbent is refused.
 //! A refused data directory stays refused, or a supervisor would start it when the other process restarts.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,8 +16,10 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::{NodeId, Priority, RunId};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::NodeError;
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
-use crate::{Node, NodeError};
+use crate::local_node::LocalNode;
 
 /// The file that keeps a refused data directory from starting, until an operator removes it.
 pub const DUPLICATE_PATH: &str = "DUPLICATE";
@@ -77,14 +80,27 @@ impl Incumbents {
     }
 }
 
-impl Node {
-    /// Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
-    pub async fn wait_for_exclusive_id(&self) -> Result<(), NodeError> {
-        let disk = self.environment.disk.clone();
-        let refusal =
-            self.environment.executor.run(Priority::Checkpoint, move || disk.read_file(DUPLICATE_PATH)).await;
+/// Asks peers whether another process has this node's ID.
+pub(crate) struct DuplicateDetector {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+}
+
+impl DuplicateDetector {
+    pub(crate) fn new(node: &Arc<LocalNode>, cluster: &Arc<ClusterView>) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone() }
+    }
+
+    pub(crate) async fn wait_for_exclusive_id(&self) -> Result<(), NodeError> {
+        let disk = self.node.environment.disk.clone();
+        let refusal = self
+            .node
+            .environment
+            .executor
+            .run(Priority::Checkpoint, move || disk.read_file(DUPLICATE_PATH))
+            .await;
         if refusal.map_err(NodeError::wrap_io_error("read the file `DUPLICATE`"))?.is_some() {
-            return Err(NodeError::DuplicateId(self.config.node_id));
+            return Err(NodeError::DuplicateId(self.node.config.node_id));
         }
         let start_time = Instant::now();
         let mut conflict_count = 0;
@@ -106,14 +122,15 @@ impl Node {
     }
 
     async fn refuse_data_directory(&self) -> Result<(), NodeError> {
-        let disk = self.environment.disk.clone();
+        let disk = self.node.environment.disk.clone();
         let result = self
+            .node
             .environment
             .executor
             .run(Priority::Checkpoint, move || disk.replace_file(DUPLICATE_PATH, &[]))
             .await;
         result.map_err(NodeError::wrap_io_error("write the file `DUPLICATE`"))?;
-        Err(NodeError::DuplicateId(self.config.node_id))
+        Err(NodeError::DuplicateId(self.node.config.node_id))
     }
 
     /// Fails once the first peer that knows an incumbent keeps naming another process.
@@ -121,7 +138,8 @@ impl Node {
         let (mut other_run_id, mut conflict_count) = (None, 0);
         while conflict_count < MAX_CONFLICT_COUNT {
             sleep(CHECK_INTERVAL).await;
-            let run_id = self.find_incumbent_run().await.filter(|run_id| *run_id != self.environment.run_id);
+            let run_id =
+                self.find_incumbent_run().await.filter(|run_id| *run_id != self.node.environment.run_id);
             if std::mem::replace(&mut other_run_id, run_id) != run_id {
                 conflict_count = 0;
             }
@@ -140,29 +158,14 @@ impl Node {
     }
 
     async fn request_incumbent(&self, address: &str, is_starting: bool) -> Option<Incumbent> {
-        let (cluster_id, node) = (self.get_descriptor()?.cluster_id, self.config.node_id);
-        self.call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, is_starting }).await.ok()?
+        let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.node.config.node_id);
+        self.node
+            .call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, is_starting })
+            .await
+            .ok()?
     }
 
     fn list_asked_peers(&self) -> Vec<String> {
-        self.list_replication_peers().into_iter().take(ASKED_PEER_COUNT).collect()
-    }
-
-    /// Returns the addresses of the other voters of this node's groups, in ascending order of ID.
-    pub(crate) fn list_replication_peers(&self) -> Vec<String> {
-        self.collect_replication_peers()
-            .into_iter()
-            .filter_map(|node| self.addresses.find_address(node))
-            .collect()
-    }
-
-    /// Returns the other voters of this node's groups.
-    pub(crate) fn collect_replication_peers(&self) -> BTreeSet<NodeId> {
-        let (map, own_id) = (self.get_map(), self.config.node_id);
-        let voter_sets = map.groups.iter().map(|placement| &placement.voters);
-        let mut peers = BTreeSet::new();
-        peers.extend(voter_sets.filter(|voters| voters.contains(&own_id)).flatten().copied());
-        peers.remove(&own_id);
-        peers
+        self.cluster.list_replication_peers().into_iter().take(ASKED_PEER_COUNT).collect()
     }
 }

@@ -9,13 +9,14 @@ use tailwater_replication::encode_empty_batch;
 use tailwater_types::Priority;
 use tokio::time::sleep;
 
+use crate::NodeError;
+use crate::local_node::LocalNode;
 use crate::service::Shared;
-use crate::{Node, NodeError};
 
 /// Bytes survive at most two runs: a copy can be made between the steps of one.
 const RUNS_PER_DEADLINE: u32 = 4;
 
-pub(crate) async fn erase_superseded_files(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+pub(crate) async fn erase_superseded_files(node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
     let period_ms = (node.config.lifecycle.erasure_deadline / RUNS_PER_DEADLINE).as_millis().max(1) as u64;
     let executor = &node.environment.executor;
     // Runs are at fixed wall-clock times, so restarts do not postpone them. Nodes differ by a few percent.

@@ -13,9 +13,12 @@ use tailwater_tiering::{StoredReadError, StoredReader};
 use tailwater_types::{Answer, Bytes, GroupId, NodeId, Outcome, Priority, ReadPage};
 use tokio::sync::mpsc::UnboundedReceiver;
 
+use crate::NodeError;
+use crate::local_node::LocalNode;
+use crate::repair::DiskMonitor;
 use crate::service::Shared;
 use crate::worker::ShardContext;
-use crate::{Event, Node, NodeError};
+use crate::worker_request::Workers;
 
 /// Row loads are split into tasks of this size, so that several threads share a burst of cache misses.
 const ROW_LOADS_PER_TASK: usize = 64;
@@ -70,12 +73,8 @@ impl JobResult {
     }
 }
 
-fn send_result(node: &Node, worker: usize, result: JobResult) {
-    node.mailboxes.push_event(worker, Event::JobResult(Box::new(result)));
-}
-
 /// Starts the jobs that the shard has queued. A closed channel means that the node is stopping.
-pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, context: &mut ShardContext) {
+pub(crate) fn start_jobs(node: &LocalNode, shared: &Arc<Shared>, worker: usize, context: &mut ShardContext) {
     for job in context.shard.take_jobs() {
         match job {
             Job::LoadRows(mut loads) => {
@@ -91,12 +90,12 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
                 drop(shared.read_jobs.send(ReadJob::FindReceipt(group, query, ticket)));
             }
             Job::RunQuery { group, query, ticket } => {
-                let (task_node, view) = (node.clone(), shared.store.open_view(group));
+                let (workers, view) = (node.workers.clone(), shared.store.open_view(group));
                 let run_query = move || {
                     let answer = query.execute(&view, |segment_id| view.is_segment_local(segment_id));
                     let answer =
                         answer.inspect_err(|error| tracing::warn!(%group, %error, "query failed")).ok();
-                    send_result(&task_node, worker, JobResult::Query(ticket, answer));
+                    workers.send_job_result(worker, JobResult::Query(ticket, answer));
                 };
                 node.environment.executor.spawn(Priority::Foreground, Box::new(run_query));
             }
@@ -117,10 +116,10 @@ pub(crate) fn start_jobs(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, 
     }
 }
 
-fn start_row_loads(node: &Arc<Node>, shared: &Arc<Shared>, worker: usize, loads: Vec<RowLoad>) {
-    let (task_node, shared) = (node.clone(), shared.clone());
+fn start_row_loads(node: &LocalNode, shared: &Arc<Shared>, worker: usize, loads: Vec<RowLoad>) {
+    let (workers, shared) = (node.workers.clone(), shared.clone());
     let load_rows = move || match shared.store.load_rows(&loads) {
-        Ok(values) => send_result(&task_node, worker, JobResult::RowsLoaded(loads, values)),
+        Ok(values) => workers.send_job_result(worker, JobResult::RowsLoaded(loads, values)),
         Err(error) => drop(
             shared.maintenance_jobs.send(MaintenanceJob::Fail(NodeError::wrap_io_error("load rows")(error))),
         ),
@@ -144,36 +143,41 @@ pub(crate) async fn run_jobs<T, Running: Future<Output = Result<(), NodeError>>>
 }
 
 impl ReadJob {
-    pub async fn run(self, node: &Node, reader: &StoredReader) -> Result<(), NodeError> {
+    pub async fn run(
+        self,
+        workers: &Workers,
+        monitor: &DiskMonitor,
+        reader: &StoredReader,
+    ) -> Result<(), NodeError> {
         let (group, result) = match self {
             Self::Read(group, read, ticket) => {
                 let result = reader.read_stored_bytes(group, read).await;
-                (group, JobResult::Read(ticket, check_read_result(node, group, result)?))
+                (group, JobResult::Read(ticket, check_read_result(monitor, group, result)?))
             }
             Self::FindReceipt(group, query, ticket) => {
                 let result = reader.find_receipt(group, query).await;
-                (group, JobResult::Receipt(ticket, check_read_result(node, group, result)?))
+                (group, JobResult::Receipt(ticket, check_read_result(monitor, group, result)?))
             }
         };
-        send_result(node, node.get_worker(group), result);
+        workers.send_job_result(workers.get_owner(group), result);
         Ok(())
     }
 }
 
 /// The outer error stops the node; the inner one answers the read.
 fn check_read_result<T>(
-    node: &Node,
+    monitor: &DiskMonitor,
     group: GroupId,
     result: Result<T, StoredReadError>,
 ) -> Result<Result<T, StoredReadFailure>, NodeError> {
     match result {
         Ok(value) => Ok(Ok(value)),
-        Err(error) => node.report_read_failure(group, error).map(Err),
+        Err(error) => monitor.report_read_failure(group, error).map(Err),
     }
 }
 
 impl MaintenanceJob {
-    pub async fn run(self, node: &Node, shared: &Shared) -> Result<(), NodeError> {
+    pub async fn run(self, node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
         match self {
             Self::FetchSnapshot { group, source, accepts_delta } => {
                 fetch_snapshot(node, shared, group, source, accepts_delta).await
@@ -184,7 +188,13 @@ impl MaintenanceJob {
     }
 }
 
-async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: NodeId, accepts_delta: bool) {
+async fn fetch_snapshot(
+    node: &LocalNode,
+    shared: &Shared,
+    group: GroupId,
+    source: NodeId,
+    accepts_delta: bool,
+) {
     let result = if accepts_delta {
         shared.snapshots.fetch_changes(source, group).await
     } else {
@@ -193,5 +203,5 @@ async fn fetch_snapshot(node: &Node, shared: &Shared, group: GroupId, source: No
 
     let staged =
         result.inspect_err(|error| tracing::debug!(%group, %source, %error, "snapshot fetch failed")).ok();
-    send_result(node, node.get_worker(group), JobResult::Snapshot(group, staged));
+    node.workers.send_job_result(node.workers.get_owner(group), JobResult::Snapshot(group, staged));
 }

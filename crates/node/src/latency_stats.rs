@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use tailwater_types::{LatencyHistogram, NodeId};
 
-use crate::Node;
+use crate::RunningNode;
 use crate::worker::ShardContext;
+use crate::worker_request::WorkerRequest;
 
 /// All fields are empty before recovery.
 #[derive(Debug, Default)]
@@ -23,6 +24,23 @@ pub struct LatencyStats {
     pub under_replicated_group_count: usize,
 }
 
+/// One worker's share of the [`LatencyStats`].
+pub struct ShardLatency {
+    commit_durations: LatencyHistogram,
+    queue_delays: LatencyHistogram,
+    peer_delays: Vec<(NodeId, Duration)>,
+    under_replicated_group_count: usize,
+}
+
+pub(crate) fn measure_shard_latency(context: &mut ShardContext) -> ShardLatency {
+    ShardLatency {
+        commit_durations: context.shard.get_commit_durations(),
+        queue_delays: context.queue_delays.clone(),
+        peer_delays: context.shard.list_peer_delays(),
+        under_replicated_group_count: count_under_replicated_groups(context),
+    }
+}
+
 fn count_under_replicated_groups(context: &mut ShardContext) -> usize {
     let led_groups = context.shard.iter_group_statuses().filter(|status| status.is_available);
     led_groups
@@ -34,19 +52,19 @@ fn count_under_replicated_groups(context: &mut ShardContext) -> usize {
         .count()
 }
 
-impl Node {
+impl RunningNode {
     /// Collects the histograms of all workers.
-    pub async fn get_latency_stats(&self) -> LatencyStats {
-        let Some(shared) = self.shared.get() else { return LatencyStats::default() };
-        let mut peer_delays = self.call_workers(|context| context.shard.list_peer_delays()).await.concat();
+    pub(crate) async fn get_latency_stats(&self) -> LatencyStats {
+        let shards = self.node.workers.call_all(WorkerRequest::MeasureLatency).await;
+        let mut peer_delays: Vec<_> = shards.iter().flat_map(|shard| &shard.peer_delays).copied().collect();
         // The map keeps the last, and so the longest, delay of each peer.
         peer_delays.sort_unstable();
         LatencyStats {
-            commit_durations: self.call_workers(|context| context.shard.get_commit_durations()).await,
-            queue_delays: self.call_workers(|context| context.queue_delays.clone()).await,
-            sync_durations: shared.wal.sync_durations.clone(),
+            commit_durations: shards.iter().map(|shard| shard.commit_durations.clone()).collect(),
+            queue_delays: shards.iter().map(|shard| shard.queue_delays.clone()).collect(),
+            sync_durations: self.shared.wal.sync_durations.clone(),
             peer_delays: peer_delays.into_iter().collect(),
-            under_replicated_group_count: self.call_workers(count_under_replicated_groups).await.iter().sum(),
+            under_replicated_group_count: shards.iter().map(|shard| shard.under_replicated_group_count).sum(),
         }
     }
 }

@@ -3,10 +3,9 @@
 //! This crate starts no thread and opens no socket, so a simulator runs it unchanged. A host:
 //!
 //! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
-//! 2. awaits [`Node::wait_for_cluster`], [`Node::wait_for_exclusive_id`], [`Node::wait_for_cluster_store`]
-//!    and [`Node::claim_clean_stop`], then calls [`Node::recover`];
-//! 3. runs each [`Worker`] and [`Service`], drives the [`WalCommitter`], and passes messages from
-//!    other nodes to a [`Dispatcher`];
+//! 2. awaits [`Node::wait_for_cluster`] and the checks of the [`JoinedNode`], then calls [`Node::recover`];
+//! 3. awaits [`RunningNode::fence_outdated_replicas`], runs each [`Worker`] and [`Service`], drives the
+//!    [`WalCommitter`], and passes messages from other nodes to a [`Dispatcher`];
 //! 4. stops all of them as soon as one returns an error, or after [`Node::record_clean_stop`].
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -15,8 +14,10 @@ mod bootstrap;
 mod checkpoint;
 mod clean_stop;
 mod cluster;
+mod commands;
 mod config;
 mod control;
+mod control_handler;
 mod dispatch;
 mod duplicates;
 mod erasure;
@@ -27,7 +28,9 @@ mod health;
 mod identity;
 mod inspection;
 mod jobs;
+mod joined;
 mod latency_stats;
+mod local_node;
 mod mailbox;
 mod maintenance;
 mod node;
@@ -35,6 +38,7 @@ mod recovery;
 mod relay;
 mod repair;
 mod run_history;
+mod running;
 mod service;
 mod status;
 mod store_access;
@@ -43,6 +47,7 @@ mod tiering_host;
 mod trust_disk;
 mod wal;
 mod worker;
+mod worker_request;
 
 pub use bootstrap::InitError;
 pub use clean_stop::StopClaim;
@@ -55,11 +60,13 @@ pub use error::NodeError;
 pub use forced_recovery::{GroupRecovery, RECOVERY_CHALLENGE_DURATION, RecoveryError, RecoveryPlan};
 pub use health::Impairment;
 pub use identity::read_replica_count;
+pub use joined::JoinedNode;
 pub use latency_stats::LatencyStats;
 pub use mailbox::{Event, Mailboxes};
 pub use node::Node;
 pub use recovery::NodeParts;
 pub use relay::decode_relayed_message;
+pub use running::RunningNode;
 pub use service::Service;
 pub use status::{NodeStats, StorageUsage};
 pub use tailwater_placement::{BootstrapLayout, MemberChange, MemberChangeError, PlannerConfig};

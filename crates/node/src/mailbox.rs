@@ -8,8 +8,7 @@ use tailwater_types::{Message, NodeId, WorkerIndex};
 use tokio::time::Instant;
 
 use crate::jobs::JobResult;
-
-type ShardCall = Box<dyn FnOnce(&mut crate::worker::ShardContext) + Send>;
+use crate::worker_request::WorkerRequest;
 
 /// One input of a worker.
 pub enum Event {
@@ -25,8 +24,8 @@ pub enum Event {
     Send(NodeId, Message),
     /// The result of a job that this worker has started.
     JobResult(Box<JobResult>),
-    /// Work that a node-wide task does on the worker's thread.
-    Call(ShardCall),
+    /// A node-wide task's request.
+    Request(Box<WorkerRequest>),
 }
 
 #[derive(Default)]

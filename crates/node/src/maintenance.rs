@@ -1,6 +1,5 @@
 //! The tasks that keep the disk in order and serve other nodes' snapshots.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -12,36 +11,38 @@ use tokio::time::sleep;
 
 use crate::checkpoint::run_checkpoints;
 use crate::jobs::{MaintenanceJob, run_jobs};
+use crate::local_node::LocalNode;
 use crate::service::Shared;
-use crate::{Node, NodeError};
+use crate::{JoinedNode, NodeError, RunningNode};
 
 const DISK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A WAL of this size starts a checkpoint, which bounds the disk space and the replay at a restart.
 const MAX_WAL_BYTES: u64 = 256 << 20;
 
 pub(crate) async fn run_maintenance(
-    node: &Node,
-    shared: &Arc<Shared>,
+    joined: &JoinedNode,
+    running: &RunningNode,
     jobs: UnboundedReceiver<MaintenanceJob>,
     snapshot_server: SnapshotServer,
 ) -> Result<(), NodeError> {
+    let RunningNode { node, shared, .. } = running;
     futures::try_join!(
         run_checkpoints(node, shared),
         run_jobs(jobs, |job| job.run(node, shared)),
         maintain_disk(node, shared),
         compact_rows(node, shared),
         crate::erasure::erase_superseded_files(node, shared),
-        crate::repair::watch_disk(node, shared),
-        node.finish_earlier_recoveries().map(Ok),
-        node.watch_for_duplicate(),
-        node.publish_wal_positions(shared).map(Ok),
+        running.disk_monitor.watch_disk(),
+        running.forced_recovery.finish_earlier_recoveries().map(Ok),
+        joined.duplicate_detector.watch_for_duplicate(),
+        running.position_publisher.publish_wal_positions().map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())
 }
 
 /// Prepares WAL files, and watches the free space and the replica store's write errors.
-async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+async fn maintain_disk(node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
     let max_wal_bytes = MAX_WAL_BYTES.min(node.config.memory_budget_bytes / 2);
     let reserved_bytes = node.config.get_budgets().reserved_disk_bytes;
     loop {
@@ -74,7 +75,7 @@ async fn maintain_disk(node: &Node, shared: &Shared) -> Result<(), NodeError> {
     }
 }
 
-async fn compact_rows(node: &Node, shared: &Shared) -> Result<(), NodeError> {
+async fn compact_rows(node: &LocalNode, shared: &Shared) -> Result<(), NodeError> {
     loop {
         let rows = node.environment.rows.clone();
         let result = node.environment.executor.run(Priority::Compaction, move || rows.compact()).await;

@@ -20,10 +20,12 @@ use crate::identity::Identity;
 use crate::run_history::RunHistory;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
-use crate::{Node, NodeError, StopClaim, WalCommitter, WorkerParts};
+use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerParts};
 
 /// Everything that a host must run.
 pub struct NodeParts {
+    /// The recovered node.
+    pub node: Arc<RunningNode>,
     /// One for each worker thread.
     pub workers: Vec<WorkerParts>,
     /// The node-wide tasks.
@@ -34,47 +36,72 @@ pub struct NodeParts {
     pub trust: Trust,
 }
 
-impl Node {
-    /// Recovers the replicas of a node that has a cluster. Call it once. Blocks on disk.
-    pub fn recover(self: &Arc<Self>, claim: StopClaim) -> Result<NodeParts, NodeError> {
-        let identity = self.identity.get().expect("recovery requires a cluster");
+/// The result of replaying the WAL over the last checkpoint.
+struct ReplayedWal {
+    groups: Vec<RecoveredGroup>,
+    queue: WalQueue,
+    writer: WalWriter,
+    trust: Trust,
+    rejoin_progress: RejoinProgress,
+    run_history: RunHistory,
+}
+
+impl JoinedNode {
+    /// Blocks on disk.
+    pub(crate) fn recover_replicas(self: &Arc<Self>, claim: StopClaim) -> Result<NodeParts, NodeError> {
+        let identity = &self.identity;
         let store_config = StoreConfig {
-            hot_retention: self.config.lifecycle.limit_wait(self.config.hot_retention),
-            max_trimmed_age: self.config.lifecycle.limit_wait(self.config.tuning.store.max_trimmed_age),
-            change_retention: self.config.lifecycle.limit_wait(self.config.tuning.store.change_retention),
-            hot_budget_bytes: self.config.hot_budget_bytes,
-            max_compression_bytes_per_second: self.config.get_max_compression_rate(),
+            hot_retention: self.node.config.lifecycle.limit_wait(self.node.config.hot_retention),
+            max_trimmed_age: self
+                .node
+                .config
+                .lifecycle
+                .limit_wait(self.node.config.tuning.store.max_trimmed_age),
+            change_retention: self
+                .node
+                .config
+                .lifecycle
+                .limit_wait(self.node.config.tuning.store.change_retention),
+            hot_budget_bytes: self.node.config.hot_budget_bytes,
+            max_compression_bytes_per_second: self.node.config.get_max_compression_rate(),
             // Uploaded bytes are trimmed well before appends are refused for lack of space.
-            min_available_bytes: 2 * self.config.get_budgets().reserved_disk_bytes,
-            ..self.config.tuning.store.clone()
+            min_available_bytes: 2 * self.node.config.get_budgets().reserved_disk_bytes,
+            ..self.node.config.tuning.store.clone()
         };
-        let (store, mut checkpoint) =
-            ReplicaStore::open(self.environment.disk.clone(), self.environment.rows.clone(), store_config)
-                .map_err(NodeError::wrap_io_error("open the last checkpoint"))?;
+        let (store, mut checkpoint) = ReplicaStore::open(
+            self.node.environment.disk.clone(),
+            self.node.environment.rows.clone(),
+            store_config,
+        )
+        .map_err(NodeError::wrap_io_error("open the last checkpoint"))?;
         if identity.needs_bootstrap && checkpoint.groups.is_empty() {
             let initial_map = ClusterMap::create_initial(&identity.descriptor);
             checkpoint.groups = self.write_initial_voter_checkpoint(&store, &initial_map)?;
         }
-        let is_session_file_absent = self.load_local_sessions();
-        let (groups, queue, writer, trust) = self.replay_wal(identity, checkpoint, claim)?;
-        self.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
+        let is_session_file_absent = self.ownership.load_local_sessions();
+        let ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history } =
+            self.replay_wal(identity, checkpoint, claim)?;
+        self.ownership.resume_local_sessions(is_session_file_absent, trust == Trust::Verified);
         if identity.needs_bootstrap {
-            Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.environment.disk)?;
+            Identity { needs_bootstrap: false, ..identity.clone() }.save(&*self.node.environment.disk)?;
         }
 
-        let wal = SharedWal::new(queue, self.config.worker_count);
-        let wal_committer =
-            WalCommitter { writer: Some(writer), shared: wal.clone(), mailboxes: self.mailboxes.clone() };
-        let (shared, services) = Shared::create_with_services(self, store, wal);
+        let wal = SharedWal::new(queue, self.node.config.worker_count);
+        let wal_committer = WalCommitter {
+            writer: Some(writer),
+            shared: wal.clone(),
+            mailboxes: self.node.workers.mailboxes.clone(),
+        };
+        let (shared, tasks) = Shared::create_with_tasks(&self.node, &identity.descriptor, store, wal);
         shared.has_lost_claim.store(claim == StopClaim::Lost, Ordering::Relaxed);
-        assert!(self.shared.set(shared.clone()).is_ok(), "a node recovers only once");
-        let mut workers: Vec<_> = (0..self.config.worker_count)
-            .map(|index| WorkerParts::new(self.clone(), shared.clone(), index))
-            .collect();
+        let node = RunningNode::new(self, shared, rejoin_progress, run_history);
+        let services = tasks.into_iter().map(|task| Service::new(self, &node, task)).collect();
+        let mut workers: Vec<_> =
+            (0..self.node.config.worker_count).map(|index| WorkerParts::new(self, &node, index)).collect();
         for group in groups {
-            workers[usize::from(group.group.get_worker(self.config.worker_count))].groups.push(group);
+            workers[usize::from(group.group.get_worker(self.node.config.worker_count))].groups.push(group);
         }
-        Ok(NodeParts { workers, services, wal_committer, trust })
+        Ok(NodeParts { node, workers, services, wal_committer, trust })
     }
 
     fn write_initial_voter_checkpoint(
@@ -85,7 +112,7 @@ impl Node {
         let saved_groups: Vec<_> = initial_map
             .iter_groups()
             .map(|(group, placement)| (group, &placement.voters))
-            .filter(|(_, voters)| voters.contains(&self.config.node_id))
+            .filter(|(_, voters)| voters.contains(&self.node.config.node_id))
             .map(|(group, voters)| SavedGroup {
                 group,
                 raft_state: encode_initial_voter_state(voters),
@@ -101,7 +128,7 @@ impl Node {
         store
             .write_checkpoint(
                 Checkpoint { groups: groups.collect(), ..Checkpoint::default() },
-                self.get_wall_time(),
+                self.node.get_wall_time(),
             )
             .map_err(NodeError::wrap_io_error("write the first checkpoint"))?;
         Ok(saved_groups)
@@ -112,7 +139,7 @@ impl Node {
         identity: &Identity,
         checkpoint: Recovered,
         claim: StopClaim,
-    ) -> Result<(Vec<RecoveredGroup>, WalQueue, WalWriter, Trust), NodeError> {
+    ) -> Result<ReplayedWal, NodeError> {
         let mut recovery = Recovery::default();
         for SavedGroup { group, raft_state, header } in checkpoint.groups {
             recovery.add_group(group, &raft_state, header)?;
@@ -120,11 +147,11 @@ impl Node {
         let options = WalOptions {
             replay_from_sequence: checkpoint.wal_replay_from,
             minimum_next_sequence: checkpoint.minimum_next_sequence,
-            run_id: self.environment.run_id,
-            file_bytes: self.config.wal_file_bytes,
+            run_id: self.node.environment.run_id,
+            file_bytes: self.node.config.wal_file_bytes,
         };
         let mut replay_result = Ok::<_, FormatError>(());
-        let (disk, marker) = (self.environment.disk.clone(), self.environment.marker.clone());
+        let (disk, marker) = (self.node.environment.disk.clone(), self.node.environment.marker.clone());
         let (queue, mut writer, outcome) = Wal::open(disk, options, marker, |sequence, batch| {
             if replay_result.is_ok() {
                 replay_result = recovery.replay_batch(sequence, batch);
@@ -132,7 +159,7 @@ impl Node {
         })
         .map_err(NodeError::wrap_io_error("open the WAL"))?;
         replay_result?;
-        self.run_history.get_or_init(|| RunHistory::record_run(&*self.environment.disk, outcome.tip));
+        let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip);
 
         let trust = self.decide_trust(identity, &outcome, claim);
         let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);
@@ -156,7 +183,7 @@ impl Node {
             }
         }
         if claim != StopClaim::Absent {
-            remove_stop_record(&*self.environment.disk)?;
+            remove_stop_record(&*self.node.environment.disk)?;
         }
         if queue.has_found_corruption() {
             queue.maintain_files().map_err(NodeError::wrap_io_error("remove damaged WAL files"))?;
@@ -166,14 +193,16 @@ impl Node {
         let mut trusts = groups.iter().filter_map(RecoveredGroup::get_trust).peekable();
         let has_rejoined = trusts.peek().is_some() && trusts.all(|trust| trust == Trust::Verified);
         let may_be_rejoining = !outcome.is_new && !has_rejoined;
-        if trust != Trust::Verified || may_be_rejoining {
-            *self.cluster.rejoin_progress.lock() = RejoinProgress::AwaitingCoordinator;
-        }
-        Ok((groups, queue, writer, trust))
+        let rejoin_progress = if trust != Trust::Verified || may_be_rejoining {
+            RejoinProgress::AwaitingCoordinator
+        } else {
+            RejoinProgress::Finished
+        };
+        Ok(ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history })
     }
 
     fn decide_trust(&self, identity: &Identity, outcome: &WalRecovery, claim: StopClaim) -> Trust {
-        if self.is_initial_voter_of(&identity.descriptor) {
+        if self.node.is_initial_voter_of(&identity.descriptor) {
             Trust::Verified
         } else if identity.needs_bootstrap && outcome.is_new {
             // Either an initial voter crashed before its first batch, or its disk was rolled back to then.

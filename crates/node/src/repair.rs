@@ -11,8 +11,11 @@ use tailwater_tiering::StoredReadError;
 use tailwater_types::{GroupId, Priority};
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::ClusterView;
+use crate::local_node::LocalNode;
 use crate::service::Shared;
-use crate::{Node, NodeError};
+use crate::worker_request::WorkerRequest;
+use crate::{JoinedNode, NodeError};
 
 /// With [`SCRUB_STEP_INTERVAL`], a scrub reads at most 10 MiB/s.
 const SCRUB_STEP_BYTES: usize = 1 << 20;
@@ -31,16 +34,26 @@ pub(crate) struct DiskHealth {
     pub corrupt_replica_count: AtomicUsize,
 }
 
-impl Node {
-    fn has_other_replicas(&self) -> bool {
-        self.get_descriptor().is_some_and(|descriptor| descriptor.replica_count > 1)
+/// Acts on the corruption that reads and scrubs find.
+pub(crate) struct DiskMonitor {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    shared: Arc<Shared>,
+}
+
+impl DiskMonitor {
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>) -> Self {
+        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), shared: shared.clone() }
     }
 
     /// Fails if a read has found corrupt rows and peers can restore them. The only replica instead
     /// keeps serving the intact rows.
     fn check_rows(&self) -> Result<(), NodeError> {
-        let result =
-            if self.has_other_replicas() { self.environment.rows.check_corruption() } else { Ok(()) };
+        let result = if self.cluster.has_other_replicas() {
+            self.node.environment.rows.check_corruption()
+        } else {
+            Ok(())
+        };
         result.map_err(NodeError::wrap_io_error("read rows"))
     }
 
@@ -50,8 +63,7 @@ impl Node {
         group: GroupId,
         error: StoredReadError,
     ) -> Result<StoredReadFailure, NodeError> {
-        let shared = self.shared.get().expect("reads start after recovery");
-        let is_corrupt = shared.store.list_corrupt_groups().contains(&group);
+        let is_corrupt = self.shared.store.list_corrupt_groups().contains(&group);
         let failure = match error {
             StoredReadError::Replan => return Ok(StoredReadFailure::Replan),
             // A later checkpoint has an object for the fragment, or has replaced it.
@@ -68,51 +80,53 @@ impl Node {
     }
 
     fn request_repair(&self, group: GroupId) {
-        self.notify_worker(self.get_worker(group), move |context| context.shard.repair_replica(group));
+        self.node.workers.send_to_owner(group, WorkerRequest::RepairReplica(group));
     }
-}
 
-pub(crate) async fn watch_disk(node: &Node, shared: &Arc<Shared>) -> Result<(), NodeError> {
-    futures::try_join!(report_corruption(node, shared), scrub_fragments(node, shared)).map(drop)
-}
-
-async fn report_corruption(node: &Node, shared: &Shared) -> Result<(), NodeError> {
-    let health = &shared.disk_health;
-    loop {
-        node.check_rows()?;
-        let corrupt_groups = shared.store.list_corrupt_groups();
-        let corrupt_count = corrupt_groups.len();
-        if health.corrupt_replica_count.swap(corrupt_count, Ordering::Relaxed) < corrupt_count {
-            tracing::warn!(
-                corrupt_count,
-                has_other_replicas = node.has_other_replicas(),
-                "replicas have damaged hot files; each keeps its data until an intact peer replaces it"
-            );
-        }
-        corrupt_groups.into_iter().for_each(|group| node.request_repair(group));
-
-        let start_time = *health.checkpoint_start_time.lock();
-        let is_stalled = start_time.is_some_and(|time| time.elapsed() >= CHECKPOINT_STALL_TIMEOUT);
-        if health.is_checkpoint_stalled.swap(is_stalled, Ordering::Relaxed) != is_stalled {
-            tracing::warn!(is_stalled, "a node declines leadership while its checkpoint is stalled");
-        }
-        sleep(REPAIR_INTERVAL).await;
+    pub(crate) async fn watch_disk(&self) -> Result<(), NodeError> {
+        futures::try_join!(self.report_corruption(), self.scrub_fragments()).map(drop)
     }
-}
 
-async fn scrub_fragments(node: &Node, shared: &Shared) -> Result<(), NodeError> {
-    let mut cursor = ScrubCursor::default();
-    loop {
-        let store = shared.store.clone();
-        let scrub = move || store.scrub_fragments(&cursor, SCRUB_STEP_BYTES);
-        // The scrub reports only errors of the row store, which `check_rows` acts on.
-        let next_cursor =
-            node.environment.executor.run(Priority::Background, scrub).await.unwrap_or_else(|error| {
-                tracing::error!(%error, "cannot list the fragments to scrub");
-                None
-            });
-        let pause = MAX_SCRUB_PAUSE.min(node.config.flush_interval);
-        sleep(if next_cursor.is_some() { SCRUB_STEP_INTERVAL } else { pause }).await;
-        cursor = next_cursor.unwrap_or_default();
+    async fn report_corruption(&self) -> Result<(), NodeError> {
+        let health = &self.shared.disk_health;
+        loop {
+            self.check_rows()?;
+            let corrupt_groups = self.shared.store.list_corrupt_groups();
+            let corrupt_count = corrupt_groups.len();
+            if health.corrupt_replica_count.swap(corrupt_count, Ordering::Relaxed) < corrupt_count {
+                tracing::warn!(
+                    corrupt_count,
+                    has_other_replicas = self.cluster.has_other_replicas(),
+                    "replicas have damaged hot files; each keeps its data until an intact peer replaces it"
+                );
+            }
+            corrupt_groups.into_iter().for_each(|group| self.request_repair(group));
+
+            let start_time = *health.checkpoint_start_time.lock();
+            let is_stalled = start_time.is_some_and(|time| time.elapsed() >= CHECKPOINT_STALL_TIMEOUT);
+            if health.is_checkpoint_stalled.swap(is_stalled, Ordering::Relaxed) != is_stalled {
+                tracing::warn!(is_stalled, "a node declines leadership while its checkpoint is stalled");
+            }
+            sleep(REPAIR_INTERVAL).await;
+        }
+    }
+
+    async fn scrub_fragments(&self) -> Result<(), NodeError> {
+        let mut cursor = ScrubCursor::default();
+        loop {
+            let store = self.shared.store.clone();
+            let scrub = move || store.scrub_fragments(&cursor, SCRUB_STEP_BYTES);
+            // The scrub reports only errors of the row store, which `check_rows` acts on.
+            let next_cursor =
+                self.node.environment.executor.run(Priority::Background, scrub).await.unwrap_or_else(
+                    |error| {
+                        tracing::error!(%error, "cannot list the fragments to scrub");
+                        None
+                    },
+                );
+            let pause = MAX_SCRUB_PAUSE.min(self.node.config.flush_interval);
+            sleep(if next_cursor.is_some() { SCRUB_STEP_INTERVAL } else { pause }).await;
+            cursor = next_cursor.unwrap_or_default();
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
 //! lacks a published position is outdated.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -16,8 +17,11 @@ use tailwater_tiering::{WriteAccess, get_transfer_timeout};
 use tailwater_types::{NodeId, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Node;
+use crate::JoinedNode;
+use crate::cluster::{BucketOwnership, ClusterView};
+use crate::local_node::LocalNode;
 use crate::service::Shared;
+use crate::store_binding::StoreBinding;
 
 const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
@@ -78,42 +82,37 @@ impl PositionRecord {
     }
 }
 
-impl Node {
-    fn build_position_prefix(&self) -> Path {
-        let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
-        Path::from(format!("{cluster_id}/positions"))
+/// Reads and writes the WAL positions in the bucket.
+pub(crate) struct PositionRecords {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    binding: Arc<StoreBinding>,
+}
+
+impl PositionRecords {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        binding: &Arc<StoreBinding>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
     }
 
-    /// An old directory looks verified until a leader refuses it, so the node must be voting in two polls.
-    pub(crate) async fn publish_wal_positions(&self, shared: &Shared) {
-        let (mut published, mut was_voting) = ((shared.wal.recovered_sequence, Instant::now()), false);
-        for poll_index in 0u64.. {
-            sleep(POLL_INTERVAL).await;
-            let sequence = shared.wal.synced_sequence.load(Ordering::Acquire);
-            let is_voting = (sequence > published.0 || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
-                && self.get_write_access(Duration::MAX) > WriteAccess::None
-                && self.is_voting().await;
-            if std::mem::replace(&mut was_voting, is_voting)
-                && is_voting
-                && let Ok(Ok(())) =
-                    timeout(get_transfer_timeout(0), self.publish_position(sequence, poll_index)).await
-            {
-                (published, was_voting) = ((sequence, Instant::now()), false);
-                sleep(PUBLICATION_INTERVAL_PER_NODE * self.addresses.count_nodes() as u32).await;
-            }
-        }
+    fn build_position_prefix(&self) -> Path {
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        Path::from(format!("{cluster_id}/positions"))
     }
 
     /// `attempt` keeps a retry from reusing a key.
     async fn publish_position(&self, sequence: u64, attempt: u64) -> object_store::Result<()> {
         let (node, run_id, store) =
-            (self.config.node_id, self.environment.run_id, &self.environment.object_store);
+            (self.node.config.node_id, self.node.environment.run_id, &self.node.environment.object_store);
         let path = self
             .build_position_prefix()
             .join(node.to_string())
             .join(format!("{:016x}-{sequence:016x}-{attempt:016x}", run_id.0));
         store.put(&path, PutPayload::new()).await?;
-        let (records, map) = (self.list_position_records().await?, self.get_map());
+        let (records, map) = (self.list_position_records().await?, self.cluster.get_map());
         let is_removed = |node| map.get_member_state(node) == MemberState::Removed;
         for record in records.iter().filter(|record| record.path != path) {
             if record.node == node || is_removed(record.node) || record.is_replaced(&records) {
@@ -124,29 +123,68 @@ impl Node {
     }
 
     async fn list_position_records(&self) -> object_store::Result<Vec<PositionRecord>> {
-        let listing = self.environment.object_store.list(Some(&self.build_position_prefix()));
+        let listing = self.node.environment.object_store.list(Some(&self.build_position_prefix()));
         let objects: Vec<_> = listing.try_collect().await?;
         Ok(objects.into_iter().filter_map(|object| PositionRecord::parse_path(object.location)).collect())
     }
 
-    async fn is_voting(&self) -> bool {
-        let results = self.call_workers(|context| {
-            let mut statuses = context.shard.iter_group_statuses();
-            statuses.any(|status| {
-                status.trust == Trust::Verified && (status.is_available || status.has_live_leader)
-            })
-        });
-        results.await.contains(&true)
-    }
-
     /// Returns the positions that `node` has published, or why the bucket cannot tell.
     pub(crate) async fn list_published_positions(&self, node: NodeId) -> Result<Vec<WalPosition>, String> {
-        if self.read_catalog(READ_TIMEOUT).await != Some(true) {
+        if self.binding.read_catalog(READ_TIMEOUT).await != Some(true) {
             return Err("cannot read cluster.json".into());
         }
         let result =
             timeout(READ_TIMEOUT, self.list_position_records()).await.map_err(|error| error.to_string())?;
         let records = result.map_err(|error| error.to_string())?;
         Ok(records.iter().filter(|record| record.node == node).map(|record| record.position).collect())
+    }
+}
+
+/// Publishes this node's WAL position while it votes.
+pub(crate) struct PositionPublisher {
+    node: Arc<LocalNode>,
+    ownership: Arc<BucketOwnership>,
+    position_records: Arc<PositionRecords>,
+    shared: Arc<Shared>,
+}
+
+impl PositionPublisher {
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>) -> Self {
+        Self {
+            node: joined.node.clone(),
+            ownership: joined.ownership.clone(),
+            position_records: joined.position_records.clone(),
+            shared: shared.clone(),
+        }
+    }
+
+    /// An old directory looks verified until a leader refuses it, so the node must be voting in two polls.
+    pub(crate) async fn publish_wal_positions(&self) {
+        let (mut published, mut was_voting) = ((self.shared.wal.recovered_sequence, Instant::now()), false);
+        for poll_index in 0u64.. {
+            sleep(POLL_INTERVAL).await;
+            let sequence = self.shared.wal.synced_sequence.load(Ordering::Acquire);
+            let is_voting = (sequence > published.0 || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
+                && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
+                && self.is_voting().await;
+            if std::mem::replace(&mut was_voting, is_voting)
+                && is_voting
+                && let Ok(Ok(())) = timeout(
+                    get_transfer_timeout(0),
+                    self.position_records.publish_position(sequence, poll_index),
+                )
+                .await
+            {
+                (published, was_voting) = ((sequence, Instant::now()), false);
+                sleep(PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32).await;
+            }
+        }
+    }
+
+    async fn is_voting(&self) -> bool {
+        let statuses = self.node.workers.list_group_statuses().await;
+        statuses
+            .iter()
+            .any(|status| status.trust == Trust::Verified && (status.is_available || status.has_live_leader))
     }
 }

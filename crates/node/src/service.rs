@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use tailwater_placement::ClusterDescriptor;
 use tailwater_replica_store::{ReplicaStore, SnapshotConfig, SnapshotServer, SnapshotService};
 use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering};
 use tailwater_types::{Bytes, NodeId};
@@ -10,18 +11,17 @@ use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, ch
 
 use crate::checkpoint::CheckpointState;
 use crate::cluster::{INBOX_LENGTH, run_cluster_service};
-use crate::dispatch::SERVICE_WORKER;
 use crate::jobs::{MaintenanceJob, ReadJob, run_jobs};
-use crate::mailbox::Event;
+use crate::local_node::LocalNode;
 use crate::maintenance::run_maintenance;
 use crate::tiering_host::WorkerTieringHost;
 use crate::wal::SharedWal;
-use crate::{Node, NodeError};
+use crate::{JoinedNode, NodeError, RunningNode};
 
 /// History scans at this rate use about a quarter of a worker's core.
 const SCAN_BYTES_PER_WORKER_SECOND: u64 = 64 << 20;
 
-/// The state of a recovered node.
+/// The storage of a running node, and the queues and flags between its workers and services.
 pub(crate) struct Shared {
     pub store: Arc<ReplicaStore>,
     pub wal: Arc<SharedWal>,
@@ -38,11 +38,10 @@ pub(crate) struct Shared {
     pub has_lost_claim: AtomicBool,
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
-    pub is_stopping: AtomicBool,
     pub is_cut_off_from_store: AtomicBool,
 }
 
-enum Task {
+pub(crate) enum Task {
     Maintenance(UnboundedReceiver<MaintenanceJob>, Box<SnapshotServer>),
     StoredReads(UnboundedReceiver<ReadJob>),
     Tiering,
@@ -51,18 +50,19 @@ enum Task {
 
 /// A node-wide task. Its future is not `Send`, so a host moves the service to a thread and runs it there.
 pub struct Service {
-    node: Arc<Node>,
-    shared: Arc<Shared>,
+    joined: Arc<JoinedNode>,
+    running: Arc<RunningNode>,
     task: Task,
 }
 
 impl Shared {
-    pub fn create_with_services(
-        node: &Arc<Node>,
+    pub fn create_with_tasks(
+        node: &LocalNode,
+        descriptor: &ClusterDescriptor,
         store: Arc<ReplicaStore>,
         wal: Arc<SharedWal>,
-    ) -> (Arc<Self>, Vec<Service>) {
-        let (environment, mailboxes) = (&node.environment, node.mailboxes.clone());
+    ) -> (Arc<Self>, Vec<Task>) {
+        let (environment, workers) = (&node.environment, node.workers.clone());
         let (snapshots, snapshot_server) = SnapshotService::new(
             store.clone(),
             environment.executor.clone(),
@@ -71,21 +71,18 @@ impl Shared {
                 ..node.config.tuning.snapshots.clone()
             },
             environment.run_id,
-            Arc::new(move |destination, message| {
-                mailboxes.push_event(SERVICE_WORKER.into(), Event::Send(destination, message))
-            }),
+            Arc::new(move |destination, message| workers.send_message(destination, message)),
         );
         let (read_jobs, read_receiver) = unbounded_channel();
         let (maintenance_jobs, maintenance_receiver) = unbounded_channel();
         let (cluster_messages, cluster_inbox) = channel(INBOX_LENGTH);
         let shared = Arc::new(Self {
-            tiering: create_tiering_context(node, store.clone()),
+            tiering: create_tiering_context(node, descriptor, store.clone()),
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
             has_lost_claim: AtomicBool::new(false),
             incumbents: Default::default(),
             disk_health: Default::default(),
-            is_stopping: AtomicBool::new(false),
             is_cut_off_from_store: AtomicBool::new(false),
             cluster_messages,
             store,
@@ -100,12 +97,15 @@ impl Shared {
             Task::Tiering,
             Task::Cluster(cluster_inbox),
         ];
-        let services = tasks.map(|task| Service { node: node.clone(), shared: shared.clone(), task });
-        (shared, services.into())
+        (shared, tasks.into())
     }
 }
 
-fn create_tiering_context(node: &Node, store: Arc<ReplicaStore>) -> Arc<TieringContext> {
+fn create_tiering_context(
+    node: &LocalNode,
+    descriptor: &ClusterDescriptor,
+    store: Arc<ReplicaStore>,
+) -> Arc<TieringContext> {
     let budgets = node.config.get_budgets();
     let config = TieringConfig {
         flush_interval: node.config.flush_interval,
@@ -116,15 +116,14 @@ fn create_tiering_context(node: &Node, store: Arc<ReplicaStore>) -> Arc<TieringC
         block_cache_bytes: budgets.object_cache_bytes,
         cold_read_bytes: budgets.stored_read_bytes / 8 * 7 * node.config.worker_count,
         scan_bytes_per_second: SCAN_BYTES_PER_WORKER_SECOND * node.config.worker_count as u64,
-        restore_source: node.get_descriptor().and_then(|descriptor| descriptor.restore_source),
+        restore_source: descriptor.restore_source,
         seed: node.generate_random_number(),
         ..node.config.tuning.tiering.clone()
     };
-    let cluster_id = node.get_descriptor().expect("recovery requires a cluster").cluster_id;
     let environment = &node.environment;
     TieringContext::new(
         config,
-        cluster_id,
+        descriptor.cluster_id,
         environment.object_store.clone(),
         store,
         environment.executor.clone(),
@@ -132,6 +131,10 @@ fn create_tiering_context(node: &Node, store: Arc<ReplicaStore>) -> Arc<TieringC
 }
 
 impl Service {
+    pub(crate) fn new(joined: &Arc<JoinedNode>, running: &Arc<RunningNode>, task: Task) -> Self {
+        Self { joined: joined.clone(), running: running.clone(), task }
+    }
+
     /// Returns a name for the service's thread.
     pub fn get_name(&self) -> &'static str {
         match self.task {
@@ -149,19 +152,20 @@ impl Service {
 
     /// Runs until an error that must stop the node. Dropping the future cancels all its work.
     pub async fn run(self) -> Result<(), NodeError> {
-        let Self { node, shared, task } = self;
+        let Self { joined, running, task } = self;
         match task {
             Task::Maintenance(jobs, snapshot_server) => {
-                run_maintenance(&node, &shared, jobs, *snapshot_server).await
+                run_maintenance(&joined, &running, jobs, *snapshot_server).await
             }
             Task::StoredReads(jobs) => {
-                let reader = StoredReader::new(shared.tiering.clone());
-                run_jobs(jobs, |job| job.run(&node, &reader)).await
+                let reader = StoredReader::new(running.shared.tiering.clone());
+                run_jobs(jobs, |job| job.run(&running.node.workers, &running.disk_monitor, &reader)).await
             }
-            Task::Cluster(inbox) => run_cluster_service(&node, inbox).await,
+            Task::Cluster(inbox) => run_cluster_service(&running, inbox).await,
             Task::Tiering => {
-                let tiering = run_tiering(WorkerTieringHost::new(&node, &shared), shared.tiering.clone());
-                futures::join!(tiering, node.watch_store_access(&shared));
+                let tiering =
+                    run_tiering(WorkerTieringHost::new(&joined, &running), running.shared.tiering.clone());
+                futures::join!(tiering, running.store_monitor.watch_store_access());
                 Ok(())
             }
         }

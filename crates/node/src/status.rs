@@ -7,8 +7,9 @@ use tailwater_replication::ShardStats;
 use tailwater_router::RouterStats;
 use tailwater_types::Priority;
 
-use crate::Node;
+use crate::RunningNode;
 use crate::worker::ShardContext;
+use crate::worker_request::WorkerRequest;
 
 /// A node's counters and sizes. All are empty before recovery.
 #[derive(Debug, Clone, Default)]
@@ -31,7 +32,7 @@ pub struct NodeStats {
     pub wal_sync_count: u64,
     /// Checkpoints since the start.
     pub checkpoint_count: u64,
-    /// See [`Node::set_memory_low`].
+    /// See [`crate::Node::set_memory_low`].
     pub is_memory_low: bool,
     /// Replicas with a corrupt fragment that is in no object.
     pub corrupt_replica_count: usize,
@@ -46,50 +47,46 @@ pub struct StorageUsage {
     pub headroom_bytes: u64,
 }
 
-impl Node {
-    /// Returns `None` before recovery, or if the disk does not report its free space.
-    pub async fn measure_storage_usage(&self) -> Option<StorageUsage> {
-        let stats = self.shared.get()?.store.get_stats();
-        let disk = self.environment.disk.clone();
+impl RunningNode {
+    /// Returns `None` if the disk does not report its free space.
+    pub(crate) async fn measure_storage_usage(&self) -> Option<StorageUsage> {
+        let stats = self.shared.store.get_stats();
+        let disk = self.node.environment.disk.clone();
         let available_bytes =
-            self.environment.executor.run(Priority::Foreground, move || disk.get_available_bytes());
+            self.node.environment.executor.run(Priority::Foreground, move || disk.get_available_bytes());
         // Uploaded bytes are trimmed before the disk is full.
         let usable_bytes = available_bytes.await.ok()?.saturating_add(stats.live_bytes);
-        let disk_limit_bytes = usable_bytes.saturating_sub(self.config.get_budgets().reserved_disk_bytes);
+        let disk_limit_bytes =
+            usable_bytes.saturating_sub(self.node.config.get_budgets().reserved_disk_bytes);
         let headroom_bytes =
-            disk_limit_bytes.min(self.config.hot_budget_bytes).saturating_sub(stats.untiered_bytes);
+            disk_limit_bytes.min(self.node.config.hot_budget_bytes).saturating_sub(stats.untiered_bytes);
         Some(StorageUsage { untiered_bytes: stats.untiered_bytes, headroom_bytes })
     }
 
     /// Collects the counters of all workers.
-    pub async fn get_stats(&self) -> NodeStats {
-        let Some(shared) = self.shared.get() else { return NodeStats::default() };
-        let worker_stats =
-            self.call_workers(|context| (context.shard.get_stats(), context.router.get_stats())).await;
+    pub(crate) async fn get_stats(&self) -> NodeStats {
+        let shared = &self.shared;
+        let worker_stats = self.node.workers.call_all(WorkerRequest::GetStats).await;
         let (shards, routers): (Vec<_>, _) = worker_stats.into_iter().unzip();
         NodeStats {
-            missing_voter_count: self.get_missing_voter_count().await,
-            upload_backlog_segments: self.call_workers(count_backlog_segments).await.into_iter().sum(),
+            missing_voter_count: self.reporter.get_missing_voter_count().await,
+            upload_backlog_segments: self
+                .node
+                .workers
+                .call_all(WorkerRequest::CountBacklogSegments)
+                .await
+                .into_iter()
+                .sum(),
             shards,
             routers,
             store: shared.store.get_stats(),
-            is_memory_low: self.is_memory_low.load(Ordering::Relaxed),
+            is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
             snapshots: shared.snapshots.get_stats(),
             corrupt_replica_count: shared.disk_health.corrupt_replica_count.load(Ordering::Relaxed),
             wal_bytes: shared.wal.queue.get_live_bytes(),
             wal_sync_count: shared.wal.sync_count.load(Ordering::Relaxed),
             checkpoint_count: shared.checkpoints.committed_count.load(Ordering::Relaxed),
         }
-    }
-
-    /// Returns the name, description and value of each tiering counter.
-    pub fn list_tiering_counters(&self) -> Vec<(&'static str, &'static str, u64)> {
-        self.shared.get().map_or_else(Vec::new, |shared| shared.tiering.get_metrics().list_counters())
-    }
-
-    /// While `is_low`, the shards keep fewer log entries and unsaved changes, and refuse appends sooner.
-    pub fn set_memory_low(&self, is_low: bool) {
-        self.is_memory_low.store(is_low, Ordering::Relaxed);
     }
 }
 

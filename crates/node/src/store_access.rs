@@ -2,16 +2,19 @@
 //!
 //! During an outage of the store itself no peer can reach it either, and leaders stay where they are.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_tiering::get_transfer_timeout;
-use tailwater_types::LatencyHistogram;
 use tokio::time::{sleep, timeout};
 
-use crate::Node;
+use crate::JoinedNode;
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
+use crate::local_node::LocalNode;
 use crate::service::Shared;
+use crate::store_binding::StoreBinding;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer must succeed within this time, which is below the timeout of a control call.
@@ -26,14 +29,27 @@ const PROBED_PEER_COUNT: usize = 2;
 /// A missing catalog is logged once in this many checks.
 const CHECKS_PER_ERROR: u64 = 30;
 
-impl Node {
-    /// Iterates over the durations of the requests to the object store, by method. Empty before recovery.
-    pub fn iter_store_durations(&self) -> impl Iterator<Item = (&'static str, &LatencyHistogram)> {
-        self.shared.get().into_iter().flat_map(|shared| shared.tiering.list_request_durations())
+/// Probes this node's access to the object store.
+pub(crate) struct StoreMonitor {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    binding: Arc<StoreBinding>,
+    shared: Arc<Shared>,
+}
+
+impl StoreMonitor {
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>) -> Self {
+        Self {
+            node: joined.node.clone(),
+            cluster: joined.cluster.clone(),
+            binding: joined.binding.clone(),
+            shared: shared.clone(),
+        }
     }
 
     /// Reads the catalog at the start and after every failed request, and repeats failed PUTs with a probe.
-    pub(crate) async fn watch_store_access(&self, shared: &Shared) {
+    pub(crate) async fn watch_store_access(&self) {
+        let shared = &self.shared;
         let (mut checked_failure_count, mut failed_probe_count) = (0, 0);
         for check_index in 0u64.. {
             let metrics = shared.tiering.get_metrics();
@@ -41,7 +57,7 @@ impl Node {
             let failure_count = counters.iter().map(|counter| counter.get_value()).sum();
             let has_failed =
                 failure_count != checked_failure_count || shared.tiering.get_failed_put_bytes() > 0;
-            if (self.is_catalog_verified() && !has_failed) || self.probe_store(shared).await {
+            if (self.binding.is_catalog_verified() && !has_failed) || self.probe_store().await {
                 (checked_failure_count, failed_probe_count) = (failure_count, 0);
             } else if self.probe_store_on_peers().await {
                 failed_probe_count = MIN_FAILED_PROBE_COUNT.min(failed_probe_count + 1);
@@ -57,8 +73,8 @@ impl Node {
                     "this node's access to the object store has changed"
                 );
             }
-            if !self.is_catalog_verified() && check_index % CHECKS_PER_ERROR == 0 {
-                let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
+            if !self.binding.is_catalog_verified() && check_index % CHECKS_PER_ERROR == 0 {
+                let cluster_id = self.cluster.descriptor.cluster_id;
                 tracing::error!(
                     "not uploading: cannot read {cluster_id}/cluster.json; check the object_store.* settings"
                 );
@@ -68,11 +84,12 @@ impl Node {
     }
 
     /// The PUT is as large as the largest failed one, because a proxy or a wrong MTU can pass only small requests.
-    async fn probe_store(&self, shared: &Shared) -> bool {
+    async fn probe_store(&self) -> bool {
+        let shared = &self.shared;
         // A store that is slow for every node must not keep them from their first upload.
         let catalog_timeout =
-            if self.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
-        if self.read_catalog(catalog_timeout).await != Some(true) {
+            if self.binding.is_catalog_verified() { OWN_PROBE_TIMEOUT } else { get_transfer_timeout(0) };
+        if self.binding.read_catalog(catalog_timeout).await != Some(true) {
             return false;
         }
         let byte_count = shared.tiering.get_failed_put_bytes();
@@ -85,10 +102,10 @@ impl Node {
 
     /// Answers [`ControlRequest::ProbeStore`]. A node whose own uploads fail does not invite more of them.
     pub(crate) async fn probe_store_for_peer(&self) -> bool {
-        let Some(Shared { tiering, .. }) = self.shared.get().map(AsRef::as_ref) else { return false };
+        let tiering = &self.shared.tiering;
         let probe = async {
             tiering.get_failed_put_bytes() == 0
-                && self.read_catalog(OWN_PROBE_TIMEOUT).await == Some(true)
+                && self.binding.read_catalog(OWN_PROBE_TIMEOUT).await == Some(true)
                 && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await
         };
         timeout(PEER_PROBE_TIMEOUT, probe).await.unwrap_or(false)
@@ -96,11 +113,11 @@ impl Node {
 
     /// Returns whether any of a few random peers reaches the store.
     async fn probe_store_on_peers(&self) -> bool {
-        let mut addresses = self.addresses.list_peer_addresses(self.config.node_id);
-        let first_index = self.generate_random_number() as usize % addresses.len().max(1);
+        let mut addresses = self.node.addresses.list_peer_addresses(self.node.config.node_id);
+        let first_index = self.node.generate_random_number() as usize % addresses.len().max(1);
         addresses.rotate_left(first_index);
         addresses.truncate(PROBED_PEER_COUNT);
-        let results = self.call_nodes(&addresses, &ControlRequest::ProbeStore).await;
+        let results = self.node.call_nodes(&addresses, &ControlRequest::ProbeStore).await;
         results.into_iter().any(|result| result.unwrap_or(false))
     }
 }

@@ -3,7 +3,8 @@
 //! No other node could read its uploads. So only an operator's command creates the catalog object, and in each
 //! run a node changes nothing in the store until it has read that object.
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tailwater_storage::FileFormat;
@@ -11,7 +12,9 @@ use tailwater_tiering::find_catalog;
 use tailwater_types::Priority;
 use tokio::time::sleep;
 
-use crate::{Node, NodeError};
+use crate::NodeError;
+use crate::cluster::ClusterView;
+use crate::local_node::LocalNode;
 
 const PATH: &str = "object-store";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWOS", version: 1, corruption_message: "it is damaged" };
@@ -19,30 +22,43 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-impl Node {
+/// Knows whether the configured object store is the cluster's.
+pub(crate) struct StoreBinding {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    is_catalog_verified: AtomicBool,
+}
+
+impl StoreBinding {
+    pub(crate) fn new(node: &Arc<LocalNode>, cluster: &Arc<ClusterView>) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), is_catalog_verified: AtomicBool::new(false) }
+    }
+
     /// Returns whether this run has read the cluster's catalog, and has not found it missing since.
-    pub fn is_catalog_verified(&self) -> bool {
+    pub(crate) fn is_catalog_verified(&self) -> bool {
         self.is_catalog_verified.load(Ordering::Relaxed)
     }
 
     /// Returns [`Self::is_catalog_verified`], after one attempt to read the catalog if that is false.
-    pub async fn verify_catalog(&self, timeout: Duration) -> bool {
+    pub(crate) async fn verify_catalog(&self, timeout: Duration) -> bool {
         self.is_catalog_verified() || self.read_catalog(timeout).await == Some(true)
     }
 
     /// Returns whether the store has the cluster's catalog, or `None` if the request fails.
     pub(crate) async fn read_catalog(&self, timeout: Duration) -> Option<bool> {
-        let cluster_id = self.get_descriptor()?.cluster_id;
-        let is_found = find_catalog(&*self.environment.object_store, cluster_id, timeout).await?;
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        let is_found = find_catalog(&*self.node.environment.object_store, cluster_id, timeout).await?;
         self.is_catalog_verified.store(is_found, Ordering::Relaxed);
         Some(is_found)
     }
 
-    /// Waits while a store that is new to this data directory lacks the catalog. Call it before [`Node::recover`].
-    ///
     /// If the last run had the same `url` and `endpoint`, no request is sent.
-    pub async fn wait_for_cluster_store(&self, url: &str, endpoint: Option<&str>) -> Result<(), NodeError> {
-        let (disk, executor) = (self.environment.disk.clone(), &self.environment.executor);
+    pub(crate) async fn wait_for_cluster_store(
+        &self,
+        url: &str,
+        endpoint: Option<&str>,
+    ) -> Result<(), NodeError> {
+        let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
         let read_file = move || (disk.read_file(PATH), disk);
         let (content, disk) = executor.run(Priority::Checkpoint, read_file).await;
         let saved_address = content
@@ -58,7 +74,7 @@ impl Node {
             biased;
             () = self.wait_for_catalog(url, saved_url) => {}
             // The store may be right, and the data directory wrong.
-            Err(error) = self.introduce_to_seeds() => return Err(error),
+            Err(error) = self.cluster.introduce_to_seeds() => return Err(error),
         }
         if !self.is_catalog_verified() {
             return Ok(());
@@ -70,7 +86,7 @@ impl Node {
 
     /// An unreachable store ends the wait unless its URL has changed, so that an outage delays no repair.
     async fn wait_for_catalog(&self, url: &str, saved_url: Option<&str>) {
-        let cluster_id = self.get_descriptor().expect("the node has a cluster").cluster_id;
+        let cluster_id = self.cluster.descriptor.cluster_id;
         let mut poll_interval = MIN_POLL_INTERVAL;
         loop {
             let is_found = self.read_catalog(REQUEST_TIMEOUT).await;

@@ -10,8 +10,14 @@ use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
 use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
-use crate::Node;
+use crate::cluster::BucketOwnership;
+use crate::forced_recovery::find_epoch_starts;
+use crate::local_node::LocalNode;
 use crate::service::Shared;
+use crate::store_binding::StoreBinding;
+use crate::worker::ShardContext;
+use crate::worker_request::WorkerRequest;
+use crate::{JoinedNode, RunningNode};
 
 /// One shard's maintenance proposals that have no result yet.
 #[derive(Default)]
@@ -21,7 +27,7 @@ pub(crate) struct Proposals {
 }
 
 impl Proposals {
-    fn register_sender(&mut self, sender: oneshot::Sender<ProposalResult>) -> u64 {
+    pub fn register_sender(&mut self, sender: oneshot::Sender<ProposalResult>) -> u64 {
         self.next_id += 1;
         self.senders.insert(self.next_id, sender);
         self.next_id
@@ -39,24 +45,19 @@ impl Proposals {
     }
 }
 
-impl Node {
-    /// Proposes a maintenance command if this node leads `group` in `term`.
-    pub(crate) async fn propose_command(
-        &self,
-        group: GroupId,
-        term: Term,
-        command: Command,
-    ) -> ProposalResult {
-        let (sender, receiver) = oneshot::channel();
-        self.notify_worker(self.get_worker(group), move |context| {
-            context.shard.propose_command(group, term, command, context.proposals.register_sender(sender));
-        });
-        receiver.await.unwrap_or(ProposalResult::Unknown)
-    }
+/// A shard's time, its peers' greatest retention in milliseconds, and the groups that it leads.
+pub(crate) type LedGroupReport = (QuorumTime, u64, Vec<LedGroup>);
+
+pub(crate) fn report_led_groups(context: &mut ShardContext) -> LedGroupReport {
+    let groups = context.shard.iter_led_groups();
+    let groups = groups.map(|led| LedGroup { group: led.group, term: led.term, status: led.status });
+    (context.shard.get_time(), context.shard.get_peer_retention_ms(), groups.collect::<Vec<_>>())
 }
 
 pub(crate) struct WorkerTieringHost<'a> {
-    node: &'a Node,
+    node: &'a LocalNode,
+    binding: &'a StoreBinding,
+    ownership: &'a BucketOwnership,
     shared: &'a Shared,
     /// As of the last list of groups, and the local clock's time until a shard knows one.
     time: Cell<QuorumTime>,
@@ -67,10 +68,13 @@ pub(crate) struct WorkerTieringHost<'a> {
 }
 
 impl<'a> WorkerTieringHost<'a> {
-    pub fn new(node: &'a Node, shared: &'a Shared) -> Self {
+    pub fn new(joined: &'a JoinedNode, running: &'a RunningNode) -> Self {
+        let JoinedNode { node, binding, ownership, .. } = joined;
         Self {
             node,
-            shared,
+            binding,
+            ownership,
+            shared: &running.shared,
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
             peer_retention_ms: Cell::default(),
             leadership_start: Cell::new(Instant::now()),
@@ -80,12 +84,7 @@ impl<'a> WorkerTieringHost<'a> {
 
 impl TieringHost for WorkerTieringHost<'_> {
     async fn list_led_groups(&self) -> Vec<LedGroup> {
-        let reports = self.node.call_workers(|context| {
-            let groups = context.shard.iter_led_groups();
-            let groups = groups.map(|led| LedGroup { group: led.group, term: led.term, status: led.status });
-            (context.shard.get_time(), context.shard.get_peer_retention_ms(), groups.collect::<Vec<_>>())
-        });
-        let reports = reports.await;
+        let reports = self.node.workers.call_all(WorkerRequest::ReportLedGroups).await;
         self.peer_retention_ms
             .set(reports.iter().map(|&(_, retention_ms, _)| retention_ms).fold(0, u64::max));
         if let Some((time, ..)) =
@@ -93,18 +92,18 @@ impl TieringHost for WorkerTieringHost<'_> {
         {
             self.time.set(*time);
         }
-        if reports.iter().all(|(.., groups)| groups.is_empty()) || !self.node.is_catalog_verified() {
+        if reports.iter().all(|(.., groups)| groups.is_empty()) || !self.binding.is_catalog_verified() {
             self.leadership_start.set(Instant::now());
         }
         reports.into_iter().flat_map(|(.., groups)| groups).collect()
     }
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
-        self.node.propose_command(group, term, command).await
+        self.node.workers.propose_command(group, term, command).await
     }
 
     fn get_write_access(&self) -> WriteAccess {
-        self.node.get_write_access(self.leadership_start.get().elapsed())
+        self.ownership.get_write_access(self.leadership_start.get().elapsed())
     }
 
     fn get_time(&self) -> QuorumTime {
@@ -113,9 +112,7 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     async fn read_group_time(&self, group: GroupId) -> Option<GroupTime> {
         let (sender, receiver) = oneshot::channel();
-        self.node.notify_worker(self.node.get_worker(group), move |context| {
-            sender.send(context.shard.read_group_time(group)).ok();
-        });
+        self.node.workers.send_to_owner(group, WorkerRequest::ReadGroupTime(group, sender));
         receiver.await.ok()?
     }
 
@@ -132,6 +129,8 @@ impl TieringHost for WorkerTieringHost<'_> {
         cluster_id: ClusterId,
         group: GroupId,
     ) -> Result<Vec<EpochStart>, String> {
-        self.node.find_epoch_starts(cluster_id, group).await.map_err(|error| error.to_string())
+        find_epoch_starts(&*self.node.environment.object_store, cluster_id, group)
+            .await
+            .map_err(|error| error.to_string())
     }
 }

@@ -4,14 +4,20 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
 use tailwater_storage::WalPosition;
-use tailwater_types::{ClusterId, GroupId, MemberGeneration, NodeId};
+use tailwater_types::{GroupId, MemberGeneration, NodeId};
 
+use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
-use crate::{Node, NodeStatus};
+use crate::local_node::LocalNode;
+use crate::run_history::{PositionRecords, RunHistory};
+use crate::service::Shared;
+use crate::worker_request::WorkerRequest;
+use crate::{JoinedNode, NodeStatus};
 
 /// Why a disk was not trusted.
 #[derive(Debug, thiserror::Error)]
@@ -42,26 +48,46 @@ pub(crate) struct DiskEvidence {
     generations: Vec<(GroupId, MemberGeneration)>,
 }
 
-impl Node {
-    /// Lets the unverified replicas of `node` count toward quorums until it restarts. Returns their number.
-    pub async fn trust_disk(&self, node: NodeId, skips_bucket_check: bool) -> Result<usize, TrustDiskError> {
-        let (Some(descriptor), Some(address)) = (self.get_descriptor(), self.addresses.find_address(node))
-        else {
+/// Collects the [`DiskEvidence`] about a node, and sends it there.
+pub(crate) struct TrustRequester {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    position_records: Arc<PositionRecords>,
+}
+
+impl TrustRequester {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        position_records: &Arc<PositionRecords>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), position_records: position_records.clone() }
+    }
+
+    pub(crate) async fn trust_disk(
+        &self,
+        node: NodeId,
+        skips_bucket_check: bool,
+    ) -> Result<usize, TrustDiskError> {
+        let Some(address) = self.node.addresses.find_address(node) else {
             return Err(TrustDiskError::UnknownNode(node));
         };
-        let published_positions = match self.list_published_positions(node).await {
+        let published_positions = match self.position_records.list_published_positions(node).await {
             Err(_) if skips_bucket_check => Vec::new(),
             result => result.map_err(TrustDiskError::StoreUnavailable)?,
         };
-        let (cluster_id, peers) = (descriptor.cluster_id, self.addresses.list_peer_addresses(node));
-        let answers =
-            self.call_nodes::<Vec<_>>(&peers, &ControlRequest::ListGenerations { cluster_id, node }).await;
+        let (cluster_id, peers) =
+            (self.cluster.descriptor.cluster_id, self.node.addresses.list_peer_addresses(node));
+        let answers = self
+            .node
+            .call_nodes::<Vec<_>>(&peers, &ControlRequest::ListGenerations { cluster_id, node })
+            .await;
         let evidence = DiskEvidence {
             published_positions,
             generations: answers.into_iter().flatten().flatten().collect(),
         };
         let request = ControlRequest::TrustDisk { cluster_id, node, evidence };
-        let result = self.call_node::<Option<Result<usize, String>>>(&address, &request).await;
+        let result = self.node.call_node::<Option<Result<usize, String>>>(&address, &request).await;
         result
             .and_then(|answer| {
                 answer.ok_or_else(|| io::Error::other(format!("it is not serving at {address}")))
@@ -69,62 +95,66 @@ impl Node {
             .map_err(|cause| TrustDiskError::Unavailable(node, cause))?
             .map_err(|cause| TrustDiskError::Superseded(node, cause))
     }
+}
+
+/// Answers a [`TrustRequester`] from this node's replicas.
+pub(crate) struct DiskTrust {
+    node: Arc<LocalNode>,
+    shared: Arc<Shared>,
+    run_history: RunHistory,
+}
+
+impl DiskTrust {
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, run_history: RunHistory) -> Self {
+        Self { node: joined.node.clone(), shared: shared.clone(), run_history }
+    }
 
     /// Returns the generation of `node` in each of this node's logs.
-    pub(crate) async fn list_generations(
-        &self,
-        cluster_id: ClusterId,
-        node: NodeId,
-    ) -> Vec<(GroupId, MemberGeneration)> {
+    pub(crate) async fn list_generations(&self, node: NodeId) -> Vec<(GroupId, MemberGeneration)> {
         let mut generations = Vec::new();
-        if self.shared.get().is_some() && self.belongs_to(cluster_id) {
-            for worker in 0..self.config.worker_count {
-                generations.extend(
-                    self.call_worker(worker, move |context| context.shard.list_generations(node)).await,
-                );
-            }
+        for worker in 0..self.node.config.worker_count {
+            generations.extend(
+                self.node
+                    .workers
+                    .call_worker(worker, |sender| WorkerRequest::ListGenerations(node, sender))
+                    .await,
+            );
         }
         generations
     }
 
-    /// Returns `None` if this is not `node` of `cluster_id`, or it has not recovered yet.
-    pub(crate) async fn trust_own_disk(
-        &self,
-        cluster_id: ClusterId,
-        node: NodeId,
-        evidence: DiskEvidence,
-    ) -> Option<Result<usize, String>> {
-        let shared =
-            self.shared.get().filter(|_| self.belongs_to(cluster_id) && node == self.config.node_id)?;
-        if shared.has_lost_claim.load(Ordering::Relaxed) {
-            return Some(Err("another process has claimed its clean stop".into()));
+    /// Returns the number of trusted replicas, or the evidence that this directory is outdated.
+    pub(crate) async fn trust_own_disk(&self, evidence: DiskEvidence) -> Result<usize, String> {
+        if self.shared.has_lost_claim.load(Ordering::Relaxed) {
+            return Err("another process has claimed its clean stop".into());
         }
-        let run_history = self.run_history.get()?;
+        let run_history = &self.run_history;
         let is_foreign = |position: &WalPosition| {
-            position.run_id != self.environment.run_id && !run_history.contains_position(*position)
+            position.run_id != self.node.environment.run_id && !run_history.contains_position(*position)
         };
         if let Some(WalPosition { sequence, run_id }) =
             evidence.published_positions.into_iter().find(is_foreign)
         {
-            return Some(Err(format!(
-                "it lacks WAL batch {sequence} of run {run_id}, which the bucket records"
-            )));
+            return Err(format!("it lacks WAL batch {sequence} of run {run_id}, which the bucket records"));
         }
         let mut members = BTreeMap::<usize, Vec<_>>::new();
         for (group, member) in evidence.generations {
-            members.entry(self.get_worker(group)).or_default().push((group, member));
+            members.entry(self.node.workers.get_owner(group)).or_default().push((group, member));
         }
-        for worker in 0..self.config.worker_count {
+        for worker in 0..self.node.config.worker_count {
             let members = members.remove(&worker).unwrap_or_default();
-            if let Some(group) =
-                self.call_worker(worker, move |context| context.shard.find_superseded_group(&members)).await
+            if let Some(group) = self
+                .node
+                .workers
+                .call_worker(worker, |sender| WorkerRequest::FindSupersededGroup(members, sender))
+                .await
             {
-                return Some(Err(format!("a peer knows a later generation of its replica of group {group}")));
+                return Err(format!("a peer knows a later generation of its replica of group {group}"));
             }
         }
-        let replica_count = self.call_workers(|context| context.shard.trust_disk()).await.into_iter().sum();
+        let replica_count = self.node.workers.call_all(WorkerRequest::TrustDisk).await.into_iter().sum();
         tracing::warn!(replica_count, "an operator has stated that this disk is current");
-        Some(Ok(replica_count))
+        Ok(replica_count)
     }
 }
 

@@ -11,6 +11,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::poll_fn;
+use tailwater_placement::GroupPlacement;
 use tailwater_replica_store::StagedSnapshot;
 use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, TICK_INTERVAL};
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
@@ -19,14 +20,16 @@ use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{Fitness, GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
-use crate::cluster::ServingPermit;
+use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
 use crate::dispatch::SERVICE_WORKER;
+use crate::health::HealthMonitor;
 use crate::jobs::start_jobs;
+use crate::local_node::LocalNode;
 use crate::relay::RelayingSender;
 use crate::service::Shared;
 use crate::tiering_host::Proposals;
 use crate::wal::WorkerWal;
-use crate::{Dispatcher, Event, Node};
+use crate::{Dispatcher, Event, JoinedNode, RunningNode};
 
 const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVAL.as_nanos());
 
@@ -36,8 +39,10 @@ pub trait PeerSender: Outbox {
     fn flush(&mut self);
 }
 
-/// What node-wide tasks can access on a worker's thread.
-pub struct ShardContext {
+/// The state that requests and job results act on.
+pub(crate) struct ShardContext {
+    worker: WorkerIndex,
+    worker_count: usize,
     pub(crate) shard: Shard,
     pub(crate) router: RouterHandle,
     /// Accepted snapshots that wait for the next checkpoint.
@@ -47,9 +52,24 @@ pub struct ShardContext {
     pub(crate) queue_delays: tailwater_types::LatencyHistogram,
 }
 
+impl ShardContext {
+    /// Gives the router, and the shard if it owns `group`, the group's placement.
+    pub(crate) fn set_placement(&mut self, group: GroupId, placement: &GroupPlacement) {
+        self.router.set_replicas(group, &placement.list_nodes());
+        match (group.get_worker(self.worker_count) == self.worker, placement.is_moving()) {
+            (true, true) => self.shard.set_target(group, &placement.voters),
+            (true, false) => self.shard.set_preferred_leader(group, &placement.voters),
+            (false, _) => {}
+        }
+    }
+}
+
 /// The recovered state of a worker, which can move to the worker's thread.
 pub struct WorkerParts {
-    node: Arc<Node>,
+    node: Arc<LocalNode>,
+    ownership: Arc<BucketOwnership>,
+    health: Arc<HealthMonitor>,
+    cluster: Arc<ClusterView>,
     shared: Arc<Shared>,
     index: WorkerIndex,
     shard_seed: u64,
@@ -58,9 +78,20 @@ pub struct WorkerParts {
 }
 
 impl WorkerParts {
-    pub(crate) fn new(node: Arc<Node>, shared: Arc<Shared>, index: usize) -> Self {
+    pub(crate) fn new(joined: &JoinedNode, running: &RunningNode, index: usize) -> Self {
+        let node = joined.node.clone();
         let (shard_seed, router_seed) = (node.generate_random_number(), node.generate_random_number());
-        Self { node, shared, index: index as WorkerIndex, shard_seed, router_seed, groups: Vec::new() }
+        Self {
+            node,
+            cluster: joined.cluster.clone(),
+            ownership: joined.ownership.clone(),
+            health: running.health.clone(),
+            shared: running.shared.clone(),
+            index: index as WorkerIndex,
+            shard_seed,
+            router_seed,
+            groups: Vec::new(),
+        }
     }
 
     /// Returns the worker's index.
@@ -88,7 +119,9 @@ impl<S: PeerSender> Outbox for WorkerOutbox<S> {
 
 /// One shard and one router, bound to the thread that created them.
 pub struct Worker {
-    node: Arc<Node>,
+    node: Arc<LocalNode>,
+    ownership: Arc<BucketOwnership>,
+    health: Arc<HealthMonitor>,
     shared: Arc<Shared>,
     index: WorkerIndex,
     context: ShardContext,
@@ -100,19 +133,18 @@ pub struct Worker {
 impl Worker {
     /// Opens the worker's replicas.
     pub fn new(parts: WorkerParts) -> Self {
-        let WorkerParts { node, shared, index, shard_seed, router_seed, groups } = parts;
+        let WorkerParts { node, cluster, ownership, health, shared, index, shard_seed, router_seed, groups } =
+            parts;
         let (node_id, worker_count, budgets) =
             (node.config.node_id, node.config.worker_count, node.config.get_budgets());
-        let group_count = node.get_descriptor().expect("recovery requires a cluster").group_count;
+        let group_count = cluster.descriptor.group_count;
         let shard_config = ShardConfig {
             node_id,
             run_id: node.environment.run_id,
             worker: index,
             worker_count,
             group_count,
-            is_restored_cluster: node
-                .get_descriptor()
-                .is_some_and(|cluster| cluster.restore_source.is_some()),
+            is_restored_cluster: cluster.descriptor.restore_source.is_some(),
             seed: shard_seed,
             row_cache_bytes: budgets.row_cache_bytes,
             log_cache_bytes: budgets.log_bytes,
@@ -129,19 +161,23 @@ impl Worker {
             memory_budget_bytes: budgets.router_bytes,
         });
         let mut context = ShardContext {
+            worker: index,
+            worker_count,
             shard,
             router,
             staged_snapshots: BTreeMap::new(),
             proposals: Proposals::default(),
             queue_delays: Default::default(),
         };
-        for (group, placement) in node.get_map().iter_groups() {
-            context.set_placement(group, placement, group.get_worker(worker_count) == index);
+        for (group, placement) in cluster.get_map().iter_groups() {
+            context.set_placement(group, placement);
         }
-        context.shard.set_zones(crate::cluster::collect_zones(&node.get_map()));
+        context.shard.set_zones(crate::cluster::collect_zones(&cluster.get_map()));
         let wal = WorkerWal::new(shared.wal.clone(), index.into());
         let mut worker = Self {
             node,
+            ownership,
+            health,
             shared,
             index,
             context,
@@ -160,7 +196,7 @@ impl Worker {
 
     /// Runs one turn in each poll, and never completes. Other tasks of the thread run between turns.
     pub async fn run(mut self, sender: impl PeerSender) {
-        let local = Dispatcher::new(self.node.mailboxes.clone(), self.index);
+        let local = Dispatcher::new(self.node.workers.mailboxes.clone(), self.index);
         let mut outbox = WorkerOutbox {
             node_id: self.node.config.node_id,
             local,
@@ -170,7 +206,8 @@ impl Worker {
         let mut tick_timer = pin!(sleep_until(Instant::now()));
         self.context.router.set_waker(poll_fn(|task| Poll::Ready(task.waker().clone())).await);
         poll_fn(|task| {
-            let first_event_time = self.node.mailboxes.take_events(self.index, &mut events, task.waker());
+            let first_event_time =
+                self.node.workers.mailboxes.take_events(self.index, &mut events, task.waker());
             let turn_time = Instant::now();
             let now = turn_time - self.start_time;
             self.handle_events(&mut events, now, &mut outbox);
@@ -198,13 +235,13 @@ impl Worker {
         let is_unfit = is_disk_full
             || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)
             || self.shared.is_cut_off_from_store.load(Ordering::Relaxed)
-            || self.node.is_stopping();
-        let fitness = match self.node.get_impairment() {
+            || self.health.is_stopping();
+        let fitness = match self.health.get_impairment() {
             _ if is_unfit => Fitness::Unfit,
             None | Some(crate::Impairment::Superseded | crate::Impairment::AwaitingPermit) => Fitness::Fit,
             Some(_) => Fitness::Degraded,
         };
-        let permit = self.node.get_serving_permit();
+        let permit = self.ownership.get_serving_permit();
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
             is_disk_full,
@@ -218,7 +255,7 @@ impl Worker {
 
     fn handle_tick(&mut self, now: Duration) {
         self.update_condition();
-        self.context.router.set_tail_policy(self.node.get_tail_policy());
+        self.context.router.set_tail_policy(self.health.get_tail_policy());
         self.context.shard.handle_tick(now, self.node.get_wall_time());
         self.context.router.set_wall_time(self.node.get_wall_time());
         self.context.router.handle_tick(now);
@@ -299,7 +336,7 @@ impl Worker {
             }
             Event::Send(destination, message) => outbox.send(destination, message),
             Event::JobResult(result) => result.complete_job(&mut self.context, &self.shared.store),
-            Event::Call(call) => call(&mut self.context),
+            Event::Request(request) => request.execute_request(&mut self.context),
         }
     }
 

@@ -100,7 +100,7 @@ pub(crate) async fn render_metrics(server: &Server) -> String {
         "1 if another copy of the cluster has used the bucket.",
         has_conflict.into(),
     );
-    for (method, histogram) in server.node.iter_store_durations() {
+    for (method, histogram) in &server.node.list_store_durations() {
         let help = format!("Duration of {} requests to the object store.", method.to_uppercase());
         output.add_histogram(&format!("store_{method}_duration_seconds"), &help, &[histogram]);
     }

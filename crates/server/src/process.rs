@@ -204,14 +204,15 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
             "the data directory is empty; waiting for `tailwater cluster init` or a seed's cluster"
         );
     }
-    let cluster_id = node.wait_for_cluster().await?.cluster_id;
+    let joined = node.wait_for_cluster().await?;
+    let cluster_id = joined.get_descriptor().cluster_id;
     let store_settings = &server.settings.object_store;
     let (store_url, store_endpoint) = (&store_settings.url, store_settings.endpoint.as_deref());
-    node.wait_for_exclusive_id().await?;
-    node.wait_for_cluster_store(store_url, store_endpoint).await?;
-    let claim = node.claim_clean_stop(store_url, store_endpoint).await?;
-    let parts = tokio::task::spawn_blocking(move || node.recover(claim)).await??;
-    server.node.fence_outdated_replicas().await;
+    joined.wait_for_exclusive_id().await?;
+    joined.wait_for_cluster_store(store_url, store_endpoint).await?;
+    let claim = joined.claim_clean_stop(store_url, store_endpoint).await?;
+    let parts = tokio::task::spawn_blocking(move || node.recover(joined, claim)).await??;
+    parts.node.fence_outdated_replicas().await;
 
     let mut threads = vec![start_thread("wal", move || run_wal_committer(parts.wal_committer))?];
     for service in parts.services {

@@ -122,19 +122,19 @@ impl Host {
         machine.wait_for_disk().await;
         let node = Node::open(self.build_config(), self.build_environment())?;
         process.node.get_or_init(|| node.clone());
-        node.wait_for_cluster().await?;
+        let joined = node.wait_for_cluster().await?;
         if machine.move_count.get() > 0 {
             // The operator lets a refused directory start again.
             tailwater_storage::Disk::remove_file(&*process.drive.files, tailwater_node::DUPLICATE_PATH).ok();
         }
-        node.wait_for_exclusive_id().await?;
-        let claim = node.claim_clean_stop(STORE_URL, None).await?;
+        joined.wait_for_exclusive_id().await?;
+        let claim = joined.claim_clean_stop(STORE_URL, None).await?;
         self.inherit_trust(claim);
         machine.wait_for_disk().await;
-        let parts = node.recover(claim)?;
+        let parts = node.recover(joined, claim)?;
         self.check_trust(parts.trust);
         machine.last_sync_time.set(Instant::now());
-        node.fence_outdated_replicas().await;
+        parts.node.fence_outdated_replicas().await;
         let wal =
             Rc::new(WalDriver { committer: RefCell::new(parts.wal_committer), submitted: Notify::new() });
         let mut routers = Vec::new();

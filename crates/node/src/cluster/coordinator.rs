@@ -4,6 +4,7 @@
 //! map at a time. So each committed map derives from the previous one.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -15,9 +16,10 @@ use tailwater_tiering::ProposalResult;
 use tailwater_types::{NodeId, Term};
 use tokio::time::{Instant, sleep};
 
-use super::CachedMap;
 use super::agent::get_interval;
-use crate::Node;
+use super::{CachedMap, ClusterView, RoutePublisher};
+use crate::JoinedNode;
+use crate::local_node::LocalNode;
 
 const PLANS_PER_REPORT_INTERVAL: u32 = 5;
 /// How often a node with a replica of the metadata group checks whether it leads.
@@ -63,54 +65,64 @@ fn list_affected_nodes(previous_map: &ClusterMap, changes: &MapChanges) -> BTree
     placements.flat_map(|placement| placement.list_nodes()).collect()
 }
 
-impl Node {
-    /// Returns the term and the committed state while this node leads the metadata group.
-    pub(super) async fn find_metadata_leadership(&self) -> Option<(Term, ClusterMetadata)> {
-        let worker = self.get_worker(self.get_map().get_metadata_group());
-        self.call_worker(worker, |context| context.shard.find_led_cluster_metadata()).await
+/// Acts as the coordinator while this node leads the metadata group.
+pub(crate) struct CoordinatorService {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    routes: Arc<RoutePublisher>,
+}
+
+impl CoordinatorService {
+    pub(crate) fn new(joined: &JoinedNode, routes: &Arc<RoutePublisher>) -> Self {
+        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), routes: routes.clone() }
     }
 
     pub(super) async fn run_coordinator(&self) {
         loop {
             if let Some((term, ClusterMetadata { cluster_map: encoding, .. })) =
-                self.find_metadata_leadership().await
+                self.cluster.find_metadata_leadership().await
             {
                 // The group holds no map until the first change.
                 match (!encoding.is_empty()).then(|| CachedMap::decode(&encoding)).transpose() {
                     Ok(committed_map) => {
-                        committed_map.into_iter().for_each(|cached| self.install_map(cached));
+                        committed_map.into_iter().for_each(|cached| self.cluster.install_map(cached));
                         self.coordinate_cluster(term).await;
                     }
                     Err(cause) => tracing::error!(cause, "cannot use the cluster map in the metadata group"),
                 }
             }
-            let map = self.get_map();
+            let map = self.cluster.get_map();
             let has_replica =
-                map.get_group(map.get_metadata_group()).list_nodes().contains(&self.config.node_id);
+                map.get_group(map.get_metadata_group()).list_nodes().contains(&self.node.config.node_id);
             sleep(if has_replica { LEADERSHIP_POLL_INTERVAL } else { get_interval(&map) }).await;
         }
     }
 
     /// Returns when `term` has ended.
     async fn coordinate_cluster(&self, term: Term) {
-        let map = self.get_map();
+        let map = self.cluster.get_map();
         tracing::info!(%term, map_version = map.version, "coordinating the cluster");
         *self.cluster.coordination.lock() = Some(Coordination {
             term,
-            planner: Planner::new(self.config.tuning.planner, &map, Duration::ZERO),
+            planner: Planner::new(self.node.config.tuning.planner, &map, Duration::ZERO),
             start_time: Instant::now(),
             sent_versions: BTreeMap::new(),
             requests: Vec::new(),
         });
-        self.send_map_updates(map.iter_members().map(|(node, _)| (node, map.version)));
-        self.begin_route_term(term);
-        self.request_report();
+        self.cluster.send_map_updates(map.iter_members().map(|(node, _)| (node, map.version)));
+        self.routes.begin_route_term(term);
+        self.cluster.request_report();
         loop {
-            sleep(get_interval(&self.get_map()) / PLANS_PER_REPORT_INTERVAL).await;
-            if self.find_metadata_leadership().await.is_none_or(|(current_term, _)| current_term != term) {
+            sleep(get_interval(&self.cluster.get_map()) / PLANS_PER_REPORT_INTERVAL).await;
+            if self
+                .cluster
+                .find_metadata_leadership()
+                .await
+                .is_none_or(|(current_term, _)| current_term != term)
+            {
                 break;
             }
-            self.announce_routes();
+            self.routes.announce_routes();
             self.run_planner(term).await;
         }
         *self.cluster.coordination.lock() = None;
@@ -123,7 +135,7 @@ impl Node {
     }
 
     async fn run_planner(&self, term: Term) {
-        let map = self.get_map();
+        let map = self.cluster.get_map();
         let (changes, results, senders) = self.update_coordination(|coordination| {
             let (requests, senders): (Vec<_>, Vec<_>) = coordination.requests.drain(..).unzip();
             let (changes, results) =
@@ -139,13 +151,15 @@ impl Node {
         let cached =
             CachedMap::new(map.apply_changes(changes.clone()).expect("the changes derive from the map"));
         let command = Command::SetClusterMap(cached.encoding.clone());
-        if self.propose_command(map.get_metadata_group(), term, command).await != ProposalResult::Accepted {
+        if self.node.workers.propose_command(map.get_metadata_group(), term, command).await
+            != ProposalResult::Accepted
+        {
             return false;
         }
         for (node, member) in &changes.members {
             tracing::info!(%node, state = ?member.state, member.zone, member.address, "changed a member");
         }
-        self.install_map(cached);
+        self.cluster.install_map(cached);
         let recipients: Vec<_> = self.update_coordination(|coordination| {
             coordination.sent_versions.retain(|node, _| map.members.contains_key(node));
             let nodes = list_affected_nodes(map, &changes).into_iter();
@@ -155,20 +169,22 @@ impl Node {
                 })
                 .collect()
         });
-        self.send_map_updates(recipients);
+        self.cluster.send_map_updates(recipients);
         true
     }
+}
 
+impl ClusterView {
     /// Returns the nodes' latest reports, if this node is the coordinator.
     pub(crate) fn collect_cached_reports(&self) -> Option<BTreeMap<NodeId, NodeReport>> {
-        let map = self.get_cluster_map()?;
-        Some(self.cluster.coordination.lock().as_ref()?.planner.collect_reports(&map))
+        let map = self.get_map();
+        Some(self.coordination.lock().as_ref()?.planner.collect_reports(&map))
     }
 
     /// Returns how many groups are moving or wait for a move, if this node is the coordinator and knows.
     pub(crate) fn count_unsettled_groups(&self) -> Option<usize> {
-        let map = self.get_cluster_map()?;
-        let pending_count = self.cluster.coordination.lock().as_ref()?.planner.get_pending_group_count()?;
+        let map = self.get_map();
+        let pending_count = self.coordination.lock().as_ref()?.planner.get_pending_group_count()?;
         Some(pending_count + map.groups.iter().filter(|placement| placement.is_moving()).count())
     }
 }

@@ -1,91 +1,92 @@
-//! Carries requests to change the node list to the coordinator, and admits empty nodes.
+//! Carries requests to change the node list to the coordinator, and exchanges addresses with the members.
 
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tailwater_placement::{ClusterDescriptor, ClusterMap, MemberChange, MemberChangeError};
-use tailwater_tiering::find_catalog;
-use tokio::time::{sleep, timeout};
+use tailwater_placement::{MemberChange, MemberChangeError};
+use tailwater_types::{ClusterId, NodeId};
+use tokio::time::sleep;
 
-use super::MapUpdate;
-use crate::control::ControlRequest;
-use crate::{Node, NodeError};
-
-/// How long a request waits for a coordinator.
-const CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+use super::ClusterView;
+use crate::NodeError;
+use crate::bootstrap::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLED_SEED_COUNT};
+use crate::control::{ControlRequest, Introduction};
 
 type ChangeResult = Result<(), MemberChangeError>;
 
-impl Node {
-    /// Commits `change` in the metadata group, retrying through an election.
-    pub async fn change_members(&self, change: MemberChange) -> ChangeResult {
-        let retry = async {
-            loop {
-                match self.submit_member_change(change.clone(), true).await {
-                    Err(MemberChangeError::Unavailable) => sleep(RETRY_DELAY).await,
-                    result => return result,
-                }
-            }
-        };
-        timeout(CHANGE_TIMEOUT, retry).await.unwrap_or(Err(MemberChangeError::Unavailable))
-    }
-
+impl ClusterView {
     /// Makes one attempt. A request is forwarded at most once.
     pub(crate) async fn submit_member_change(&self, change: MemberChange, may_forward: bool) -> ChangeResult {
-        let receiver =
-            self.cluster.coordination.lock().as_mut().map(|state| state.queue_request(change.clone()));
-        let address = self.find_coordinator().and_then(|node| self.addresses.find_address(node));
-        let result = match (receiver, address.filter(|_| may_forward), self.get_descriptor()) {
+        let receiver = self.coordination.lock().as_mut().map(|state| state.queue_request(change.clone()));
+        let address = self.find_coordinator().and_then(|node| self.node.addresses.find_address(node));
+        let result = match (receiver, address.filter(|_| may_forward)) {
             (Some(receiver), ..) => receiver.await.ok(),
-            (None, Some(address), Some(&ClusterDescriptor { cluster_id, .. })) => {
+            (None, Some(address)) => {
+                let cluster_id = self.descriptor.cluster_id;
                 let request = ControlRequest::ChangeMembers { cluster_id, change, may_forward: false };
-                self.call_node(&address, &request).await.ok()
+                self.node.call_node(&address, &request).await.ok()
             }
             _ => None,
         };
         result.unwrap_or(Err(MemberChangeError::Unavailable))
     }
 
-    /// Returns a map that lists this empty node, through the member at `address`, or `None` if the
-    /// attempt should be repeated. A replacement for a listed node needs no metadata group.
-    pub(crate) async fn request_admission(
-        &self,
-        address: &str,
-        descriptor: &ClusterDescriptor,
-    ) -> Result<Option<ClusterMap>, NodeError> {
-        let (node, cluster_id) = (self.build_introduction().node, descriptor.cluster_id);
-        let refuse = |cause| NodeError::NotAdmitted { cluster_id, cause };
-        let mut map = ClusterMap::create_initial(descriptor);
-        for has_joined in [false, true] {
-            let request = ControlRequest::GetMapUpdate { cluster_id, base_version: map.version };
-            let Ok(Some(MapUpdate { changes, .. })) = self.call_node(address, &request).await else { break };
-            map = map.apply_changes(changes).unwrap_or(map);
-            if map.check_replacement(&node).map_err(refuse)? {
-                return Ok(Some(map));
-            } else if !has_joined {
-                // Objects that a node uploads to another bucket are lost to the cluster.
-                if find_catalog(&*self.environment.object_store, cluster_id, CHANGE_TIMEOUT).await
-                    == Some(false)
-                {
-                    tracing::warn!(
-                        "not joining: object_store.url has no {cluster_id}/cluster.json; use the cluster's URL"
-                    );
-                    break;
-                }
-                let change = MemberChange::Join(node.clone());
-                match self
-                    .call_node(
-                        address,
-                        &ControlRequest::ChangeMembers { cluster_id, change, may_forward: true },
-                    )
-                    .await
-                {
-                    Ok(Ok(())) => {}
-                    Ok(Err(MemberChangeError::Unavailable)) | Err(_) => break,
-                    Ok(Err(cause)) => return Err(refuse(cause)),
+    /// Exchanges addresses with the first seeds once, retrying until they answer. Fails if most of them
+    /// belong to one other cluster, because this node then has the wrong data directory.
+    pub(crate) async fn introduce_to_seeds(&self) -> Result<(), NodeError> {
+        let own_introduction = self.node.build_introduction(Some(self.descriptor.cluster_id));
+        let own_cluster_id = self.descriptor.cluster_id;
+        let request = ControlRequest::Introduce(own_introduction);
+        let mut pending_seeds: Vec<_> =
+            self.node.config.seeds.iter().take(POLLED_SEED_COUNT).cloned().collect();
+        let asked_count = pending_seeds.len();
+        let mut foreign_seed_counts = BTreeMap::<ClusterId, usize>::new();
+        let mut poll_interval = MIN_POLL_INTERVAL;
+        while !pending_seeds.is_empty() {
+            let results = self.node.call_nodes::<Introduction>(&pending_seeds, &request).await;
+            for (address, result) in std::mem::take(&mut pending_seeds).into_iter().zip(results) {
+                match result {
+                    Ok(Introduction { cluster_id: Some(seed_cluster_id), .. })
+                        if seed_cluster_id != own_cluster_id =>
+                    {
+                        tracing::error!(%address, %seed_cluster_id, %own_cluster_id, "seed belongs to another cluster");
+                        let seed_count = foreign_seed_counts.entry(seed_cluster_id).or_default();
+                        *seed_count += 1;
+                        if 2 * *seed_count > asked_count {
+                            return Err(NodeError::WrongCluster { own_cluster_id, seed_cluster_id });
+                        }
+                    }
+                    Ok(introduction) => self.record_address(&introduction),
+                    Err(_) => pending_seeds.push(address),
                 }
             }
+            sleep(poll_interval).await;
+            poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
         }
-        Ok(None)
+        Ok(())
+    }
+
+    pub(crate) fn record_address(&self, introduction: &Introduction) {
+        let Introduction { node, cluster_id } = introduction;
+        if *cluster_id == Some(self.descriptor.cluster_id) && self.get_map().members.contains_key(&node.id) {
+            self.node.addresses.set_address(node.id, &node.address);
+        }
+    }
+
+    /// Returns the addresses of the other voters of this node's groups, in ascending order of ID.
+    pub(crate) fn list_replication_peers(&self) -> Vec<String> {
+        self.collect_replication_peers()
+            .into_iter()
+            .filter_map(|node| self.node.addresses.find_address(node))
+            .collect()
+    }
+
+    /// Returns the other voters of this node's groups.
+    pub(crate) fn collect_replication_peers(&self) -> BTreeSet<NodeId> {
+        let (map, own_id) = (self.get_map(), self.node.config.node_id);
+        let voter_sets = map.groups.iter().map(|placement| &placement.voters);
+        let mut peers = BTreeSet::new();
+        peers.extend(voter_sets.filter(|voters| voters.contains(&own_id)).flatten().copied());
+        peers.remove(&own_id);
+        peers
     }
 }

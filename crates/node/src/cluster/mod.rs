@@ -19,20 +19,26 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{MapChanges, MapVersion, NodeReport};
-use tailwater_types::{Bytes, Message, NodeId, codec};
+use tailwater_placement::{ClusterDescriptor, MapChanges, MapVersion, NodeReport};
+use tailwater_streams::ClusterMetadata;
+use tailwater_types::{Bytes, Message, NodeId, Term, codec};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::Receiver;
 
+pub(crate) use self::agent::ClusterAgent;
+use self::agent::get_silence_timeout;
+pub(crate) use self::coordinator::CoordinatorService;
 use self::hint::{Coordinator, CoordinatorHint};
-pub(crate) use self::map_cache::{CachedMap, collect_zones};
-pub(crate) use self::ownership::ServingPermit;
-pub(crate) use self::report::RejoinProgress;
+pub(crate) use self::map_cache::{CachedMap, collect_zones, load_saved_map};
+pub(crate) use self::ownership::{BucketOwnership, OwnershipService, ServingPermit};
+pub(crate) use self::report::{RejoinProgress, Reporter, ShardSummary, summarize_shard};
 use self::route_table::{Endpoint, RouteTable, RouteVersion};
+pub(crate) use self::routes::RoutePublisher;
 pub use self::status::{ClusterStatus, NodeState, NodeStatus};
-use crate::dispatch::SERVICE_WORKER;
-use crate::mailbox::Event;
-use crate::{Node, NodeError};
+pub(crate) use self::status::{StatusCollector, StatusReport};
+use crate::local_node::LocalNode;
+use crate::worker_request::WorkerRequest;
+use crate::{NodeError, RunningNode};
 
 /// Further control messages are dropped. All of them are repeated.
 pub(crate) const INBOX_LENGTH: usize = 2048;
@@ -60,48 +66,45 @@ pub(crate) struct MapUpdate {
     /// The coordinator, as far as the sender knows.
     coordinator: Option<Coordinator>,
     /// Leads to the sender's version.
-    changes: MapChanges,
+    pub changes: MapChanges,
 }
 
 /// A node's view of the cluster.
-#[derive(Default)]
-pub(crate) struct ClusterState {
-    /// Present once the node has a cluster.
-    map: Mutex<Option<Arc<CachedMap>>>,
+pub(crate) struct ClusterView {
+    node: Arc<LocalNode>,
+    pub descriptor: Arc<ClusterDescriptor>,
+    map: Mutex<Arc<CachedMap>>,
     map_changed: Notify,
     hint: Mutex<CoordinatorHint>,
     report_requested: Notify,
-    pub rejoin_progress: Mutex<RejoinProgress>,
-    routes: Mutex<routes::RouteState>,
-    load_meter: Mutex<report::LoadMeter>,
-    ownership: ownership::OwnershipState,
     /// Present while this node is the coordinator.
     coordination: Mutex<Option<coordinator::Coordination>>,
 }
 
 pub(crate) async fn run_cluster_service(
-    node: &Node,
+    running: &RunningNode,
     inbox: Receiver<(NodeId, Bytes)>,
 ) -> Result<(), NodeError> {
+    let RunningNode { agent, cluster, .. } = running;
     let run_infallible_tasks = async {
         futures::join!(
-            node.receive_cluster_messages(inbox),
-            node.run_coordinator(),
-            node.run_ownership_tasks(),
-            node.send_reports(),
-            node.monitor_health(),
-            node.poll_map_without_coordinator(),
-            node.save_changed_maps(),
-            node.announce_new_address(),
+            agent.receive_cluster_messages(inbox),
+            running.coordinator.run_coordinator(),
+            running.ownership_service.run_ownership_tasks(),
+            agent.send_reports(),
+            running.health.monitor_health(),
+            agent.poll_map_without_coordinator(),
+            cluster.save_changed_maps(),
+            agent.announce_new_address(),
         );
         Ok(())
     };
-    futures::try_join!(run_infallible_tasks, node.introduce_to_seeds()).map(drop)
+    futures::try_join!(run_infallible_tasks, cluster.introduce_to_seeds()).map(drop)
 }
 
-impl Node {
+impl ClusterView {
     pub(crate) fn request_report(&self) {
-        self.cluster.report_requested.notify_one();
+        self.report_requested.notify_one();
     }
 
     fn send_cluster_message(&self, destination: NodeId, message: &ClusterMessage) {
@@ -109,7 +112,7 @@ impl Node {
     }
 
     fn send_encoded_message(&self, destination: NodeId, payload: Bytes) {
-        self.mailboxes.push_event(SERVICE_WORKER.into(), Event::Send(destination, Message::Control(payload)));
+        self.node.workers.send_message(destination, Message::Control(payload));
     }
 
     /// Sends each node the changes since the version that it has.
@@ -119,5 +122,40 @@ impl Node {
             let encode = || codec::encode(&ClusterMessage::Update(self.build_map_update(version))).into();
             self.send_encoded_message(node, payloads.entry(version).or_insert_with(encode).clone());
         }
+    }
+
+    /// Returns the coordinator, if this node is the coordinator or has recently heard from it.
+    pub(crate) fn find_coordinator(&self) -> Option<NodeId> {
+        self.find_live_coordinator().map(|coordinator| coordinator.node)
+    }
+
+    fn find_live_coordinator(&self) -> Option<Coordinator> {
+        let (node, map) = (self.node.config.node_id, self.get_map());
+        let own_term = self.coordination.lock().as_ref().map(|coordination| coordination.term);
+        let other = self.hint.lock().find_live_coordinator(get_silence_timeout(&map));
+        let own = own_term.map(|term| Coordinator { node, term });
+        own.into_iter().chain(other.filter(|other| other.node != node)).max_by_key(|claim| claim.term)
+    }
+
+    pub(crate) fn build_map_update(&self, base_version: MapVersion) -> MapUpdate {
+        let map = self.get_map();
+        let changes = if base_version < map.version {
+            map.get_changes_since(base_version)
+        } else {
+            MapChanges { base_version: map.version, version: map.version, ..MapChanges::default() }
+        };
+        MapUpdate { coordinator: self.find_live_coordinator(), changes }
+    }
+
+    /// Returns the term and the committed state while this node leads the metadata group.
+    async fn find_metadata_leadership(&self) -> Option<(Term, ClusterMetadata)> {
+        self.node
+            .workers
+            .call_owner(self.get_map().get_metadata_group(), WorkerRequest::FindLedClusterMetadata)
+            .await
+    }
+
+    pub(crate) fn has_other_replicas(&self) -> bool {
+        self.descriptor.replica_count > 1
     }
 }

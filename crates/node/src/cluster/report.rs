@@ -1,16 +1,22 @@
 //! Describes this node and the groups that it leads.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
 use tailwater_replication::GroupStatus;
 use tailwater_types::{GroupId, NodeId, SegmentId, Trust};
 use tokio::time::Instant;
 
-use super::ServingPermit;
-use crate::Node;
+use super::{BucketOwnership, ClusterView, ServingPermit};
+use crate::JoinedNode;
+use crate::health::HealthMonitor;
+use crate::local_node::LocalNode;
+use crate::service::Shared;
 use crate::worker::ShardContext;
+use crate::worker_request::WorkerRequest;
 
 const MIN_LOAD_WINDOW: Duration = Duration::from_millis(500);
 
@@ -55,7 +61,7 @@ pub(crate) enum RejoinProgress {
 
 /// One shard's share of a report.
 #[derive(Default)]
-struct ShardSummary {
+pub struct ShardSummary {
     led_groups: Vec<GroupStatus>,
     /// The groups that the shard leads, or in which it follows a live leader.
     groups_with_leader: Vec<GroupId>,
@@ -67,7 +73,7 @@ struct ShardSummary {
     first_uncommitted_segments: Vec<(GroupId, SegmentId)>,
 }
 
-fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
+pub(crate) fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
     let mut summary =
         ShardSummary { replica_count: context.shard.get_stats().replica_count, ..ShardSummary::default() };
     for status in context.shard.iter_group_statuses() {
@@ -119,22 +125,50 @@ fn describe_group(
     }
 }
 
-impl Node {
+/// Builds this node's reports, and decides its readiness.
+pub(crate) struct Reporter {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    ownership: Arc<BucketOwnership>,
+    shared: Arc<Shared>,
+    health: Arc<HealthMonitor>,
+    rejoin_progress: Mutex<RejoinProgress>,
+    load_meter: Mutex<LoadMeter>,
+}
+
+impl Reporter {
+    pub(crate) fn new(
+        joined: &JoinedNode,
+        shared: &Arc<Shared>,
+        health: &Arc<HealthMonitor>,
+        rejoin_progress: RejoinProgress,
+    ) -> Self {
+        Self {
+            node: joined.node.clone(),
+            cluster: joined.cluster.clone(),
+            ownership: joined.ownership.clone(),
+            shared: shared.clone(),
+            health: health.clone(),
+            rejoin_progress: Mutex::new(rejoin_progress),
+            load_meter: Mutex::default(),
+        }
+    }
+
     /// Records that the current map is as new as the coordinator's.
     pub(super) fn confirm_map(&self) {
-        let mut progress = self.cluster.rejoin_progress.lock();
+        let mut progress = self.rejoin_progress.lock();
         if matches!(*progress, RejoinProgress::AwaitingCoordinator) {
-            let map = self.get_map();
+            let map = self.cluster.get_map();
             let groups = map
                 .iter_groups()
-                .filter(|(_, placement)| placement.list_nodes().contains(&self.config.node_id));
+                .filter(|(_, placement)| placement.list_nodes().contains(&self.node.config.node_id));
             *progress = RejoinProgress::Verifying(groups.map(|(group, _)| group).collect());
         }
     }
 
     /// Replicas that a later move adds or removes do not count, so rebalancing leaves a node ready.
     fn count_missing_voters(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> usize {
-        let node_id = self.config.node_id;
+        let node_id = self.node.config.node_id;
         let mut is_verified = vec![false; map.groups.len()];
         for group in summaries.iter().flat_map(|summary| &summary.verified_groups) {
             is_verified[group.0 as usize] = true;
@@ -143,7 +177,7 @@ impl Node {
             !is_verified[group.0 as usize] && placement.is_lasting_voter(node_id)
         };
         let missing_count = map.iter_groups().filter(is_missing).count();
-        match &mut *self.cluster.rejoin_progress.lock() {
+        match &mut *self.rejoin_progress.lock() {
             RejoinProgress::Finished => missing_count,
             RejoinProgress::AwaitingCoordinator => missing_count.max(1),
             RejoinProgress::Verifying(groups) => {
@@ -155,39 +189,36 @@ impl Node {
         }
     }
 
-    /// Returns the number of groups in which this recovered node should be a verified voter, and is not.
+    /// Returns the number of groups in which this node should be a verified voter, and is not.
     pub(crate) async fn get_missing_voter_count(&self) -> usize {
-        let summaries = self.call_workers(summarize_shard).await;
-        self.count_missing_voters(&self.get_map(), &summaries)
+        let summaries = self.node.workers.call_all(WorkerRequest::SummarizeShard).await;
+        self.count_missing_voters(&self.cluster.get_map(), &summaries)
     }
 
     fn describe_unreadiness(&self, map: &ClusterMap, missing_voter_count: usize) -> Option<String> {
-        match map.get_member_state(self.config.node_id) {
+        match map.get_member_state(self.node.config.node_id) {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
-            _ if self.is_stopping() => Some("the node is shutting down".into()),
+            _ if self.health.is_stopping() => Some("the node is shutting down".into()),
             MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
                 .then(|| format!("{missing_voter_count} replicas are not verified yet"))
-                .or_else(|| Some(self.get_impairment()?.to_string())),
+                .or_else(|| Some(self.health.get_impairment()?.to_string())),
         }
     }
 
-    /// Returns why a load balancer should not send requests to this recovered node, if there is a cause.
-    pub async fn find_unready_cause(&self) -> Option<String> {
+    /// Returns why a load balancer should not send requests to this node, if there is a cause.
+    pub(crate) async fn find_unready_cause(&self) -> Option<String> {
         let missing_voter_count = self.get_missing_voter_count().await;
-        self.assess_health().await;
-        self.describe_unreadiness(&self.get_map(), missing_voter_count)
+        self.health.assess_health().await;
+        self.describe_unreadiness(&self.cluster.get_map(), missing_voter_count)
     }
 
-    /// Before recovery, the report has only the node's settings.
     pub(crate) async fn build_report(&self) -> NodeReport {
-        let (zone, address) = (self.config.zone.clone(), self.config.address.clone());
-        let Some(shared) = self.shared.get() else {
-            return NodeReport { zone, address, ..NodeReport::default() };
-        };
+        let (zone, address) = (self.node.config.zone.clone(), self.node.config.address.clone());
+        let shared = &self.shared;
         // Every worker has received this map before it handles the call.
-        let map = self.get_map();
-        let summaries = self.call_workers(summarize_shard).await;
+        let map = self.cluster.get_map();
+        let summaries = self.node.workers.call_all(WorkerRequest::SummarizeShard).await;
         let mut unverified_replica_count: usize =
             summaries.iter().map(|summary| summary.unverified_replica_count).sum();
         let mut lost_replica_count: usize = summaries.iter().map(|summary| summary.lost_replica_count).sum();
@@ -196,25 +227,25 @@ impl Node {
         }
         let usage = NodeUsage {
             is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
-            awaits_permit: self.get_serving_permit() == ServingPermit::Pending,
+            awaits_permit: self.ownership.get_serving_permit() == ServingPermit::Pending,
             worker_count: summaries.len(),
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
             unverified_replica_count,
             lost_replica_count,
             untiered_bytes: shared.store.get_stats().untiered_bytes,
-            hot_budget_bytes: self.config.hot_budget_bytes,
+            hot_budget_bytes: self.node.config.hot_budget_bytes,
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),
         };
-        let leaderless_groups = list_leaderless_groups(self.config.node_id, &map, &summaries);
+        let leaderless_groups = list_leaderless_groups(self.node.config.node_id, &map, &summaries);
         let first_segments: BTreeMap<_, _> =
             summaries.iter().flat_map(|summary| &summary.first_uncommitted_segments).copied().collect();
         let led_groups: Vec<_> = summaries.into_iter().flat_map(|summary| summary.led_groups).collect();
-        let mut load_meter = self.cluster.load_meter.lock();
+        let mut load_meter = self.load_meter.lock();
         load_meter.measure_loads(&led_groups);
         let groups = led_groups.into_iter().map(|status| {
             let load = load_meter.get_load(status.group);
             let first_segment = first_segments.get(&status.group).copied();
-            describe_group(self.config.node_id, status, load, first_segment)
+            describe_group(self.node.config.node_id, status, load, first_segment)
         });
         NodeReport {
             map_version: map.version,

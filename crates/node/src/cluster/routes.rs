@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tailwater_placement::NodeReport;
 use tailwater_types::{NodeId, RouteMap, Slowness, Term};
 use tokio::time::Instant;
 
-use super::ClusterMessage;
 use super::agent::get_silence_timeout;
 use super::route_table::{Endpoint, Readiness, RouteTable, RouteVersion};
-use crate::{Impairment, Node};
+use super::{ClusterMessage, ClusterView};
+use crate::local_node::LocalNode;
+use crate::worker_request::WorkerRequest;
+use crate::{Impairment, JoinedNode};
 
 /// What the coordinator knows about one node's copy.
 struct Subscriber {
@@ -19,7 +22,7 @@ struct Subscriber {
 }
 
 #[derive(Default)]
-pub(super) struct RouteState {
+struct RouteState {
     table: RouteTable,
     /// Empty unless this node is or was the coordinator.
     subscribers: BTreeMap<NodeId, Subscriber>,
@@ -29,29 +32,44 @@ pub(super) struct RouteState {
     route_map: Arc<RouteMap>,
 }
 
-impl Node {
+/// Holds this node's copy of the route table.
+pub(crate) struct RoutePublisher {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    state: Mutex<RouteState>,
+}
+
+impl RoutePublisher {
+    pub(crate) fn new(joined: &JoinedNode) -> Self {
+        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), state: Mutex::default() }
+    }
+
     pub(crate) fn may_eject_itself(&self, slowness: Slowness) -> bool {
-        let map = self.get_map();
-        self.cluster.routes.lock().table.may_eject(self.config.node_id, slowness, &map)
+        let map = self.cluster.get_map();
+        self.state.lock().table.may_eject(self.node.config.node_id, slowness, &map)
     }
 
     /// Returns this node's endpoint and the version of its table, for a report.
-    pub(super) fn update_own_endpoint(&self, is_ready: bool) -> (Endpoint, RouteVersion) {
-        let readiness = match self.get_impairment() {
+    pub(super) fn update_own_endpoint(
+        &self,
+        is_ready: bool,
+        impairment: Option<Impairment>,
+    ) -> (Endpoint, RouteVersion) {
+        let readiness = match impairment {
             _ if is_ready => Readiness::Ready,
             Some(Impairment::Slow(slowness)) => Readiness::Ejected(slowness),
             _ => Readiness::Unready,
         };
-        let endpoint = Endpoint { url: self.config.client_url.as_str().into(), readiness };
-        let state = &mut *self.cluster.routes.lock();
+        let endpoint = Endpoint { url: self.node.config.client_url.as_str().into(), readiness };
+        let state = &mut *self.state.lock();
         state.own_endpoint = Some(endpoint.clone());
         self.publish_route_map(state);
         (endpoint, state.table.get_version())
     }
 
     pub(super) fn apply_route_changes(&self, source: NodeId, changes: RouteTable) {
-        if self.find_coordinator() == Some(source) {
-            let state = &mut *self.cluster.routes.lock();
+        if self.cluster.find_coordinator() == Some(source) {
+            let state = &mut *self.state.lock();
             state.table.apply_changes(changes);
             self.publish_route_map(state);
         }
@@ -59,18 +77,18 @@ impl Node {
 
     fn publish_route_map(&self, state: &mut RouteState) {
         let Some(own_endpoint) = &state.own_endpoint else { return };
-        let route_map = state.table.build_route_map(&self.get_map(), self.config.node_id, own_endpoint);
+        let route_map =
+            state.table.build_route_map(&self.cluster.get_map(), self.node.config.node_id, own_endpoint);
         if route_map != *state.route_map {
             state.route_map = Arc::new(route_map);
-            for worker in 0..self.config.worker_count {
-                let route_map = state.route_map.clone();
-                self.notify_worker(worker, move |context| context.router.set_route_map(route_map));
+            for worker in 0..self.node.config.worker_count {
+                self.node.workers.send_request(worker, WorkerRequest::SetRouteMap(state.route_map.clone()));
             }
         }
     }
 
     pub(super) fn begin_route_term(&self, term: Term) {
-        let (map, state) = (self.get_map(), &mut *self.cluster.routes.lock());
+        let (map, state) = (self.cluster.get_map(), &mut *self.state.lock());
         state.table.begin_term(term);
         // A node gets the whole table in answer to its first report.
         let version = state.table.get_version();
@@ -85,7 +103,7 @@ impl Node {
         endpoint: Endpoint,
         version: RouteVersion,
     ) {
-        let state = &mut *self.cluster.routes.lock();
+        let state = &mut *self.state.lock();
         state.subscribers.insert(source, Subscriber { version, reported_at: Instant::now() });
         state.table.set_endpoint(source, endpoint);
         report.groups.iter().for_each(|led| state.table.set_leader(led.group, led.term, source));
@@ -94,18 +112,18 @@ impl Node {
     /// Sends each reporting node the changes that it lacks.
     pub(super) fn announce_routes(&self) {
         let (silence_timeout, state) =
-            (get_silence_timeout(&self.get_map()), &mut *self.cluster.routes.lock());
+            (get_silence_timeout(&self.cluster.get_map()), &mut *self.state.lock());
         for (node, _) in
             state.subscribers.extract_if(.., |_, node| node.reported_at.elapsed() > silence_timeout)
         {
             state.table.mark_unready(node);
         }
         for (&node, subscriber) in
-            state.subscribers.iter_mut().filter(|(node, _)| **node != self.config.node_id)
+            state.subscribers.iter_mut().filter(|(node, _)| **node != self.node.config.node_id)
         {
             if let Some(changes) = state.table.get_changes_since(subscriber.version) {
                 subscriber.version = changes.get_version();
-                self.send_cluster_message(node, &ClusterMessage::Routes(changes));
+                self.cluster.send_cluster_message(node, &ClusterMessage::Routes(changes));
             }
         }
         self.publish_route_map(state);

@@ -1,6 +1,7 @@
 //! The state of the whole cluster, for operators.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterMap, GroupReport, Member, MemberState, NodeReport};
@@ -8,8 +9,10 @@ use tailwater_tiering::Ownership;
 use tailwater_types::{ClusterId, GroupId, NodeId};
 
 use super::ownership::PENDING_PERMIT_REMEDY;
-use crate::Node;
+use super::{BucketOwnership, ClusterView, Reporter};
+use crate::NodeConfig;
 use crate::control::ControlRequest;
+use crate::local_node::LocalNode;
 use crate::trust_disk::list_remedies;
 
 /// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
@@ -25,6 +28,28 @@ pub(crate) struct StatusReport {
     report: NodeReport,
     /// Only the coordinator knows it.
     unsettled_group_count: Option<usize>,
+}
+
+impl StatusReport {
+    /// Without a `reporter`, as before recovery, the report has only the node's settings.
+    pub async fn collect_report(
+        config: &NodeConfig,
+        cluster: Option<&ClusterView>,
+        reporter: Option<&Reporter>,
+    ) -> Self {
+        Self {
+            identity: cluster.map(|cluster| (cluster.descriptor.cluster_id, config.node_id)),
+            report: match reporter {
+                Some(reporter) => reporter.build_report().await,
+                None => NodeReport {
+                    zone: config.zone.clone(),
+                    address: config.address.clone(),
+                    ..NodeReport::default()
+                },
+            },
+            unsettled_group_count: cluster.and_then(ClusterView::count_unsettled_groups),
+        }
+    }
 }
 
 /// The body of `GET /v1/cluster/status`. The counts of groups exclude the metadata group, except `groups_to_move`.
@@ -146,37 +171,42 @@ fn is_known_leaderless(group: GroupId, map: &ClusterMap, reports: &BTreeMap<Node
     statements.reduce(|first, second| first && second).unwrap_or(false)
 }
 
-impl Node {
-    pub(crate) async fn build_status_report(&self) -> StatusReport {
-        StatusReport {
-            identity: self.get_descriptor().map(|descriptor| (descriptor.cluster_id, self.config.node_id)),
-            report: self.build_report().await,
-            unsettled_group_count: self.count_unsettled_groups(),
-        }
+/// Builds a [`ClusterStatus`] from the nodes' reports.
+pub(crate) struct StatusCollector {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    ownership: Arc<BucketOwnership>,
+}
+
+impl StatusCollector {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        ownership: &Arc<BucketOwnership>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), ownership: ownership.clone() }
     }
 
     /// Describes the cluster from the last periodic reports, if this node is the coordinator.
     pub(crate) fn build_cached_status(&self) -> Option<ClusterStatus> {
-        let reports = self.collect_cached_reports()?;
-        Some(self.summarize_reports(&self.get_map(), &reports, self.count_unsettled_groups()))
+        let reports = self.cluster.collect_cached_reports()?;
+        Some(self.summarize_reports(&self.cluster.get_map(), &reports, self.cluster.count_unsettled_groups()))
     }
 
     /// Describes the cluster. It needs no metadata group.
-    pub async fn get_cluster_status(&self) -> ClusterStatus {
-        let node_id = self.config.node_id.0;
-        let Some(descriptor) = self.get_descriptor() else {
-            return ClusterStatus { node_id, ..ClusterStatus::default() };
-        };
-        let nodes: Vec<_> = self.get_map().iter_members().map(|(node, _)| node).collect();
-        let coordinator = self.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODES);
-        if let Some(address) = coordinator.and_then(|node| self.addresses.find_address(node))
-            && let Ok(Some(status)) = self.call_node(&address, &ControlRequest::GetCachedStatus).await
+    pub(crate) async fn get_cluster_status(&self) -> ClusterStatus {
+        let node_id = self.node.config.node_id.0;
+        let descriptor = &self.cluster.descriptor;
+        let nodes: Vec<_> = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
+        let coordinator = self.cluster.find_coordinator().filter(|_| nodes.len() > MAX_POLLED_NODES);
+        if let Some(address) = coordinator.and_then(|node| self.node.addresses.find_address(node))
+            && let Ok(Some(status)) = self.node.call_node(&address, &ControlRequest::GetCachedStatus).await
         {
             return ClusterStatus { node_id, ..status };
         }
         let addresses: Vec<_> =
-            nodes.iter().map(|&node| self.addresses.find_address(node).unwrap_or_default()).collect();
-        let results = self.call_nodes::<StatusReport>(&addresses, &ControlRequest::GetReport).await;
+            nodes.iter().map(|&node| self.node.addresses.find_address(node).unwrap_or_default()).collect();
+        let results = self.node.call_nodes::<StatusReport>(&addresses, &ControlRequest::GetReport).await;
         let (mut reports, mut unsettled_group_count) = (BTreeMap::new(), None);
         for (node, result) in nodes.into_iter().zip(results) {
             if let Some(answer) =
@@ -186,7 +216,7 @@ impl Node {
                 reports.insert(node, answer.report);
             }
         }
-        self.summarize_reports(&self.get_map(), &reports, unsettled_group_count)
+        self.summarize_reports(&self.cluster.get_map(), &reports, unsettled_group_count)
     }
 
     fn summarize_reports(
@@ -221,8 +251,8 @@ impl Node {
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         ClusterStatus {
             initialized: true,
-            node_id: self.config.node_id.0,
-            cluster_id: self.get_descriptor().map(|descriptor| descriptor.cluster_id.to_string()),
+            node_id: self.node.config.node_id.0,
+            cluster_id: Some(self.cluster.descriptor.cluster_id.to_string()),
             map_version: map.version,
             coordinator,
             groups_total: stream_groups.len(),
@@ -238,7 +268,7 @@ impl Node {
             groups_to_move,
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             unknown_group_ids: unknown_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
-            bucket_ownership: self.get_bucket_ownership(),
+            bucket_ownership: self.ownership.get_bucket_ownership(),
             restore_errors: reports
                 .values()
                 .flat_map(|report| &report.restore_errors)
@@ -260,7 +290,7 @@ impl Node {
             NodeStatus {
                 id: node.0,
                 zone: member.zone.clone(),
-                address: self.addresses.find_address(node).unwrap_or_default(),
+                address: self.node.addresses.find_address(node).unwrap_or_default(),
                 state: get_node_state(member, used_nodes.contains(&node)),
                 is_reachable: report.is_some(),
                 is_ready: usage.is_ready,

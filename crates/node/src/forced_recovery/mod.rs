@@ -10,6 +10,8 @@ mod record;
 mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::get_epoch;
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
+use tailwater_tiering::TieringContext;
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep};
 
@@ -24,9 +27,14 @@ pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
+pub(crate) use self::record::{find_epoch_starts, find_last_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
-use crate::Node;
+use crate::JoinedNode;
+use crate::cluster::{BucketOwnership, ClusterView};
 use crate::control::ControlRequest;
+use crate::local_node::LocalNode;
+use crate::store_binding::StoreBinding;
+use crate::worker_request::WorkerRequest;
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -68,8 +76,8 @@ impl RecoveryError {
 /// Answered with a [`RecoveryResponse`], after the `forced_groups` are forced.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RecoveryRequest {
-    cluster_id: ClusterId,
-    node_id: NodeId,
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
     epoch: u32,
     /// The groups in which the receiver becomes the only voter.
     forced_groups: Vec<GroupRecovery>,
@@ -83,39 +91,73 @@ pub(crate) enum RecoveryResponse {
     Replicas(Vec<ReplicaReport>),
 }
 
-impl Node {
-    fn get_cluster_id(&self) -> Result<ClusterId, RecoveryError> {
-        Ok(self.get_descriptor().ok_or(RecoveryError::NodeStarting(self.config.node_id))?.cluster_id)
+/// Reads and writes the objects that forced recoveries leave in the bucket.
+pub(crate) struct RecoveryRecords {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    binding: Arc<StoreBinding>,
+}
+
+impl RecoveryRecords {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        binding: &Arc<StoreBinding>,
+    ) -> Self {
+        Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
+    }
+}
+
+/// Plans and executes forced recoveries, and fences the replicas that they leave behind.
+pub(crate) struct ForcedRecovery {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    ownership: Arc<BucketOwnership>,
+    recovery_records: Arc<RecoveryRecords>,
+    tiering: Arc<TieringContext>,
+    /// Whether the bucket's record of forced recoveries has been applied.
+    are_fences_applied: AtomicBool,
+}
+
+impl ForcedRecovery {
+    pub(crate) fn new(joined: &JoinedNode, tiering: &Arc<TieringContext>) -> Self {
+        Self {
+            node: joined.node.clone(),
+            cluster: joined.cluster.clone(),
+            ownership: joined.ownership.clone(),
+            recovery_records: joined.recovery_records.clone(),
+            tiering: tiering.clone(),
+            are_fences_applied: AtomicBool::new(false),
+        }
     }
 
-    /// Returns what [`Self::force_recovery`] would do. Changes nothing.
-    pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
+    pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
         let reports = self.exchange_reports(0, &[]).await?;
-        Ok(RecoveryPlan::compute(&self.get_map(), &reports, self.config.node_id))
+        Ok(RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id))
     }
 
-    /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
-    ///
-    /// `keeps_uncommitted` applies the unconfirmed operations instead of saving them in the bucket. It is off by
-    /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
-    /// See journal/forced-recovery.md.
-    pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {
+    /// See [`crate::Node::force_recovery`].
+    pub(crate) async fn force_recovery(
+        &self,
+        plan_id: &str,
+        keeps_uncommitted: bool,
+    ) -> Result<u32, RecoveryError> {
         let mut reports = self.exchange_reports(0, &[]).await?;
-        let mut plan = RecoveryPlan::compute(&self.get_map(), &reports, self.config.node_id);
+        let mut plan = RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id);
         if plan.plan_id != plan_id {
             return Err(RecoveryError::PlanChanged(plan_id.into()));
         }
         if keeps_uncommitted {
             plan.groups.iter_mut().for_each(|group| group.committed_index = None);
         }
-        let mut record = self.load_recovery_record().await?;
+        let mut record = self.recovery_records.load_recovery_record().await?;
         if !plan.groups.is_empty() {
             self.challenge_running_cluster(&plan).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
             record.last_epoch =
                 (last_epoch < MAX_EPOCH).then(|| last_epoch + 1).ok_or(RecoveryError::EpochsExhausted)?;
-            self.save_recovery_record(&mut record).await?;
+            self.recovery_records.save_recovery_record(&mut record).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
             reports = self.force_groups(record.last_epoch, &mut plan.groups, &reports).await?;
         }
@@ -143,7 +185,7 @@ impl Node {
             }
         }
         if record != saved_record {
-            self.save_recovery_record(&mut record).await?;
+            self.recovery_records.save_recovery_record(&mut record).await?;
         }
         let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
         match pending_count.max(count_unrecorded_groups(&record, &reports)) {
@@ -179,8 +221,8 @@ impl Node {
 
     /// Sends every node its share of `groups`, and returns the reports of those that answer.
     async fn exchange_reports(&self, epoch: u32, groups: &[GroupRecovery]) -> Result<Reports, RecoveryError> {
-        let own_node = self.config.node_id;
-        let cluster_id = self.get_cluster_id()?;
+        let own_node = self.node.config.node_id;
+        let cluster_id = self.cluster.descriptor.cluster_id;
         let call_node = |node_id: NodeId| async move {
             let own_groups = groups.iter().filter(|group| group.survivor == node_id);
             let forced_groups = own_groups.cloned().collect();
@@ -188,10 +230,10 @@ impl Node {
             if node_id == own_node {
                 return Some((node_id, self.handle_recovery_request(request).await));
             }
-            let address = self.addresses.find_address(node_id)?;
-            Some((node_id, self.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
+            let address = self.node.addresses.find_address(node_id)?;
+            Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
         };
-        let mut nodes: Vec<_> = self.get_map().iter_members().map(|(node, _)| node).collect();
+        let mut nodes: Vec<_> = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
         if !nodes.contains(&own_node) {
             nodes.push(own_node);
         }
@@ -210,22 +252,13 @@ impl Node {
     }
 
     pub(crate) async fn handle_recovery_request(&self, request: RecoveryRequest) -> RecoveryResponse {
-        let RecoveryRequest { cluster_id, node_id, epoch, forced_groups } = request;
-        let descriptor = self.get_descriptor();
-        if node_id != self.config.node_id || descriptor.is_some_and(|own| own.cluster_id != cluster_id) {
-            return RecoveryResponse::WrongNode;
-        }
-        let Some(descriptor) = descriptor.filter(|_| self.shared.get().is_some()) else {
-            return RecoveryResponse::Starting;
-        };
-        for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= descriptor.group_count) {
-            let GroupRecovery { group, last_entry, committed_index, .. } = planned;
-            self.notify_worker(self.get_worker(group), move |context| {
-                context.shard.force_recovery(group, epoch, last_entry, committed_index)
-            });
+        let RecoveryRequest { epoch, forced_groups, .. } = request;
+        let group_count = self.cluster.descriptor.group_count;
+        for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= group_count) {
+            self.node.workers.send_to_owner(planned.group, WorkerRequest::ForceRecovery { planned, epoch });
         }
         RecoveryResponse::Replicas(
-            self.call_workers(|context| context.shard.list_replica_reports()).await.concat(),
+            self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat(),
         )
     }
 }

@@ -7,6 +7,7 @@
 //! concurrent command can replace a version, or reserve an epoch again.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -14,11 +15,13 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
+use tailwater_tiering::ObjectStore;
 use tailwater_types::{ClusterId, EpochStart, GroupId};
 use tokio::time::{sleep, timeout};
 
 use super::RecoveryError;
-use crate::Node;
+use crate::forced_recovery::{ForcedRecovery, RecoveryRecords};
+use crate::worker_request::WorkerRequest;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, corruption_message: "it is damaged" };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -52,44 +55,52 @@ pub(super) async fn call_store<T>(
         .map_err(RecoveryError::from_store)
 }
 
-impl Node {
-    /// Returns the last epoch of `cluster_id`, even if nothing was uploaded in it.
-    pub(crate) async fn find_last_epoch(&self, cluster_id: ClusterId) -> Result<u32, RecoveryError> {
-        Ok(self.load_record_of(cluster_id).await?.last_epoch)
-    }
+/// Returns the last epoch of `cluster_id`, even if nothing was uploaded in it.
+pub(crate) async fn find_last_epoch(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+) -> Result<u32, RecoveryError> {
+    Ok(load_record_of(store, cluster_id).await?.last_epoch)
+}
 
-    pub(crate) async fn find_epoch_starts(
-        &self,
-        cluster_id: ClusterId,
-        group: GroupId,
-    ) -> Result<Vec<EpochStart>, RecoveryError> {
-        Ok(self.load_record_of(cluster_id).await?.epoch_starts.remove(&group).unwrap_or_default())
-    }
+pub(crate) async fn find_epoch_starts(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+    group: GroupId,
+) -> Result<Vec<EpochStart>, RecoveryError> {
+    Ok(load_record_of(store, cluster_id).await?.epoch_starts.remove(&group).unwrap_or_default())
+}
 
+async fn load_record_of(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+) -> Result<RecoveryRecord, RecoveryError> {
+    let fetch = async {
+        let listing = store.list(Some(&build_record_prefix(cluster_id))).map_ok(|object| object.location);
+        let Some(path) = listing.try_collect::<Vec<_>>().await?.into_iter().max() else {
+            return Ok(None);
+        };
+        store.get(&path).await?.bytes().await.map(|bytes| Some((path, bytes)))
+    };
+    match call_store(fetch).await? {
+        Some((path, bytes)) => FORMAT
+            .decode(&bytes)
+            .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}"))),
+        None => Ok(RecoveryRecord::default()),
+    }
+}
+
+impl RecoveryRecords {
     pub(super) async fn load_recovery_record(&self) -> Result<RecoveryRecord, RecoveryError> {
-        let cluster_id = self.get_cluster_id()?;
-        match futures::join!(self.verify_catalog(REQUEST_TIMEOUT), self.load_record_of(cluster_id)) {
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        match futures::join!(
+            self.binding.verify_catalog(REQUEST_TIMEOUT),
+            load_record_of(&*self.node.environment.object_store, cluster_id)
+        ) {
             (false, Ok(_)) => {
                 Err(RecoveryError::from_store(format!("cannot read {cluster_id}/cluster.json")))
             }
             (_, result) => result,
-        }
-    }
-
-    async fn load_record_of(&self, cluster_id: ClusterId) -> Result<RecoveryRecord, RecoveryError> {
-        let store = &self.environment.object_store;
-        let fetch = async {
-            let listing = store.list(Some(&build_record_prefix(cluster_id))).map_ok(|object| object.location);
-            let Some(path) = listing.try_collect::<Vec<_>>().await?.into_iter().max() else {
-                return Ok(None);
-            };
-            store.get(&path).await?.bytes().await.map(|bytes| Some((path, bytes)))
-        };
-        match call_store(fetch).await? {
-            Some((path, bytes)) => FORMAT
-                .decode(&bytes)
-                .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}"))),
-            None => Ok(RecoveryRecord::default()),
         }
     }
 
@@ -99,42 +110,41 @@ impl Node {
         record: &mut RecoveryRecord,
     ) -> Result<(), RecoveryError> {
         record.version_count += 1;
-        let path = build_record_prefix(self.get_cluster_id()?).join(format!("{:010}", record.version_count));
-        let put = self.environment.object_store.put_opts(
+        let path = build_record_prefix(self.cluster.descriptor.cluster_id)
+            .join(format!("{:010}", record.version_count));
+        let put = self.node.environment.object_store.put_opts(
             &path,
             FORMAT.encode(record).into(),
             PutMode::Create.into(),
         );
         call_store(put).await.map(drop)
     }
+}
 
-    /// Fences the replicas that a forced recovery has left behind. Call it between [`Node::recover`] and
-    /// the start of the workers. If the object store does not answer quickly, a service tries again.
-    pub async fn fence_outdated_replicas(&self) {
+impl ForcedRecovery {
+    pub(crate) async fn fence_outdated_replicas(&self) {
         timeout(STARTUP_TIMEOUT, self.apply_recovery_record()).await.ok();
     }
 
     /// Finishes the startup work that earlier recoveries require, however long the object store is down.
     pub(crate) async fn finish_earlier_recoveries(&self) {
-        while self.are_fences_applied.get().is_none() {
+        while !self.are_fences_applied.load(Ordering::Acquire) {
             if let Err(error) = self.apply_recovery_record().await {
                 tracing::warn!(%error, "cannot check for a forced recovery");
                 sleep(RETRY_INTERVAL).await;
             }
         }
-        while let Err(error) = self.delete_accepted_operations().await {
+        while let Err(error) = self.recovery_records.delete_accepted_operations().await {
             tracing::warn!(%error, "cannot delete the unconfirmed operations of tiering.accepted_epoch");
             sleep(RETRY_INTERVAL).await;
         }
     }
 
     async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
-        for (group, epoch) in self.load_recovery_record().await?.group_epochs {
-            self.notify_worker(self.get_worker(group), move |context| {
-                context.shard.fence_replica(group, epoch)
-            });
+        for (group, epoch) in self.recovery_records.load_recovery_record().await?.group_epochs {
+            self.node.workers.send_to_owner(group, WorkerRequest::FenceReplica { group, epoch });
         }
-        self.are_fences_applied.get_or_init(|| ());
+        self.are_fences_applied.store(true, Ordering::Release);
         Ok(())
     }
 }

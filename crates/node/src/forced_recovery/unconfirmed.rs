@@ -22,8 +22,9 @@ use tailwater_types::{
 use super::plan::Reports;
 use super::record::call_store;
 use super::{GroupRecovery, RecoveryError};
-use crate::Node;
 use crate::control::ControlRequest;
+use crate::forced_recovery::{ForcedRecovery, RecoveryRecords};
+use crate::worker_request::WorkerRequest;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWUC", version: 1, corruption_message: "it is damaged" };
 const MAX_CONCURRENT_GROUPS: usize = 16;
@@ -31,8 +32,8 @@ const MAX_CONCURRENT_GROUPS: usize = 16;
 /// Answered with an `Option<UncommittedPage>`, which only that node of that cluster fills.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct UncommittedRequest {
-    cluster_id: ClusterId,
-    node_id: NodeId,
+    pub cluster_id: ClusterId,
+    pub node_id: NodeId,
     group: GroupId,
     after_index: LogIndex,
 }
@@ -87,11 +88,53 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
     format!("{line}\n")
 }
 
-impl Node {
-    fn build_unconfirmed_prefix(&self) -> Result<Path, RecoveryError> {
-        Ok(Path::from(format!("{}/unconfirmed", self.get_cluster_id()?)))
+impl RecoveryRecords {
+    fn build_unconfirmed_prefix(&self) -> Path {
+        Path::from(format!("{}/unconfirmed", self.cluster.descriptor.cluster_id))
     }
 
+    /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.
+    pub(crate) async fn list_unconfirmed_objects(&self) -> Result<Vec<String>, RecoveryError> {
+        let listing = self.node.environment.object_store.list(Some(&self.build_unconfirmed_prefix()));
+        let objects: Vec<_> = call_store(listing.try_collect()).await?;
+        let mut names: Vec<_> =
+            objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect();
+        names.sort_unstable();
+        Ok(names)
+    }
+
+    /// Returns the operations in the object `name`, as one JSON object for each line.
+    pub(crate) async fn read_unconfirmed_object(&self, name: &str) -> Result<Option<String>, RecoveryError> {
+        let path = self.build_unconfirmed_prefix().join(name);
+        let content = call_store(async {
+            match self.node.environment.object_store.get(&path).await {
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                result => result?.bytes().await.map(Some),
+            }
+        });
+        (content.await?.map(|content| FORMAT.decode(&content)).transpose())
+            .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}")))
+    }
+
+    /// Deletes all saved operations if `tiering.accepted_epoch` covers the last recovery.
+    pub(super) async fn delete_accepted_operations(&self) -> Result<(), RecoveryError> {
+        let accepted_epoch = self.node.config.lifecycle.accepted_epoch;
+        if accepted_epoch == 0 {
+            return Ok(());
+        }
+        // A recovery reserves its epoch before it saves anything, so the record must be read second.
+        let names = self.list_unconfirmed_objects().await?;
+        if (1..=accepted_epoch).contains(&self.load_recovery_record().await?.last_epoch) {
+            for name in names {
+                let path = self.build_unconfirmed_prefix().join(name);
+                call_store(self.node.environment.object_store.delete(&path)).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl ForcedRecovery {
     /// Saves what forcing `groups` would drop, and moves each `last_entry` to the end of what is saved.
     pub(super) async fn save_unconfirmed_operations(
         &self,
@@ -125,8 +168,12 @@ impl Node {
         last: LogPosition,
     ) -> Result<LogPosition, RecoveryError> {
         loop {
-            let request =
-                UncommittedRequest { cluster_id: self.get_cluster_id()?, node_id, group, after_index };
+            let request = UncommittedRequest {
+                cluster_id: self.cluster.descriptor.cluster_id,
+                node_id,
+                group,
+                after_index,
+            };
             // With another last term, a leader may have replaced the entries of earlier pages.
             let page =
                 self.fetch_uncommitted_page(request).await.filter(|page| page.last_log_term == last.term);
@@ -137,8 +184,8 @@ impl Node {
                     .collect();
                 let LogPosition { term, index } = page.end;
                 let name = format!("{:010}-{:016x}-{:016x}-{:016x}", group.0, after_index.0, index.0, term.0);
-                let path = self.build_unconfirmed_prefix()?.join(name);
-                let store = &self.environment.object_store;
+                let path = self.recovery_records.build_unconfirmed_prefix().join(name);
+                let store = &self.node.environment.object_store;
                 call_store(async {
                     match store.put_opts(&path, FORMAT.encode(&lines).into(), PutMode::Create.into()).await {
                         Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
@@ -155,65 +202,21 @@ impl Node {
     }
 
     async fn fetch_uncommitted_page(&self, request: UncommittedRequest) -> Option<UncommittedPage> {
-        if request.node_id == self.config.node_id {
+        if request.node_id == self.node.config.node_id {
             return self.handle_uncommitted_request(request).await;
         }
-        let address = self.addresses.find_address(request.node_id)?;
-        self.call_node(&address, &ControlRequest::ReadUncommitted(request)).await.ok()?
+        let address = self.node.addresses.find_address(request.node_id)?;
+        self.node.call_node(&address, &ControlRequest::ReadUncommitted(request)).await.ok()?
     }
 
     pub(crate) async fn handle_uncommitted_request(
         &self,
         request: UncommittedRequest,
     ) -> Option<UncommittedPage> {
-        let UncommittedRequest { cluster_id, node_id, group, after_index } = request;
-        self.shared.get()?;
-        if node_id != self.config.node_id || self.get_cluster_id().ok()? != cluster_id {
-            return None;
-        }
-        self.call_worker(self.get_worker(group), move |context| {
-            context.shard.read_uncommitted_page(group, after_index)
-        })
-        .await
-    }
-
-    /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.
-    pub async fn list_unconfirmed_objects(&self) -> Result<Vec<String>, RecoveryError> {
-        let listing = self.environment.object_store.list(Some(&self.build_unconfirmed_prefix()?));
-        let objects: Vec<_> = call_store(listing.try_collect()).await?;
-        let mut names: Vec<_> =
-            objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect();
-        names.sort_unstable();
-        Ok(names)
-    }
-
-    /// Returns the operations in the object `name`, as one JSON object for each line.
-    pub async fn read_unconfirmed_object(&self, name: &str) -> Result<Option<String>, RecoveryError> {
-        let path = self.build_unconfirmed_prefix()?.join(name);
-        let content = call_store(async {
-            match self.environment.object_store.get(&path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                result => result?.bytes().await.map(Some),
-            }
-        });
-        (content.await?.map(|content| FORMAT.decode(&content)).transpose())
-            .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}")))
-    }
-
-    /// Deletes all saved operations if `tiering.accepted_epoch` covers the last recovery.
-    pub(super) async fn delete_accepted_operations(&self) -> Result<(), RecoveryError> {
-        let accepted_epoch = self.config.lifecycle.accepted_epoch;
-        if accepted_epoch == 0 {
-            return Ok(());
-        }
-        // A recovery reserves its epoch before it saves anything, so the record must be read second.
-        let names = self.list_unconfirmed_objects().await?;
-        if (1..=accepted_epoch).contains(&self.load_recovery_record().await?.last_epoch) {
-            for name in names {
-                let path = self.build_unconfirmed_prefix()?.join(name);
-                call_store(self.environment.object_store.delete(&path)).await?;
-            }
-        }
-        Ok(())
+        let UncommittedRequest { group, after_index, .. } = request;
+        self.node
+            .workers
+            .call_owner(group, |sender| WorkerRequest::ReadUncommittedPage(group, after_index, sender))
+            .await
     }
 }

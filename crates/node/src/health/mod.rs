@@ -4,21 +4,25 @@
 
 mod assessment;
 
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tailwater_router::TailPolicy;
 use tailwater_types::Slowness;
 use tokio::time::{Instant, sleep};
 
 use self::assessment::Assessor;
 pub use self::assessment::Impairment;
-use crate::Node;
-use crate::cluster::ServingPermit;
+use crate::JoinedNode;
+use crate::cluster::{BucketOwnership, ClusterView, RoutePublisher, ServingPermit};
+use crate::local_node::LocalNode;
+use crate::worker_request::WorkerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-pub(crate) struct Health {
+struct Health {
     assessor: Assessor,
     assessed_at: Option<Instant>,
     impairment: Option<Impairment>,
@@ -36,14 +40,39 @@ impl Default for Health {
     }
 }
 
-impl Node {
+/// Assesses this node's health.
+pub(crate) struct HealthMonitor {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    ownership: Arc<BucketOwnership>,
+    routes: Arc<RoutePublisher>,
+    state: Mutex<Health>,
+    is_stopping: AtomicBool,
+}
+
+impl HealthMonitor {
+    pub(crate) fn new(joined: &JoinedNode, routes: &Arc<RoutePublisher>) -> Self {
+        Self {
+            node: joined.node.clone(),
+            cluster: joined.cluster.clone(),
+            ownership: joined.ownership.clone(),
+            routes: routes.clone(),
+            state: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
+        }
+    }
+
     /// Returns the result of the last assessment.
-    pub fn get_impairment(&self) -> Option<Impairment> {
-        self.health.lock().impairment
+    pub(crate) fn get_impairment(&self) -> Option<Impairment> {
+        self.state.lock().impairment
+    }
+
+    pub(crate) fn mark_stopping(&self) {
+        self.is_stopping.store(true, Ordering::Relaxed);
     }
 
     pub(crate) fn is_stopping(&self) -> bool {
-        self.shared.get().is_some_and(|shared| shared.is_stopping.load(Ordering::Relaxed))
+        self.is_stopping.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_tail_policy(&self) -> TailPolicy {
@@ -57,14 +86,14 @@ impl Node {
 
     /// Also tells the coordinator at once of what changes the route map.
     pub(crate) async fn assess_health(&self) {
-        let shards = self.call_workers(|context| context.shard.get_health()).await;
+        let shards = self.node.workers.call_all(WorkerRequest::GetHealth).await;
         let leader_count = shards.iter().map(|shard| shard.leader_count).sum();
         let levels = [Slowness::Moderate, Slowness::Severe];
-        let ejectable_level = levels.into_iter().find(|&level| self.may_eject_itself(level));
+        let ejectable_level = levels.into_iter().find(|&level| self.routes.may_eject_itself(level));
         let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level);
-        let permit = self.get_serving_permit();
+        let permit = self.ownership.get_serving_permit();
         let now = Instant::now();
-        let health = &mut *self.health.lock();
+        let health = &mut *self.state.lock();
         let elapsed = health.assessed_at.replace(now).map_or(Duration::ZERO, |time| now - time);
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
         let impairment = match permit {
@@ -73,7 +102,7 @@ impl Node {
             ServingPermit::Denied => Some(Impairment::Superseded),
         };
         if (impairment, leader_count) != (health.impairment, health.leader_count) {
-            self.request_report();
+            self.cluster.request_report();
         }
         match impairment {
             _ if impairment == health.impairment => {}

@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use tailwater_types::{Bytes, Message, NodeId, Outbox, RunId, WorkerIndex, codec};
 
 use self::path::{Path, PathAction};
-use crate::{AddressBook, Dispatcher, Event, Mailboxes, Node, PeerSender};
+use crate::local_node::LocalNode;
+use crate::{AddressBook, Dispatcher, Event, Mailboxes, PeerSender};
 
 /// A node relays only through this many nodes, which follow it in the order of IDs. Otherwise slow
 /// paths, and each search for a dead node, would open connections to the whole cluster.
@@ -93,15 +94,15 @@ pub(crate) struct RelayingSender<S> {
 }
 
 impl<S: PeerSender> RelayingSender<S> {
-    pub fn new(transport: S, node: &Node, worker: WorkerIndex) -> Self {
+    pub fn new(transport: S, node: &LocalNode, worker: WorkerIndex) -> Self {
         Self {
             transport,
             node_id: node.config.node_id,
             run_id: node.environment.run_id,
             worker,
             addresses: node.addresses.clone(),
-            mailboxes: node.mailboxes.clone(),
-            dispatcher: Dispatcher::new(node.mailboxes.clone(), worker),
+            mailboxes: node.workers.mailboxes.clone(),
+            dispatcher: Dispatcher::new(node.workers.mailboxes.clone(), worker),
             paths: BTreeMap::new(),
             expected_positions: BTreeMap::new(),
             session_count: 0,

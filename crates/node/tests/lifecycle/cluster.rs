@@ -253,12 +253,13 @@ async fn run_node(
     store_url: &str,
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
-    node.wait_for_cluster().await?;
-    node.wait_for_exclusive_id().await?;
-    node.wait_for_cluster_store(store_url, None).await?;
-    let claim = node.claim_clean_stop(store_url, None).await?;
-    let NodeParts { workers, services, mut wal_committer, .. } = node.recover(claim)?;
-    node.fence_outdated_replicas().await;
+    let joined = node.wait_for_cluster().await?;
+    joined.wait_for_exclusive_id().await?;
+    joined.wait_for_cluster_store(store_url, None).await?;
+    let claim = joined.claim_clean_stop(store_url, None).await?;
+    let NodeParts { node: running, workers, services, mut wal_committer, .. } =
+        node.recover(joined, claim)?;
+    running.fence_outdated_replicas().await;
     let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
     router_sender.send(workers[0].get_router()).ok();
     let mut tasks: Vec<_> = services.into_iter().map(|service| service.run().boxed_local()).collect();

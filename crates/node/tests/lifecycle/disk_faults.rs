@@ -244,13 +244,9 @@ fn keep_log_after_power_loss_if_marker_has_shown_corruption_to_be_harmless() {
         drop(processes);
         let position = machines[0].marker.load_position().unwrap();
         let mut recover_node = |machine: &Machine| {
-            launcher
-                .start_node(1, machine)
-                .unwrap()
-                .node
-                .recover(tailwater_node::StopClaim::Absent)
-                .unwrap()
-                .trust
+            let process = launcher.start_node(1, machine).unwrap();
+            let joined = futures::FutureExt::now_or_never(process.node.wait_for_cluster()).unwrap().unwrap();
+            process.node.recover(joined, tailwater_node::StopClaim::Absent).unwrap().trust
         };
         let mut harmless_count = 0;
         for path in list_paths(&machines[0], "wal") {

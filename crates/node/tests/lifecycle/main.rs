@@ -69,7 +69,7 @@ fn create_one_cluster_from_concurrent_attempts() {
         assert_eq!(successes.len(), 1);
         assert!(failures.iter().all(|result| matches!(result, Err(InitError::AlreadyInitialized { .. }))));
         for process in &processes {
-            assert_eq!(process.node.get_descriptor(), successes[0].as_ref().ok());
+            assert_eq!(process.node.get_descriptor().as_deref(), successes[0].as_ref().ok());
             assert!(process.is_ready().await);
         }
     });

@@ -13,8 +13,7 @@ use tailwater_tiering::{
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
 
-use super::{OwnershipMessage, ServingPermit};
-use crate::Node;
+use super::{OwnershipMessage, OwnershipService, ServingPermit};
 use crate::cluster::agent::get_interval;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWLN", version: 1, corruption_message: "it is damaged" };
@@ -42,7 +41,7 @@ enum CheckError {
 
 /// One term as coordinator.
 struct Arbitration<'a> {
-    node: &'a Node,
+    service: &'a OwnershipService,
     term: Term,
     records: OwnerRecords<'a>,
     arbiter: Arbiter,
@@ -51,21 +50,20 @@ struct Arbitration<'a> {
     announcement: Option<(Ownership, Instant)>,
 }
 
-impl Node {
+impl OwnershipService {
     pub(super) async fn run_arbitration(&self) {
-        let tiering = &self.shared.get().expect("services run after recovery").tiering;
         let get_term = || self.cluster.coordination.lock().as_ref().map(|coordination| coordination.term);
         loop {
             sleep(LEADERSHIP_POLL_INTERVAL).await;
             let Some(term) = get_term() else { continue };
-            let session_id = OwnerSessionId(self.generate_random_number());
+            let session_id = OwnerSessionId(self.node.generate_random_number());
             let arbitration = Arbitration {
-                node: self,
+                service: self,
                 term,
-                records: OwnerRecords::new(tiering),
+                records: OwnerRecords::new(&self.tiering),
                 arbiter: Arbiter::new(
                     get_epoch(term),
-                    self.config.lifecycle.get_takeover_delay(),
+                    self.node.config.lifecycle.get_takeover_delay(),
                     session_id,
                 ),
                 listing_time: Instant::now(),
@@ -78,7 +76,7 @@ impl Node {
 
     /// Without a permit, a running session may be that of a copy which has raced with another one.
     fn get_continuity(&self, lineage: &Lineage) -> Continuity {
-        let knowledge = self.cluster.ownership.knowledge.lock();
+        let knowledge = self.ownership.knowledge.lock();
         let contains_any = |sessions: &VecDeque<_>| sessions.iter().any(|&id| lineage.contains_session(id));
         if knowledge.permit == ServingPermit::Granted && contains_any(&knowledge.running_sessions) {
             Continuity::Running
@@ -92,7 +90,7 @@ impl Node {
     async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
         let session_id = lineage.get_last_heartbeat().session_id;
         if self.get_continuity(lineage) != Continuity::Running && session_id != OwnerSessionId::default() {
-            self.broadcast_ownership_message(OwnershipMessage::Query(session_id));
+            self.ownership.broadcast_ownership_message(OwnershipMessage::Query(session_id));
             sleep(QUERY_TIMEOUT).await;
         }
         self.get_continuity(lineage)
@@ -103,7 +101,7 @@ impl Arbitration<'_> {
     /// Returns when the term has ended.
     async fn run_checks(mut self) {
         while let Some((_, metadata)) =
-            self.node.find_metadata_leadership().await.filter(|(term, _)| *term == self.term)
+            self.service.cluster.find_metadata_leadership().await.filter(|(term, _)| *term == self.term)
         {
             let result =
                 match (!metadata.lineage.is_empty()).then(|| FORMAT.decode(&metadata.lineage)).transpose() {
@@ -127,24 +125,24 @@ impl Arbitration<'_> {
     }
 
     async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
-        let node = self.node;
-        let continuity = node.find_continuity(&lineage).await;
+        let service = self.service;
+        let continuity = service.find_continuity(&lineage).await;
         let listing_time = Instant::now();
         let listing = self.records.list_records().await?;
         // A prefix without heartbeats may be an absent mount.
-        if (listing.heartbeats.is_empty() || !node.is_catalog_verified())
-            && node.read_catalog(get_transfer_timeout(0)).await != Some(true)
+        if (listing.heartbeats.is_empty() || !service.binding.is_catalog_verified())
+            && service.binding.read_catalog(get_transfer_timeout(0)).await != Some(true)
         {
             return Err(CheckError::CatalogUnverified);
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
-        let claim_time = node.cluster.ownership.knowledge.lock().claim_time.take();
+        let claim_time = service.ownership.knowledge.lock().claim_time.take();
         if claim_time.is_some_and(|time| time.elapsed() < MAX_CLAIM_AGE) {
             self.arbiter.start_claim(&listing);
         }
-        let has_new_progress = self.heartbeat_time.elapsed() >= node.config.flush_interval / 2
-            && node.update_upload_progress(&mut lineage.history);
+        let has_new_progress = self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2
+            && service.update_upload_progress(&mut lineage.history);
         match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
             OwnershipAction::Wait => {}
             OwnershipAction::Challenge(session_id) => {
@@ -167,17 +165,17 @@ impl Arbitration<'_> {
             OwnershipAction::Heartbeat(mut next_lineage, ownership) => {
                 let heartbeat = next_lineage.get_last_heartbeat();
                 next_lineage.history =
-                    node.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
+                    service.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
                 let lineage = next_lineage;
                 self.commit_lineage(&lineage).await?;
-                node.join_session(lineage.get_last_heartbeat().session_id);
-                node.broadcast_ownership_message(OwnershipMessage::Running(
+                service.ownership.join_session(lineage.get_last_heartbeat().session_id);
+                service.ownership.broadcast_ownership_message(OwnershipMessage::Running(
                     lineage.get_last_heartbeat().session_id,
                 ));
                 self.records.put_heartbeat(&lineage).await?;
                 self.heartbeat_time = Instant::now();
                 self.announce_ownership(ownership, &lineage);
-                if node.get_serving_permit() != ServingPermit::Granted {
+                if service.ownership.get_serving_permit() != ServingPermit::Granted {
                     self.issue_permits(&lineage, &self.records.list_records().await?);
                 }
                 self.records.delete_outdated_records(&lineage, &listing).await?;
@@ -187,17 +185,19 @@ impl Arbitration<'_> {
     }
 
     fn issue_permits(&self, lineage: &Lineage, listing: &OwnerListing) {
-        if self.node.get_serving_permit() != ServingPermit::Granted
+        if self.service.ownership.get_serving_permit() != ServingPermit::Granted
             && self.arbiter.is_only_writer(lineage, listing)
         {
-            self.node.broadcast_ownership_message(OwnershipMessage::Permit);
+            self.service.ownership.broadcast_ownership_message(OwnershipMessage::Permit);
         }
     }
 
     async fn commit_lineage(&self, lineage: &Lineage) -> Result<(), CheckError> {
-        let (group, command) =
-            (self.node.get_map().get_metadata_group(), Command::SetLineage(FORMAT.encode(lineage).into()));
-        match self.node.propose_command(group, self.term, command).await {
+        let (group, command) = (
+            self.service.cluster.get_map().get_metadata_group(),
+            Command::SetLineage(FORMAT.encode(lineage).into()),
+        );
+        match self.service.node.workers.propose_command(group, self.term, command).await {
             ProposalResult::Accepted => Ok(()),
             ProposalResult::Rejected | ProposalResult::Unknown => Err(CheckError::Uncommitted),
         }
@@ -205,17 +205,17 @@ impl Arbitration<'_> {
 
     /// An unchanged state is repeated at most once in each report interval.
     fn announce_ownership(&mut self, ownership: Ownership, lineage: &Lineage) {
-        let report_time = self.node.cluster.ownership.knowledge.lock().missing_heartbeat_time;
+        let report_time = self.service.ownership.knowledge.lock().missing_heartbeat_time;
         let has_other_bucket = ownership != Ownership::Superseded
             && report_time.is_some_and(|time| time.elapsed() < MISSING_HEARTBEAT_LIFETIME);
         let ownership = if has_other_bucket { Ownership::Contested } else { ownership };
-        let interval = get_interval(&self.node.get_map());
+        let interval = get_interval(&self.service.cluster.get_map());
         if self
             .announcement
             .is_none_or(|(announced, time)| announced != ownership || time.elapsed() >= interval)
         {
             self.announcement = Some((ownership, Instant::now()));
-            self.node.broadcast_ownership_message(OwnershipMessage::Announcement(
+            self.service.ownership.broadcast_ownership_message(OwnershipMessage::Announcement(
                 ownership,
                 lineage.get_last_heartbeat(),
                 lineage.history.get_branch_id(),

@@ -2,16 +2,15 @@
 
 use tailwater_tiering::{Heartbeat, OwnerRecords};
 
-use super::OwnershipMessage;
-use crate::Node;
+use super::{OwnershipMessage, OwnershipService};
 
 /// The first heartbeat of a run can be older than a copy of the bucket, so each session is checked twice.
 const CHECKS_PER_SESSION: usize = 2;
 
-impl Node {
+impl OwnershipService {
     pub(super) async fn check_announced_heartbeats(&self) {
-        let state = &self.cluster.ownership;
-        let tiering = &self.shared.get().expect("services run after recovery").tiering;
+        let state = &self.ownership;
+        let tiering = &self.tiering;
         let records = OwnerRecords::new(tiering);
         let mut found_heartbeats = Vec::<Heartbeat>::new();
         let mut recorded_branch_id = None;
@@ -23,7 +22,7 @@ impl Node {
             found_heartbeats.retain(|found| found.session_id == heartbeat.session_id);
             if found_heartbeats.len() == CHECKS_PER_SESSION
                 || found_heartbeats.contains(&heartbeat)
-                || !self.is_catalog_verified()
+                || !self.binding.is_catalog_verified()
             {
                 continue;
             }
@@ -46,7 +45,7 @@ impl Node {
                 found_heartbeats.push(heartbeat);
                 continue;
             }
-            self.send_ownership_message(coordinator, OwnershipMessage::HeartbeatMissing);
+            self.ownership.send_ownership_message(coordinator, OwnershipMessage::HeartbeatMissing);
             if previous != Some(false) {
                 tracing::error!(
                     "not uploading: this node and node {coordinator} use different copies of the bucket"

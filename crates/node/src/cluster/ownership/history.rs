@@ -7,9 +7,9 @@ use tailwater_tiering::{
     UploadHistory,
 };
 
-use crate::Node;
+use super::OwnershipService;
 
-impl Node {
+impl OwnershipService {
     /// Returns the history for `heartbeat`, which follows the last one of `lineage`.
     pub(super) async fn build_next_history(
         &self,
@@ -24,7 +24,7 @@ impl Node {
             .partition(|listed| listed.epoch < heartbeat.epoch);
         let is_first_in_epoch = lineage.get_last_heartbeat().epoch < heartbeat.epoch;
         let mut history = lineage.history;
-        let records = OwnerRecords::new(&self.shared.get().expect("services run after recovery").tiering);
+        let records = OwnerRecords::new(&self.tiering);
         for &listed in discarded.into_iter().rev().filter(|_| is_first_in_epoch) {
             // The second GET tells a damaged response from a damaged object.
             match records.load_heartbeat(listed).or_else(|_| records.load_heartbeat(listed)).await {
@@ -49,8 +49,12 @@ impl Node {
     /// Adds the leaders' reports to `history`. Returns whether that changed it.
     pub(super) fn update_upload_progress(&self, history: &mut UploadHistory) -> bool {
         let mut is_changed = false;
-        for report in
-            self.collect_cached_reports().unwrap_or_default().into_values().flat_map(|report| report.groups)
+        for report in self
+            .cluster
+            .collect_cached_reports()
+            .unwrap_or_default()
+            .into_values()
+            .flat_map(|report| report.groups)
         {
             if let Some(segment) = report.first_uncommitted_segment {
                 is_changed |= history.record_progress(report.group, get_epoch(report.term), segment);

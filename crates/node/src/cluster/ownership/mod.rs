@@ -7,11 +7,12 @@ mod permit;
 mod session_file;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{BranchId, Heartbeat, OwnerSessionId, Ownership, WriteAccess};
+use tailwater_tiering::{BranchId, Heartbeat, OwnerSessionId, Ownership, TieringContext, WriteAccess};
 use tailwater_types::NodeId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -20,7 +21,11 @@ pub(super) use self::permit::PENDING_PERMIT_REMEDY;
 pub(crate) use self::permit::ServingPermit;
 use self::session_file::LocalSessions;
 use super::ClusterMessage;
-use crate::Node;
+use crate::JoinedNode;
+use crate::cluster::ClusterView;
+use crate::health::HealthMonitor;
+use crate::local_node::LocalNode;
+use crate::store_binding::StoreBinding;
 
 /// A node deletes nothing once the last announcement is this old.
 const ANNOUNCEMENT_LIFETIME: Duration = Duration::from_secs(30);
@@ -66,13 +71,6 @@ struct OwnershipKnowledge {
     claim_time: Option<Instant>,
 }
 
-#[derive(Default)]
-pub(super) struct OwnershipState {
-    knowledge: Mutex<OwnershipKnowledge>,
-    local_session_changed: Notify,
-    heartbeat_announced: Notify,
-}
-
 /// Returns whether `session_id` is new.
 fn add_session(sessions: &mut VecDeque<OwnerSessionId>, session_id: OwnerSessionId) -> bool {
     let is_new = !sessions.contains(&session_id);
@@ -83,34 +81,59 @@ fn add_session(sessions: &mut VecDeque<OwnerSessionId>, session_id: OwnerSession
     is_new
 }
 
-impl Node {
+/// Decides whether this node may serve, upload and delete.
+pub(crate) struct BucketOwnership {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    binding: Arc<StoreBinding>,
+    knowledge: Mutex<OwnershipKnowledge>,
+    local_session_changed: Notify,
+    heartbeat_announced: Notify,
+}
+
+impl BucketOwnership {
+    pub(crate) fn new(
+        node: &Arc<LocalNode>,
+        cluster: &Arc<ClusterView>,
+        binding: &Arc<StoreBinding>,
+    ) -> Self {
+        Self {
+            node: node.clone(),
+            cluster: cluster.clone(),
+            binding: binding.clone(),
+            knowledge: Mutex::default(),
+            local_session_changed: Notify::new(),
+            heartbeat_announced: Notify::new(),
+        }
+    }
+
     /// Returns the coordinator's last announcement in this run.
-    pub fn get_bucket_ownership(&self) -> Option<Ownership> {
-        Some(self.cluster.ownership.knowledge.lock().announcement?.0)
+    pub(crate) fn get_bucket_ownership(&self) -> Option<Ownership> {
+        Some(self.knowledge.lock().announcement?.0)
     }
 
     /// Returns the last announced branch, by which `cluster restore` names this copy of the cluster.
-    pub fn get_branch_id(&self) -> Option<BranchId> {
-        Some(self.cluster.ownership.knowledge.lock().announced_heartbeat?.2)
+    pub(crate) fn get_branch_id(&self) -> Option<BranchId> {
+        Some(self.knowledge.lock().announced_heartbeat?.2)
     }
 
     /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
     /// The result appears in [`Self::get_bucket_ownership`].
-    pub fn claim_bucket(&self) -> bool {
-        let coordinator = self.find_coordinator();
+    pub(crate) fn claim_bucket(&self) -> bool {
+        let coordinator = self.cluster.find_coordinator();
         coordinator.inspect(|&node| self.send_ownership_message(node, OwnershipMessage::Claim)).is_some()
     }
 
     /// `leadership_duration` is how long the node has led some group with a verified catalog.
     pub(crate) fn get_write_access(&self, leadership_duration: Duration) -> WriteAccess {
-        let knowledge = self.cluster.ownership.knowledge.lock();
+        let knowledge = self.knowledge.lock();
         let default_access = if leadership_duration >= FIRST_ANNOUNCEMENT_TIMEOUT {
             WriteAccess::Upload
         } else {
             WriteAccess::None
         };
         let node_access = match knowledge.has_current_bucket {
-            _ if !self.is_catalog_verified() || knowledge.permit != ServingPermit::Granted => {
+            _ if !self.binding.is_catalog_verified() || knowledge.permit != ServingPermit::Granted => {
                 WriteAccess::None
             }
             Some(false) => WriteAccess::None,
@@ -131,9 +154,64 @@ impl Node {
         })
     }
 
+    /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
+    pub(super) fn share_running_session(&self, destination: NodeId) {
+        self.share_permit(destination);
+        let knowledge = self.knowledge.lock();
+        if let Some(&session_id) = knowledge.running_sessions.front() {
+            self.send_ownership_message(destination, OwnershipMessage::Running(session_id));
+        }
+    }
+
+    fn join_session(&self, session_id: OwnerSessionId) {
+        let mut knowledge = self.knowledge.lock();
+        add_session(&mut knowledge.running_sessions, session_id);
+        if add_session(&mut knowledge.local.sessions, session_id) {
+            self.local_session_changed.notify_one();
+        }
+    }
+
+    fn send_ownership_message(&self, destination: NodeId, message: OwnershipMessage) {
+        self.cluster.send_cluster_message(destination, &ClusterMessage::Ownership(message));
+    }
+
+    fn broadcast_ownership_message(&self, message: OwnershipMessage) {
+        self.cluster
+            .get_map()
+            .iter_members()
+            .for_each(|(node, _)| self.send_ownership_message(node, message));
+    }
+}
+
+/// Keeps the [`BucketOwnership`] current, from the bucket and from peers' messages.
+pub(crate) struct OwnershipService {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    binding: Arc<StoreBinding>,
+    ownership: Arc<BucketOwnership>,
+    health: Arc<HealthMonitor>,
+    tiering: Arc<TieringContext>,
+}
+
+impl OwnershipService {
+    pub(crate) fn new(
+        joined: &JoinedNode,
+        health: &Arc<HealthMonitor>,
+        tiering: &Arc<TieringContext>,
+    ) -> Self {
+        Self {
+            node: joined.node.clone(),
+            cluster: joined.cluster.clone(),
+            binding: joined.binding.clone(),
+            ownership: joined.ownership.clone(),
+            health: health.clone(),
+            tiering: tiering.clone(),
+        }
+    }
+
     pub(super) async fn run_ownership_tasks(&self) {
         futures::join!(
-            self.save_local_sessions(),
+            self.ownership.save_local_sessions(),
             self.check_announced_heartbeats(),
             self.run_arbitration(),
             self.request_permits(),
@@ -142,7 +220,7 @@ impl Node {
     }
 
     pub(super) fn receive_ownership_message(&self, source: NodeId, message: OwnershipMessage) {
-        let knowledge = &self.cluster.ownership.knowledge;
+        let knowledge = &self.ownership.knowledge;
         match message {
             OwnershipMessage::Announcement(ownership, heartbeat, branch_id) => {
                 self.receive_announcement(source, ownership, heartbeat, branch_id)
@@ -151,15 +229,15 @@ impl Node {
                 knowledge.lock().missing_heartbeat_time = Some(Instant::now())
             }
             OwnershipMessage::Query(session_id) => {
-                self.share_permit(source);
+                self.ownership.share_permit(source);
                 if knowledge.lock().running_sessions.contains(&session_id) {
-                    self.send_ownership_message(source, OwnershipMessage::Running(session_id));
+                    self.ownership.send_ownership_message(source, OwnershipMessage::Running(session_id));
                 }
             }
-            OwnershipMessage::Running(session_id) => self.join_session(session_id),
+            OwnershipMessage::Running(session_id) => self.ownership.join_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
-            OwnershipMessage::PermitRequest => self.share_permit(source),
-            OwnershipMessage::Permit => drop(self.grant_permit()),
+            OwnershipMessage::PermitRequest => self.ownership.share_permit(source),
+            OwnershipMessage::Permit => drop(self.ownership.grant_permit()),
         }
     }
 
@@ -170,7 +248,7 @@ impl Node {
         heartbeat: Heartbeat,
         branch_id: BranchId,
     ) {
-        let state = &self.cluster.ownership;
+        let state = &self.ownership;
         state.knowledge.lock().first_announcement_time.get_or_insert_with(Instant::now);
         let previous = state.knowledge.lock().announcement.replace((ownership, Instant::now()));
         if previous.is_none_or(|(previous, _)| previous != ownership) {
@@ -179,41 +257,15 @@ impl Node {
                 None => tracing::info!("the cluster owns its prefix in the bucket"),
             }
             // The objects of a discarded copy can hold erased bytes.
-            self.shared
-                .get()
-                .filter(|_| previous.is_some() && ownership == Ownership::Owner)
-                .inspect(|shared| shared.tiering.request_sweep());
+            if previous.is_some() && ownership == Ownership::Owner {
+                self.tiering.request_sweep();
+            }
         }
-        self.set_permit_denied(ownership == Ownership::Superseded);
+        self.ownership.set_permit_denied(ownership == Ownership::Superseded);
         if ownership != Ownership::Superseded {
-            self.join_session(heartbeat.session_id);
+            self.ownership.join_session(heartbeat.session_id);
             state.knowledge.lock().announced_heartbeat = Some((source, heartbeat, branch_id));
             state.heartbeat_announced.notify_one();
         }
-    }
-
-    /// Tells a starting node the session at once, so that the fastest rolling restart continues it.
-    pub(super) fn share_running_session(&self, destination: NodeId) {
-        self.share_permit(destination);
-        let knowledge = self.cluster.ownership.knowledge.lock();
-        if let Some(&session_id) = knowledge.running_sessions.front() {
-            self.send_ownership_message(destination, OwnershipMessage::Running(session_id));
-        }
-    }
-
-    fn join_session(&self, session_id: OwnerSessionId) {
-        let mut knowledge = self.cluster.ownership.knowledge.lock();
-        add_session(&mut knowledge.running_sessions, session_id);
-        if add_session(&mut knowledge.local.sessions, session_id) {
-            self.cluster.ownership.local_session_changed.notify_one();
-        }
-    }
-
-    fn send_ownership_message(&self, destination: NodeId, message: OwnershipMessage) {
-        self.send_cluster_message(destination, &ClusterMessage::Ownership(message));
-    }
-
-    fn broadcast_ownership_message(&self, message: OwnershipMessage) {
-        self.get_map().iter_members().for_each(|(node, _)| self.send_ownership_message(node, message));
     }
 }

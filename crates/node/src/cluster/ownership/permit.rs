@@ -13,8 +13,8 @@ use tailwater_tiering::{Arbiter, OwnerRecords};
 use tailwater_types::NodeId;
 use tokio::time::{sleep, timeout};
 
-use super::OwnershipMessage;
-use crate::{Impairment, Node};
+use super::{BucketOwnership, OwnershipMessage, OwnershipService};
+use crate::Impairment;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A restart in place waits this long for a listing of the bucket, and then serves without one.
@@ -36,13 +36,13 @@ pub(crate) enum ServingPermit {
     Denied,
 }
 
-impl Node {
+impl BucketOwnership {
     pub(crate) fn get_serving_permit(&self) -> ServingPermit {
-        self.cluster.ownership.knowledge.lock().permit
+        self.knowledge.lock().permit
     }
 
     /// Lets this node serve, and through it all others. Returns false if the cluster is known to be superseded.
-    pub fn grant_permit(&self) -> bool {
+    pub(crate) fn grant_permit(&self) -> bool {
         self.change_permit(|permit| (permit != ServingPermit::Denied).then_some(ServingPermit::Granted))
     }
 
@@ -55,14 +55,14 @@ impl Node {
 
     /// Returns whether `choose_permit` returned a permit.
     fn change_permit(&self, choose_permit: impl FnOnce(ServingPermit) -> Option<ServingPermit>) -> bool {
-        let mut knowledge = self.cluster.ownership.knowledge.lock();
+        let mut knowledge = self.knowledge.lock();
         let Some(permit) = choose_permit(knowledge.permit) else { return false };
         if std::mem::replace(&mut knowledge.permit, permit) != permit {
             tracing::info!(?permit, "the serving permit has changed");
         }
         let has_permit = permit == ServingPermit::Granted;
         if std::mem::replace(&mut knowledge.local.has_permit, has_permit) != has_permit {
-            self.cluster.ownership.local_session_changed.notify_one();
+            self.local_session_changed.notify_one();
         }
         true
     }
@@ -72,16 +72,19 @@ impl Node {
             self.send_ownership_message(destination, OwnershipMessage::Permit);
         }
     }
+}
 
+impl OwnershipService {
     /// The random member carries a permit between nodes that share no group.
     pub(super) async fn request_permits(&self) {
         loop {
-            if self.get_serving_permit() == ServingPermit::Pending {
-                let (mut peers, members) = (self.collect_replication_peers(), self.addresses.list_nodes());
-                peers.insert(members[self.generate_random_number() as usize % members.len()]);
-                peers
-                    .into_iter()
-                    .for_each(|peer| self.send_ownership_message(peer, OwnershipMessage::PermitRequest));
+            if self.ownership.get_serving_permit() == ServingPermit::Pending {
+                let (mut peers, members) =
+                    (self.cluster.collect_replication_peers(), self.node.addresses.list_nodes());
+                peers.insert(members[self.node.generate_random_number() as usize % members.len()]);
+                peers.into_iter().for_each(|peer| {
+                    self.ownership.send_ownership_message(peer, OwnershipMessage::PermitRequest)
+                });
             }
             sleep(RETRY_INTERVAL).await;
         }
@@ -91,7 +94,7 @@ impl Node {
     /// which would otherwise pass it to the old directories of the others.
     pub(super) async fn check_permit_in_bucket(&self) {
         let may_inherit = || {
-            let knowledge = self.cluster.ownership.knowledge.lock();
+            let knowledge = self.ownership.knowledge.lock();
             knowledge.local.has_permit && knowledge.permit == ServingPermit::Pending
         };
         if may_inherit() {
@@ -101,24 +104,25 @@ impl Node {
                 ServingPermit::Granted
             };
             if may_inherit() {
-                self.change_permit(|permit| (permit == ServingPermit::Pending).then_some(inherited));
+                self.ownership
+                    .change_permit(|permit| (permit == ServingPermit::Pending).then_some(inherited));
             }
         }
         let may_revoke = || {
-            self.get_serving_permit() == ServingPermit::Granted
-                && self.get_impairment() == Some(Impairment::CutOff)
+            self.ownership.get_serving_permit() == ServingPermit::Granted
+                && self.health.get_impairment() == Some(Impairment::CutOff)
         };
         loop {
             sleep(Arbiter::CHECK_INTERVAL).await;
             if may_revoke() && self.find_unknown_session().await && may_revoke() {
-                self.change_permit(|_| Some(ServingPermit::Pending));
+                self.ownership.change_permit(|_| Some(ServingPermit::Pending));
             }
         }
     }
 
     /// Returns whether the bucket answers, and its last heartbeat is of a session that this directory does not know.
     async fn find_unknown_session(&self) -> bool {
-        let records = OwnerRecords::new(&self.shared.get().expect("services run after recovery").tiering);
+        let records = OwnerRecords::new(&self.tiering);
         let find_last_heartbeat = async {
             loop {
                 match records.list_records().await {
@@ -128,6 +132,6 @@ impl Node {
             }
         };
         let Ok(Some(heartbeat)) = timeout(LISTING_TIMEOUT, find_last_heartbeat).await else { return false };
-        !self.cluster.ownership.knowledge.lock().local.sessions.contains(&heartbeat.session_id)
+        !self.ownership.knowledge.lock().local.sessions.contains(&heartbeat.session_id)
     }
 }

@@ -9,7 +9,7 @@ use tailwater_storage::FileFormat;
 use tailwater_tiering::OwnerSessionId;
 use tailwater_types::Priority;
 
-use crate::Node;
+use super::BucketOwnership;
 
 const PATH: &str = "owner-session";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWSE", version: 2, corruption_message: "it is damaged" };
@@ -23,26 +23,26 @@ pub(super) struct LocalSessions {
     pub has_permit: bool,
 }
 
-impl Node {
+impl BucketOwnership {
     /// Returns whether the file is absent, as in release 0.1. Must precede the WAL's recovery, whose freshness
     /// marker would make a copy look upgraded in place to the next run. Blocks on disk.
     pub(crate) fn load_local_sessions(&self) -> bool {
-        let Ok(content) = self.environment.disk.read_file(PATH) else { return false };
+        let Ok(content) = self.node.environment.disk.read_file(PATH) else { return false };
         let Some(content) = content else {
             self.prepare_session_save()();
             return true;
         };
         if let Ok((location, local)) = FORMAT.decode::<(String, LocalSessions)>(&content)
-            && location == self.environment.location
+            && location == self.node.environment.location
         {
-            self.cluster.ownership.knowledge.lock().local = local;
+            self.knowledge.lock().local = local;
         }
         false
     }
 
     /// Completes [`Self::load_local_sessions`], which returned `is_file_absent`. Blocks on disk.
     pub(crate) fn resume_local_sessions(&self, is_file_absent: bool, is_disk_verified: bool) {
-        let knowledge = &self.cluster.ownership.knowledge;
+        let knowledge = &self.knowledge;
         if !is_disk_verified {
             knowledge.lock().local.has_permit = false;
         } else if is_file_absent {
@@ -50,7 +50,7 @@ impl Node {
             knowledge.lock().local =
                 LocalSessions { sessions: [OwnerSessionId::default()].into(), has_permit: true };
         }
-        if self.get_descriptor().is_some_and(|descriptor| self.is_initial_voter_of(descriptor)) {
+        if self.node.is_initial_voter_of(&self.cluster.descriptor) {
             self.grant_permit();
         }
         self.prepare_session_save()();
@@ -58,16 +58,15 @@ impl Node {
 
     pub(super) async fn save_local_sessions(&self) {
         loop {
-            self.cluster.ownership.local_session_changed.notified().await;
-            self.environment.executor.run(Priority::Background, self.prepare_session_save()).await;
+            self.local_session_changed.notified().await;
+            self.node.environment.executor.run(Priority::Background, self.prepare_session_save()).await;
         }
     }
 
     /// After a failure, the next run may need the bucket or a takeover delay.
     fn prepare_session_save(&self) -> impl FnOnce() + Send + 'static {
-        let disk = self.environment.disk.clone();
-        let content =
-            FORMAT.encode(&(&self.environment.location, &self.cluster.ownership.knowledge.lock().local));
+        let disk = self.node.environment.disk.clone();
+        let content = FORMAT.encode(&(&self.node.environment.location, &self.knowledge.lock().local));
         move || {
             if let Err(error) = disk.replace_file(PATH, &content) {
                 tracing::warn!(%error, "cannot save the file `{PATH}`");

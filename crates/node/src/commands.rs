@@ -1,0 +1,133 @@
+//! Passes each command of an operator or a supervisor to the phase that can execute it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_placement::{ClusterDescriptor, MemberChange, MemberChangeError};
+use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss};
+use tailwater_types::NodeId;
+use tokio::time::{sleep, timeout};
+
+use crate::{InitError, Node, RecoveryError, RecoveryPlan, TrustDiskError};
+
+/// How long a change of members waits for a coordinator.
+const MEMBER_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+const MEMBER_CHANGE_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// Creates a cluster of this node and its seeds. Without `replica_count`, a single node gets
+    /// one replica per group and a larger cluster gets three.
+    pub async fn initialize_cluster(
+        &self,
+        group_count: u32,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        self.require_empty()?.initialize_cluster(group_count, replica_count).await
+    }
+
+    /// Like [`Self::initialize_cluster`], but the groups then restore themselves from a lost cluster's objects.
+    /// `options.accepts_loss` also applies to a restore that has started.
+    pub async fn restore_cluster(
+        &self,
+        options: RestoreOptions,
+        replica_count: Option<u8>,
+    ) -> Result<ClusterDescriptor, InitError> {
+        let is_started = |descriptor: &Arc<ClusterDescriptor>| {
+            descriptor
+                .restore_source
+                .is_some_and(|source| options.cluster_id.is_none_or(|id| id == source.cluster_id))
+        };
+        let descriptor = match self.get_descriptor().filter(is_started) {
+            Some(descriptor) if options.accepts_loss && options.branch_id.is_none() => {
+                Arc::unwrap_or_clone(descriptor)
+            }
+            _ => self.require_empty()?.start_restore(options, replica_count).await?,
+        };
+        if options.accepts_loss {
+            accept_restore_loss(&*self.local.environment.object_store, descriptor.cluster_id)
+                .await
+                .map_err(CatalogError::from)?;
+        }
+        Ok(descriptor)
+    }
+
+    /// Commits `change` in the metadata group, retrying through an election.
+    pub async fn change_members(&self, change: MemberChange) -> Result<(), MemberChangeError> {
+        let retry = async {
+            loop {
+                if let Some(joined) = self.get_joined() {
+                    match joined.cluster.submit_member_change(change.clone(), true).await {
+                        Err(MemberChangeError::Unavailable) => {}
+                        result => return result,
+                    }
+                }
+                sleep(MEMBER_CHANGE_RETRY_DELAY).await;
+            }
+        };
+        timeout(MEMBER_CHANGE_TIMEOUT, retry).await.unwrap_or(Err(MemberChangeError::Unavailable))
+    }
+
+    /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.
+    /// The result appears in [`Self::get_bucket_ownership`].
+    pub fn claim_bucket(&self) -> bool {
+        self.get_joined().is_some_and(|joined| joined.ownership.claim_bucket())
+    }
+
+    /// Lets this node serve, and through it all others. Returns false if the node is empty, or its cluster is
+    /// known to be superseded.
+    pub fn grant_permit(&self) -> bool {
+        self.get_joined().is_some_and(|joined| joined.ownership.grant_permit())
+    }
+
+    /// Lets the unverified replicas of `node` count toward quorums until it restarts. Returns their number.
+    pub async fn trust_disk(&self, node: NodeId, skips_bucket_check: bool) -> Result<usize, TrustDiskError> {
+        let joined = self.get_joined().ok_or(TrustDiskError::UnknownNode(node))?;
+        joined.trust_requester.trust_disk(node, skips_bucket_check).await
+    }
+
+    /// Returns what [`Self::force_recovery`] would do. Changes nothing.
+    pub async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
+        self.require_phase(self.get_running())?.forced_recovery.plan_recovery().await
+    }
+
+    /// Carries out the current plan if its ID is `plan_id`. Returns the cluster's last epoch.
+    ///
+    /// `keeps_uncommitted` applies the unconfirmed operations instead of saving them in the bucket. It is off by
+    /// default, because an offset can then get other bytes. Use it if the survivor was never cut off while it led.
+    /// See journal/forced-recovery.md.
+    pub async fn force_recovery(&self, plan_id: &str, keeps_uncommitted: bool) -> Result<u32, RecoveryError> {
+        self.require_phase(self.get_running())?
+            .forced_recovery
+            .force_recovery(plan_id, keeps_uncommitted)
+            .await
+    }
+
+    /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.
+    pub async fn list_unconfirmed_objects(&self) -> Result<Vec<String>, RecoveryError> {
+        self.require_phase(self.get_joined())?.recovery_records.list_unconfirmed_objects().await
+    }
+
+    /// Returns the operations in the object `name`, as one JSON object for each line.
+    pub async fn read_unconfirmed_object(&self, name: &str) -> Result<Option<String>, RecoveryError> {
+        self.require_phase(self.get_joined())?.recovery_records.read_unconfirmed_object(name).await
+    }
+
+    fn require_phase<T>(&self, phase: Option<T>) -> Result<T, RecoveryError> {
+        phase.ok_or(RecoveryError::NodeStarting(self.local.config.node_id))
+    }
+
+    /// Makes the node unready from now on, and waits while its leaderships move to other nodes.
+    pub async fn hand_over_leadership(&self) {
+        if let Some(running) = self.get_running() {
+            running.hand_over_leadership().await;
+        }
+    }
+
+    /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
+    /// accept a claim now. The process must then exit.
+    pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
+        if let Some((joined, running)) = self.get_joined().zip(self.get_running()) {
+            joined.stop_claims.record_clean_stop(&running.shared.wal, url, endpoint).await;
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Answers each [`ControlRequest`] as the node's current phase allows.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_placement::MemberChangeError;
+use tailwater_tiering::find_catalog;
+use tailwater_types::{Bytes, codec};
+
+use crate::Node;
+use crate::cluster::StatusReport;
+use crate::control::ControlRequest;
+use crate::forced_recovery::RecoveryResponse;
+
+/// Below the timeout of a control call.
+const PEER_CATALOG_TIMEOUT: Duration = Duration::from_millis(1800);
+
+impl Node {
+    /// Answers a request that another node made through its [`crate::ControlTransport`].
+    pub async fn handle_control_request(self: &Arc<Self>, request: &[u8]) -> Result<Bytes, String> {
+        let (local, running, joined) = (&self.local, self.get_running(), self.get_joined());
+        let (running, cluster) = (running.as_deref(), joined.as_ref().map(|joined| &*joined.cluster));
+        let own_cluster_id = cluster.map(|cluster| cluster.descriptor.cluster_id);
+        let find_cluster = |cluster_id| cluster.filter(|_| own_cluster_id == Some(cluster_id));
+        let find_running = |cluster_id| running.filter(|_| own_cluster_id == Some(cluster_id));
+        let find_addressee =
+            |cluster_id, node| find_running(cluster_id).filter(|_| local.config.node_id == node);
+        let response = match codec::decode(request).map_err(|error| error.to_string())? {
+            ControlRequest::Introduce(introduction) => {
+                cluster.inspect(|cluster| cluster.record_address(&introduction));
+                codec::encode(&local.build_introduction(own_cluster_id))
+            }
+            ControlRequest::GetDescriptor => codec::encode(&self.get_descriptor()),
+            ControlRequest::Join { descriptor, requires_initial_voter } => {
+                if requires_initial_voter && !local.is_initial_voter_of(&descriptor) {
+                    return Err(format!("node {} restarted during initialization", local.config.node_id));
+                }
+                codec::encode(&self.join_cluster(descriptor, None).await.map_err(|error| error.to_string())?)
+            }
+            ControlRequest::FindCatalog(cluster_id) => codec::encode(
+                &find_catalog(&*local.environment.object_store, cluster_id, PEER_CATALOG_TIMEOUT).await,
+            ),
+            ControlRequest::ProbeStore => codec::encode(&match running {
+                Some(running) => running.store_monitor.probe_store_for_peer().await,
+                None => false,
+            }),
+            ControlRequest::Recover(request) => codec::encode(&match running {
+                _ if request.node_id != local.config.node_id
+                    || own_cluster_id.is_some_and(|id| id != request.cluster_id) =>
+                {
+                    RecoveryResponse::WrongNode
+                }
+                Some(running) => running.forced_recovery.handle_recovery_request(request).await,
+                None => RecoveryResponse::Starting,
+            }),
+            ControlRequest::ReadUncommitted(request) => {
+                codec::encode(&match find_addressee(request.cluster_id, request.node_id) {
+                    Some(running) => running.forced_recovery.handle_uncommitted_request(request).await,
+                    None => None,
+                })
+            }
+            ControlRequest::GetIncumbent { cluster_id, node, is_starting } => {
+                let incumbents = find_running(cluster_id).map(|running| &running.shared.incumbents);
+                codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, is_starting)))
+            }
+            ControlRequest::ListGenerations { cluster_id, node } => {
+                codec::encode(&match find_running(cluster_id) {
+                    Some(running) => running.disk_trust.list_generations(node).await,
+                    None => Vec::new(),
+                })
+            }
+            ControlRequest::TrustDisk { cluster_id, node, evidence } => {
+                codec::encode(&match find_addressee(cluster_id, node) {
+                    Some(running) => Some(running.disk_trust.trust_own_disk(evidence).await),
+                    None => None,
+                })
+            }
+            ControlRequest::GetReport => {
+                let reporter = running.map(|running| &*running.reporter);
+                codec::encode(&StatusReport::collect_report(&local.config, cluster, reporter).await)
+            }
+            ControlRequest::GetCachedStatus => codec::encode(
+                &joined.as_ref().and_then(|joined| joined.status_collector.build_cached_status()),
+            ),
+            ControlRequest::GetMapUpdate { cluster_id, base_version } => {
+                codec::encode(&find_cluster(cluster_id).map(|cluster| cluster.build_map_update(base_version)))
+            }
+            ControlRequest::ChangeMembers { cluster_id, change, may_forward } => {
+                codec::encode(&match find_cluster(cluster_id) {
+                    Some(cluster) => cluster.submit_member_change(change, may_forward).await,
+                    None => Err(MemberChangeError::Unavailable),
+                })
+            }
+        };
+        Ok(response.into())
+    }
+}

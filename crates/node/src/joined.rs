@@ -1,0 +1,76 @@
+//! A node that belongs to a cluster, and the checks that precede its recovery.
+
+use std::sync::Arc;
+
+use tailwater_placement::ClusterDescriptor;
+
+use crate::clean_stop::StopClaims;
+use crate::cluster::{BucketOwnership, CachedMap, ClusterView, StatusCollector};
+use crate::duplicates::DuplicateDetector;
+use crate::forced_recovery::RecoveryRecords;
+use crate::identity::Identity;
+use crate::local_node::LocalNode;
+use crate::run_history::PositionRecords;
+use crate::store_binding::StoreBinding;
+use crate::trust_disk::TrustRequester;
+use crate::{NodeError, StopClaim};
+
+/// The services that need a cluster, but no replicas.
+pub struct JoinedNode {
+    pub(crate) node: Arc<LocalNode>,
+    /// As of the start of this phase.
+    pub(crate) identity: Identity,
+    pub(crate) cluster: Arc<ClusterView>,
+    pub(crate) binding: Arc<StoreBinding>,
+    pub(crate) ownership: Arc<BucketOwnership>,
+    pub(crate) recovery_records: Arc<RecoveryRecords>,
+    pub(crate) duplicate_detector: DuplicateDetector,
+    pub(crate) stop_claims: StopClaims,
+    pub(crate) status_collector: StatusCollector,
+    pub(crate) position_records: Arc<PositionRecords>,
+    pub(crate) trust_requester: TrustRequester,
+}
+
+impl JoinedNode {
+    /// Without `map`, the node starts from the bootstrap map.
+    pub(crate) fn new(node: &Arc<LocalNode>, identity: Identity, map: Option<CachedMap>) -> Arc<Self> {
+        let cluster = Arc::new(ClusterView::new(node, &identity.descriptor, map));
+        let binding = Arc::new(StoreBinding::new(node, &cluster));
+        let ownership = Arc::new(BucketOwnership::new(node, &cluster, &binding));
+        let recovery_records = Arc::new(RecoveryRecords::new(node, &cluster, &binding));
+        let position_records = Arc::new(PositionRecords::new(node, &cluster, &binding));
+        Arc::new(Self {
+            duplicate_detector: DuplicateDetector::new(node, &cluster),
+            stop_claims: StopClaims::new(node, &cluster, &binding),
+            status_collector: StatusCollector::new(node, &cluster, &ownership),
+            trust_requester: TrustRequester::new(node, &cluster, &position_records),
+            binding,
+            ownership,
+            recovery_records,
+            position_records,
+            node: node.clone(),
+            identity,
+            cluster,
+        })
+    }
+
+    /// Returns the node's cluster.
+    pub fn get_descriptor(&self) -> &ClusterDescriptor {
+        &self.cluster.descriptor
+    }
+
+    /// Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
+    pub async fn wait_for_exclusive_id(&self) -> Result<(), NodeError> {
+        self.duplicate_detector.wait_for_exclusive_id().await
+    }
+
+    /// Waits while an object store that is new to this data directory lacks the catalog.
+    pub async fn wait_for_cluster_store(&self, url: &str, endpoint: Option<&str>) -> Result<(), NodeError> {
+        self.binding.wait_for_cluster_store(url, endpoint).await
+    }
+
+    /// Claims the clean stop that the data directory records, if any. Pass the result to [`crate::Node::recover`].
+    pub async fn claim_clean_stop(&self, url: &str, endpoint: Option<&str>) -> Result<StopClaim, NodeError> {
+        self.stop_claims.claim_clean_stop(url, endpoint).await
+    }
+}

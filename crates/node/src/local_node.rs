@@ -1,0 +1,65 @@
+//! What every phase and service of a node builds on.
+
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use tailwater_placement::{ClusterDescriptor, NodeDescriptor};
+use tailwater_types::{ClusterId, UnixMillis};
+
+use crate::control::Introduction;
+use crate::worker_request::Workers;
+use crate::{AddressBook, Environment, Mailboxes, NodeConfig};
+
+/// The settings of this process, and its access to the disk, the bucket, its workers and other nodes.
+pub(crate) struct LocalNode {
+    pub config: NodeConfig,
+    pub environment: Environment,
+    pub workers: Workers,
+    pub addresses: AddressBook,
+    /// See [`crate::Node::set_memory_low`].
+    pub is_memory_low: AtomicBool,
+    random: Mutex<StdRng>,
+}
+
+impl LocalNode {
+    pub fn new(config: NodeConfig, environment: Environment) -> Self {
+        Self {
+            workers: Workers { mailboxes: Mailboxes::new(config.worker_count) },
+            addresses: AddressBook::default(),
+            is_memory_low: AtomicBool::new(false),
+            random: Mutex::new(StdRng::seed_from_u64(environment.seed)),
+            config,
+            environment,
+        }
+    }
+
+    pub fn get_wall_time(&self) -> UnixMillis {
+        (self.environment.wall_clock)()
+    }
+
+    /// Returns a number from 0 to 1.
+    pub fn generate_random_fraction(&self) -> f64 {
+        self.generate_random_number() as f64 / u64::MAX as f64
+    }
+
+    pub fn generate_random_number(&self) -> u64 {
+        self.random.lock().next_u64()
+    }
+
+    pub fn is_initial_voter_of(&self, descriptor: &ClusterDescriptor) -> bool {
+        descriptor.find_node(self.config.node_id).is_some_and(|node| node.run_id == self.environment.run_id)
+    }
+
+    /// `cluster_id` is absent while the node is empty.
+    pub fn build_introduction(&self, cluster_id: Option<ClusterId>) -> Introduction {
+        let node = NodeDescriptor {
+            id: self.config.node_id,
+            run_id: self.environment.run_id,
+            zone: self.config.zone.clone(),
+            address: self.config.address.clone(),
+        };
+        Introduction { node, cluster_id }
+    }
+}
