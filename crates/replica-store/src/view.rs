@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use tailwater_segment::{Footer, SegmentIdentity, merge_runs};
 use tailwater_streams::{GroupHeader, RowSource};
-use tailwater_types::{Bytes, GroupId, ProducerTuple, SegmentId, StreamId, StreamOffset, StreamRun, codec};
+use tailwater_types::{
+    Bytes, GroupId, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamOffset, StreamRun, codec,
+};
 
 use crate::StoreError;
 use crate::hot_files::HotFiles;
@@ -18,10 +20,10 @@ use crate::store::CommittedState;
 use crate::transaction::visit_rows_until;
 
 /// The result of [`GroupView::find_hot_receipt`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub enum HotReceipt {
-    /// The stream position after the append.
-    Found(StreamOffset),
+    /// The run with the receipt.
+    Found(ReceiptRun),
     /// The segment is local and has no such receipt.
     Absent,
     /// The segment is trimmed on this node; it is in an object.
@@ -98,18 +100,21 @@ impl GroupView {
         producer: &ProducerTuple,
     ) -> Result<HotReceipt, StoreError> {
         let Some(generation) = self.get_local_generation(segment_id) else { return Ok(HotReceipt::NotLocal) };
-        let mut end_offset = None;
+        let mut receipts = None;
         self.visit_fragments_until(generation, segment_id, |fragment| {
             if fragment.summary.find_range(stream_id)?.is_some() {
                 let (footer, data) = self.load_fragment(segment_id, fragment)?;
                 for span in footer.find_receipt_blocks(stream_id) {
                     let blocks = get_slice(&data, &span.byte_range);
-                    end_offset = end_offset.or(footer.find_receipt(&span, blocks, stream_id, producer)?);
+                    receipts = footer.find_receipt(&span, blocks, stream_id, producer)?;
+                    if receipts.is_some() {
+                        return Ok(true);
+                    }
                 }
             }
-            Ok(end_offset.is_some())
+            Ok(false)
         })?;
-        Ok(end_offset.map_or(HotReceipt::Absent, HotReceipt::Found))
+        Ok(receipts.map_or(HotReceipt::Absent, HotReceipt::Found))
     }
 
     /// Returns the merged runs of a segment, or `None` unless it is both sealed and local in this view.

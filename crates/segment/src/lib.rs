@@ -26,4 +26,4 @@ pub use footer::{BlockSpan, FORMAT_VERSION, Footer, SegmentIdentity, TRAILER_BYT
 pub use merge::merge_runs;
 pub use rewrite::{Eraser, Erasure, ErasureScope, Merger, RewriteOutput, Rewriter, StoredSegment};
 pub use summary::RunScanner;
-pub use writer::{EncodedSegment, SegmentWriter, WriterOptions, encode_segment};
+pub use writer::{EncodedSegment, MAX_RECEIPTS_PER_RECORD, SegmentWriter, WriterOptions, encode_segment};

@@ -42,7 +42,7 @@ impl Footer {
         Ok(next_offset)
     }
 
-    /// Returns the position after the append with this producer tuple, if the blocks hold its receipt.
+    /// Returns the record with the receipt of this producer tuple, if the blocks hold it.
     ///
     /// `span` is from [`Self::find_receipt_blocks`] of this footer, and `span_bytes` is its `byte_range`.
     pub fn find_receipt(
@@ -51,19 +51,22 @@ impl Footer {
         span_bytes: &[u8],
         stream_id: StreamId,
         producer: &ProducerTuple,
-    ) -> Result<Option<StreamOffset>, SegmentError> {
-        let mut end_offset = None;
+    ) -> Result<Option<ReceiptRun>, SegmentError> {
+        // Sequence numbers never repeat, so only the last record that starts at or before this one can hold it.
+        let mut candidate: Option<(u64, Vec<u8>)> = None;
         self.visit_span(span, span_bytes, |record_stream, record| {
             if let Record::Receipts { producer_id, epoch, first_sequence, deltas } = record
-                && (record_stream, producer_id) == (stream_id, &*producer.id)
-                && end_offset.is_none()
+                && (record_stream, producer_id, epoch) == (stream_id, &*producer.id, producer.epoch)
+                && first_sequence <= producer.sequence
+                && candidate.as_ref().is_none_or(|(sequence, _)| *sequence < first_sequence)
             {
-                end_offset =
-                    decode_receipts(producer_id, epoch, first_sequence, deltas)?.find_end_offset(producer);
+                candidate = Some((first_sequence, deltas.to_vec()));
             }
             Ok(())
         })?;
-        Ok(end_offset)
+        let Some((first_sequence, deltas)) = candidate else { return Ok(None) };
+        let receipts = decode_receipts(&producer.id, producer.epoch, first_sequence, &deltas)?;
+        Ok(receipts.find_end_offset(producer).map(|_| receipts))
     }
 
     /// Decodes every run. `segment_bytes` is the whole encoded segment, with or without its footer.

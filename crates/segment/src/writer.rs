@@ -12,7 +12,8 @@ use crate::record::{Record, encode_end_offsets, encode_stream_record};
 use crate::{RewriteOutput, SegmentIdentity};
 
 /// Bounds the size of a `Receipts` record, so that a long list spans blocks.
-const MAX_RECEIPTS_PER_RECORD: usize = 2048;
+/// The most end offsets in one record.
+pub const MAX_RECEIPTS_PER_RECORD: usize = 2048;
 
 /// Encoding parameters. A reader does not need to know them.
 #[derive(Debug, Clone, Copy)]

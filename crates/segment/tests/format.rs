@@ -88,7 +88,10 @@ fn find_receipt(bytes: &[u8], stream_id: StreamId, producer_id: &str, sequence: 
     let producer = ProducerTuple { id: producer_id.into(), epoch: 2, sequence };
     let spans = footer.find_receipt_blocks(stream_id);
     spans.iter().find_map(|span| {
-        footer.find_receipt(span, get_span_bytes(bytes, span), stream_id, &producer).unwrap()
+        footer
+            .find_receipt(span, get_span_bytes(bytes, span), stream_id, &producer)
+            .unwrap()?
+            .find_end_offset(&producer)
     })
 }
 

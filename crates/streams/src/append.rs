@@ -112,6 +112,7 @@ impl Transition<'_> {
         let query = ReceiptQuery {
             name: self.name.clone(),
             stream_id: stream.stream_id,
+            group_epoch: self.header.epoch,
             producer: tuple.clone(),
             acknowledgement: build_acknowledgement(stream, Some(position)),
         };

@@ -149,6 +149,8 @@ pub struct ReceiptQuery {
     pub name: StreamName,
     /// The incarnation.
     pub stream_id: StreamId,
+    /// The group's epoch. A receipt never changes within one.
+    pub group_epoch: u32,
     /// The retried producer tuple.
     pub producer: ProducerTuple,
     /// The answer, except for `end.offset`.

@@ -39,7 +39,7 @@ pub struct TieringConfig {
     pub max_merged_bytes: u64,
     /// Memory for cached object footers.
     pub footer_cache_bytes: usize,
-    /// Memory for cached, compressed blocks of objects.
+    /// Memory for cached, compressed blocks of objects, and for cached receipts.
     pub block_cache_bytes: usize,
     /// Cold reads wait in their shard while their pages total this size, of which scans get half. Keeping it
     /// below the shards' budget for stored reads leaves room for local reads while the store is slow.
@@ -78,6 +78,13 @@ impl Default for TieringConfig {
             restore_source: None,
             seed: 0,
         }
+    }
+}
+
+impl TieringConfig {
+    /// Returns the part of `block_cache_bytes` that holds receipts.
+    pub(crate) fn get_receipt_cache_bytes(&self) -> usize {
+        self.block_cache_bytes / 8
     }
 }
 

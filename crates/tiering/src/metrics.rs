@@ -47,6 +47,7 @@ define_metrics! {
     missing_objects: "Checks that did not find a committed object. Its local copy is kept.",
     hot_reads: "Reads and receipt lookups served entirely from local disk.",
     cold_reads: "Reads and receipt lookups served with bytes from the object store.",
+    receipt_searches: "Searches of a segment for the receipts of retried appends.",
     read_failures: "Reads and receipt lookups that were refused as unavailable or corrupt.",
     gets: "GET requests sent.",
     hedged_gets: "GET requests that repeated a slow one.",

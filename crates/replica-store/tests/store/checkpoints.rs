@@ -97,7 +97,8 @@ fn find_receipts_of_a_split_run() {
         store.open_view(GROUP).find_hot_receipt(SegmentId(0), StreamId(1), &producer).unwrap()
     };
     for sequence in [0, 16_383, 16_384, 39_999] {
-        assert_eq!(find_receipt(sequence), HotReceipt::Found(StreamOffset(sequence + 1)));
+        let HotReceipt::Found(run) = find_receipt(sequence) else { panic!("{sequence} was not found") };
+        assert_eq!(run.end_offsets[(sequence - run.first_sequence) as usize], StreamOffset(sequence + 1));
     }
     assert_eq!(find_receipt(40_000), HotReceipt::Absent);
 }

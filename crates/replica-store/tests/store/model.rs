@@ -133,6 +133,10 @@ fn assert_run_is_readable(view: &GroupView, segment_id: SegmentId, run: &StreamR
     assert_eq!(data, is_local.then(|| run.data.clone()));
     let receipts = &run.receipts[0];
     let producer = ProducerTuple { id: "p".into(), epoch: 0, sequence: receipts.first_sequence };
-    let expected = if is_local { HotReceipt::Found(receipts.end_offsets[0]) } else { HotReceipt::NotLocal };
-    assert_eq!(view.find_hot_receipt(segment_id, run.stream_id, &producer).unwrap(), expected);
+    let end_offset = match view.find_hot_receipt(segment_id, run.stream_id, &producer).unwrap() {
+        HotReceipt::Found(found) => Some(found.find_end_offset(&producer).unwrap()),
+        HotReceipt::NotLocal => None,
+        HotReceipt::Absent => panic!("segment {segment_id} lacks the receipt of {producer:?}"),
+    };
+    assert_eq!(end_offset, is_local.then(|| receipts.end_offsets[0]));
 }

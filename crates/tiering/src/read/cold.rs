@@ -9,7 +9,7 @@ use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
 use tailwater_segment::{BlockSpan, Footer, SegmentError};
 use tailwater_streams::ReceiptQuery;
-use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, StreamId, StreamOffset};
+use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, ReceiptRun, StreamId, StreamOffset};
 use tokio::time::{sleep, timeout};
 
 use super::cache::Cache;
@@ -51,7 +51,7 @@ impl ColdReader {
         let config = &context.config;
         Self {
             footers: Mutex::new(Cache::new(config.footer_cache_bytes)),
-            blocks: Mutex::new(Cache::new(config.block_cache_bytes)),
+            blocks: Mutex::new(Cache::new(config.block_cache_bytes - config.get_receipt_cache_bytes())),
             fetcher: Fetcher::new(context.clone()),
             backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
             context,
@@ -79,13 +79,13 @@ impl ColdReader {
         .await
     }
 
-    /// Returns the end offset of a receipt, which the index places in this object.
+    /// Returns the run with a receipt, which the index places in this object.
     pub async fn find_receipt(
         &self,
         group: GroupId,
         descriptor: ObjectDescriptor,
         query: &ReceiptQuery,
-    ) -> Result<StreamOffset, StoredReadError> {
+    ) -> Result<ReceiptRun, StoredReadError> {
         self.run_lookup(group, descriptor, async {
             let object = self.open_object(group, descriptor).await?;
             let mut lookups = FuturesUnordered::new();

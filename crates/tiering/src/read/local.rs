@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use tailwater_replica_store::{GroupView, HotReceipt, StoreError};
 use tailwater_streams::{ReceiptQuery, find_object, locate_range, locate_receipt};
-use tailwater_types::{GroupId, ObjectDescriptor, SegmentId, StreamId, StreamName, StreamOffset};
+use tailwater_types::{GroupId, ObjectDescriptor, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
 use crate::{StoredReadError, TieringContext};
 
@@ -27,9 +27,9 @@ impl RangePart {
     }
 }
 
-/// A receipt's end offset, or the object that holds it.
+/// The run with a receipt, or the object that holds it.
 pub(super) enum ReceiptSource {
-    Hot(StreamOffset),
+    Hot(ReceiptRun),
     Cold(ObjectDescriptor),
 }
 
@@ -81,12 +81,16 @@ impl<'a> LocalReader<'a> {
         Ok(parts)
     }
 
-    pub fn find_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptSource, StoredReadError> {
+    pub fn locate_receipt(&self, query: &ReceiptQuery) -> Result<SegmentId, StoredReadError> {
         self.require_complete_restore()?;
-        let segment = self.check_result(locate_receipt(&self.view, query))?.ok_or(StoredReadError::Replan)?;
+        self.check_result(locate_receipt(&self.view, query))?.ok_or(StoredReadError::Replan)
+    }
+
+    pub fn find_receipt(&self, query: &ReceiptQuery) -> Result<ReceiptSource, StoredReadError> {
+        let segment = self.locate_receipt(query)?;
         let hot_error =
             match self.check_result(self.view.find_hot_receipt(segment, query.stream_id, &query.producer)) {
-                Ok(HotReceipt::Found(end_offset)) => return Ok(ReceiptSource::Hot(end_offset)),
+                Ok(HotReceipt::Found(receipts)) => return Ok(ReceiptSource::Hot(receipts)),
                 Ok(HotReceipt::Absent | HotReceipt::NotLocal) => StoredReadError::Replan,
                 Err(StoredReadError::Corrupt) => StoredReadError::CorruptFragment,
                 Err(error) => error,

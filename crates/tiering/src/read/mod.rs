@@ -4,17 +4,20 @@ mod cache;
 mod cold;
 mod fetch;
 mod local;
+mod receipts;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::{FuturesOrdered, TryStreamExt};
+use parking_lot::Mutex;
 use tailwater_budget::Budget;
 use tailwater_streams::{ReceiptQuery, StoredRead};
 use tailwater_types::{GroupId, Outcome, Priority, ReadPage};
 
 use self::cold::ColdReader;
-use self::local::{LocalReader, RangePart, ReceiptSource};
+use self::local::{LocalReader, RangePart};
+use self::receipts::ReceiptCache;
 use crate::budget::RateLimit;
 use crate::{Counter, TieringContext};
 
@@ -46,6 +49,7 @@ pub enum StoredReadError {
 pub struct StoredReader {
     context: Arc<TieringContext>,
     cold: Arc<ColdReader>,
+    receipts: Arc<Mutex<ReceiptCache>>,
     cold_memory: Arc<Budget>,
     scan_memory: Arc<Budget>,
     scan_rate: Arc<RateLimit>,
@@ -57,6 +61,7 @@ impl StoredReader {
         let create_budget = || Arc::new(Budget::new(context.config.cold_read_bytes / 2));
         Self {
             cold: Arc::new(ColdReader::new(context.clone())),
+            receipts: Arc::new(Mutex::new(ReceiptCache::new(context.config.get_receipt_cache_bytes()))),
             cold_memory: create_budget(),
             scan_memory: create_budget(),
             scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),
@@ -82,16 +87,8 @@ impl StoredReader {
         group: GroupId,
         query: ReceiptQuery,
     ) -> Result<Outcome, StoredReadError> {
-        let lookup = async {
-            let local_query = query.clone();
-            match self.read_local(group, move |local| local.find_receipt(&local_query)).await? {
-                ReceiptSource::Hot(end_offset) => Ok((end_offset, false)),
-                ReceiptSource::Cold(object) => {
-                    Ok((self.cold.find_receipt(group, object, &query).await?, true))
-                }
-            }
-        };
-        let (end_offset, is_cold) = lookup.await.inspect_err(|&error| self.count_failure(error))?;
+        let (end_offset, is_cold) =
+            self.find_end_offset(group, &query).await.inspect_err(|&error| self.count_failure(error))?;
         self.get_read_counter(is_cold).add(1);
         Ok(query.build_outcome(end_offset))
     }

@@ -126,6 +126,38 @@ async fn return_original_offset_for_every_earlier_sequence() {
     assert!(node.get_metrics().hot_reads.get_value() > 0);
 }
 
+async fn resend_appends(node: &TestNode, sequences: std::ops::Range<usize>) -> Result<(), StoredReadError> {
+    let lookups = sequences.map(async |sequence| {
+        let result = node.send_append(GROUP, sequence as u64, "retry".into());
+        let ApplyResult::NeedsReceipt(query) = result else { panic!("unexpected {result:?}") };
+        let expected_outcome = query.build_outcome(node.end_offsets[0][sequence]);
+        assert_eq!(node.reader.find_receipt(GROUP, query).await?, expected_outcome);
+        Ok(())
+    });
+    join_all(lookups).await.into_iter().collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn share_searches_and_timeouts_within_resent_batch() {
+    let mut node = TestNode::start(1, build_config());
+    (0..5000).for_each(|index| node.append_bytes(1 + index % 7));
+    node.drain_to_store().await;
+    (0..5000).for_each(|index| node.append_bytes(1 + index % 7));
+    node.shard.write_checkpoint();
+
+    node.store.state.lock().is_stalled = true;
+    let result =
+        tokio::time::timeout(2 * build_config().cold_read_timeout, resend_appends(&node, 0..1000)).await;
+    assert_eq!(result, Ok(Err(StoredReadError::Unavailable)));
+    node.store.state.lock().is_stalled = false;
+    // Each batch spans two records.
+    for sequences in [1500..2500, 6500..7500] {
+        let search_count = node.get_metrics().receipt_searches.get_value();
+        resend_appends(&node, sequences).await.unwrap();
+        assert_eq!(node.get_metrics().receipt_searches.get_value() - search_count, 2);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn share_one_fetch_between_readers_and_then_use_the_cache() {
     let node = add_objects(TestNode::start(1, build_config()), 1, 200_000).await;

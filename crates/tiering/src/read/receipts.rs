@@ -1,0 +1,99 @@
+//! Finds the end offsets of retried appends.
+//!
+//! A producer resends consecutive sequence numbers, and a search reads up to a whole segment. So the searches for
+//! one producer in one segment run one at a time, and each first looks in the receipts that the last one found.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use rustc_hash::FxBuildHasher;
+use tailwater_segment::MAX_RECEIPTS_PER_RECORD;
+use tailwater_streams::ReceiptQuery;
+use tailwater_types::{GroupId, ReceiptRun, SegmentId, StreamId, StreamOffset};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use super::cache::Cache;
+use super::local::ReceiptSource;
+use super::{StoredReadError, StoredReader};
+
+/// The most memory of a [`SearchResult`], with a producer ID of the usual length.
+const SEARCH_RESULT_BYTES: usize = MAX_RECEIPTS_PER_RECORD * size_of::<StreamOffset>() + 256;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct SearchKey {
+    group: GroupId,
+    group_epoch: u32,
+    segment: SegmentId,
+    stream_id: StreamId,
+    /// A collision only costs a search, because a [`ReceiptRun`] names its producer.
+    producer_hash: u64,
+}
+
+#[derive(Default)]
+pub(super) enum SearchResult {
+    #[default]
+    None,
+    Found {
+        receipts: ReceiptRun,
+        is_cold: bool,
+    },
+    /// Also fails the lookups that were waiting, so that their timeouts do not add up.
+    Failed {
+        error: StoredReadError,
+        time: Instant,
+    },
+}
+
+pub(super) type ReceiptCache = Cache<SearchKey, Arc<Mutex<SearchResult>>>;
+
+impl StoredReader {
+    /// Returns the end offset for `query`, and whether it came from an object.
+    pub(super) async fn find_end_offset(
+        &self,
+        group: GroupId,
+        query: &ReceiptQuery,
+    ) -> Result<(StreamOffset, bool), StoredReadError> {
+        let local_query = query.clone();
+        let segment = self.read_local(group, move |local| local.locate_receipt(&local_query)).await?;
+        let ReceiptQuery { group_epoch, stream_id, ref producer, .. } = *query;
+        let producer_hash = FxBuildHasher.hash_one((&producer.id, producer.epoch));
+        let key = SearchKey { group, group_epoch, segment, stream_id, producer_hash };
+        let entry = {
+            let mut cache = self.receipts.lock();
+            let entry = cache.get(key).unwrap_or_default();
+            cache.insert(key, entry.clone(), SEARCH_RESULT_BYTES);
+            entry
+        };
+        let start_time = Instant::now();
+        let mut last_result = entry.lock().await;
+        match &*last_result {
+            SearchResult::Found { receipts, is_cold } => {
+                if let Some(end_offset) = receipts.find_end_offset(producer) {
+                    return Ok((end_offset, *is_cold));
+                }
+            }
+            SearchResult::Failed { error, time } if *time > start_time => return Err(*error),
+            _ => {}
+        }
+        let (receipts, is_cold) = (self.search_segment(group, query).await)
+            .inspect_err(|&error| *last_result = SearchResult::Failed { error, time: Instant::now() })?;
+        let end_offset =
+            receipts.find_end_offset(producer).expect("a search returns the run with the receipt");
+        *last_result = SearchResult::Found { receipts, is_cold };
+        Ok((end_offset, is_cold))
+    }
+
+    async fn search_segment(
+        &self,
+        group: GroupId,
+        query: &ReceiptQuery,
+    ) -> Result<(ReceiptRun, bool), StoredReadError> {
+        self.context.metrics.receipt_searches.add(1);
+        let local_query = query.clone();
+        match self.read_local(group, move |local| local.find_receipt(&local_query)).await? {
+            ReceiptSource::Hot(receipts) => Ok((receipts, false)),
+            ReceiptSource::Cold(object) => Ok((self.cold.find_receipt(group, object, query).await?, true)),
+        }
+    }
+}
