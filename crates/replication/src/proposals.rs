@@ -71,6 +71,8 @@ impl ProposalQueue {
         let proposal = self.entries.pop_front()?;
         self.byte_count -= proposal.byte_count;
         if self.entries.is_empty() {
+            // This restarts the ring at its first slot, which is more likely in the CPU cache than the next one.
+            self.entries.clear();
             self.entries.shrink_to(MAX_IDLE_PROPOSAL_CAPACITY);
         }
         Some(proposal)

@@ -65,6 +65,11 @@ impl Subscriptions {
         self.0.is_empty()
     }
 
+    /// Loads the subscribers of `stream_id` into the CPU cache.
+    pub(crate) fn warm_up_stream(&self, stream_id: StreamId) {
+        std::hint::black_box(self.0.get(&stream_id));
+    }
+
     pub(crate) fn insert(
         &mut self,
         stream_id: StreamId,

@@ -70,7 +70,9 @@ impl Shard {
         }
         let commands =
             proposals.iter().filter_map(|&(id, proposal)| Some((id, get_stream_command(&proposal.record)?)));
-        self.context.machines.warm_up_buffers(&commands.collect::<Batch<_>>());
+        self.context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |id, stream_id| {
+            self.groups.get(id).inspect(|group| group.leader.subscriptions.warm_up_stream(stream_id));
+        });
     }
 }
 
@@ -91,7 +93,7 @@ impl Group {
         let mut records = Vec::with_capacity(encoded_records.len());
         records.extend(encoded_records.iter().map_while(|encoded| LogRecord::decode(encoded).ok()));
         let commands = records.iter().filter_map(|record| Some((self.id, get_stream_command(record)?)));
-        context.machines.warm_up_buffers(&commands.collect::<Batch<_>>());
+        context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |_, _| {});
         records
     }
 }

@@ -6,14 +6,16 @@ use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
+use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
     Answer, GroupId, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest, ReadResult, ReadStart,
-    Reply, StreamError, StreamName,
+    Reply, StreamError, StreamName, TailEvent,
 };
 
 use crate::futures::{JoinFuture, ReplyFuture};
 use crate::requests::Owner;
 use crate::router::Router;
+use crate::tails::StreamKey;
 use crate::{ClientClass, RequestTiming, RouteError, RouterConfig, RouterStats, Tail, TailPolicy};
 
 /// A reference to one worker's router.
@@ -65,13 +67,19 @@ impl RouterHandle {
 
     /// Prepares the CPU cache for [`Self::receive_message`] of `messages`.
     pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
-        let requests = &self.0.borrow().requests;
-        for message in messages {
-            if let Message::Reply { request_id, reply, .. } = message {
-                tailwater_types::cpu_cache::prefetch_value(&**reply);
-                requests.warm_up_request(*request_id);
+        let router = self.0.borrow();
+        router.tails.warm_up_pushes(messages.filter_map(|message| match message {
+            Message::Reply { request_id, reply, .. } => {
+                prefetch_value(&**reply);
+                router.requests.warm_up_request(*request_id);
+                None
             }
-        }
+            Message::Push { group, stream_id, event: TailEvent::Appended { data, .. }, .. } => {
+                prefetch_value(&data[..]);
+                Some(StreamKey { group: *group, stream_id: *stream_id })
+            }
+            _ => None,
+        }));
     }
 
     /// Prepares the CPU cache for a request to `name`.

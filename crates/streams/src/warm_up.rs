@@ -6,7 +6,7 @@
 
 use smallvec::SmallVec;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Operation, StreamCommand};
+use tailwater_types::{GroupId, Operation, StreamCommand, StreamId};
 
 use crate::StateMachines;
 use crate::cache::{Row, Slot};
@@ -28,8 +28,12 @@ impl StateMachines {
         self.locate_rows(commands);
     }
 
-    /// Prepares the CPU cache for [`Self::apply_record`] of `commands`.
-    pub fn warm_up_buffers(&self, commands: &[(GroupId, &StreamCommand)]) {
+    /// Prepares the CPU cache for [`Self::apply_record`] of `commands`. Calls `visit_stream` with their probable streams.
+    pub fn warm_up_buffers(
+        &self,
+        commands: &[(GroupId, &StreamCommand)],
+        visit_stream: impl Fn(GroupId, StreamId),
+    ) {
         for &(group, command) in commands {
             self.find_open_group(group).inspect(|group| prefetch_value(*group));
             prefetch_command(command);
@@ -46,6 +50,7 @@ impl StateMachines {
         for (group, stream, _) in iter_streams() {
             group.buffers.prefetch_buffers(stream.last_buffer, get_receipt_buffer(stream));
         }
+        iter_streams().for_each(|(group, stream, _)| visit_stream(group.owner.group, stream.stream_id));
         for (group, stream, byte_count) in iter_streams() {
             group.buffers.prefetch_buffer_ends(stream.last_buffer, get_receipt_buffer(stream), byte_count);
         }

@@ -23,6 +23,12 @@ pub fn prefetch_back_slot<T>(queue: &std::collections::VecDeque<T>) {
     prefetch_after(if second.is_empty() { first } else { second }, 1);
 }
 
+/// Starts loading the beginning of the state that `waker` changes.
+#[inline(always)]
+pub fn prefetch_waker(waker: &std::task::Waker) {
+    prefetch_address(waker.data().cast());
+}
+
 #[inline(always)]
 fn prefetch_range(start: *const u8, byte_count: usize) {
     let Some(last_offset) = byte_count.min(MAX_PREFETCH_BYTES).checked_sub(1) else { return };

@@ -88,6 +88,11 @@ impl EventStream {
         stream
     }
 
+    /// Starts loading the timer, which every poll reads, into the CPU cache.
+    pub fn prefetch_timer(&self) {
+        tailwater_types::cpu_cache::prefetch_value(&*self.timer);
+    }
+
     pub fn poll_next(
         &mut self,
         max_bytes: usize,

@@ -28,7 +28,7 @@ use tailwater_router::{ClientClass, RouterHandle};
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
 use self::batch::BatchResults;
-use self::event_stream::EventStream;
+pub use self::event_stream::EventStream;
 use self::page_stream::PageStream;
 use crate::backlog::Backlog;
 use crate::client::{Client, WorkerResources};

@@ -6,6 +6,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, ServerSession};
+use tailwater_types::cpu_cache::prefetch_value;
 
 use super::response_head::{DateCache, write_response_head};
 use super::upload::{Upload, UploadMemory};
@@ -14,7 +15,7 @@ use crate::backlog::{Backlog, HeldBytes};
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::service::dispatch::{Dispatcher, ParsedRequest, RawHead};
-use crate::service::{Response, ResponseBody, SMALL_BODY_BYTES};
+use crate::service::{EventStream, Response, ResponseBody, SMALL_BODY_BYTES};
 
 /// Bodies are sent while a connection has less unsent output than this, in parts of at most this size.
 pub const OUTPUT_LIMIT_BYTES: usize = 64 << 10;
@@ -136,6 +137,21 @@ impl Exchange {
             Self::Vacant | Self::Sending(_) => false,
             Self::Receiving(incoming) => incoming.expects_continue || incoming.upload.needs_credit(),
             Self::Executing(_) => true,
+        }
+    }
+
+    /// Starts loading what [`Self::advance_response`] reads first into the CPU cache.
+    pub fn prefetch_state(&self) {
+        if let Self::Executing(future) = self {
+            prefetch_value(&**future);
+        }
+        self.find_event_stream().inspect(|stream| prefetch_value(*stream));
+    }
+
+    pub fn find_event_stream(&self) -> Option<&EventStream> {
+        match self {
+            Self::Sending(OutgoingBody { body: ResponseBody::Events(stream), .. }) => Some(stream),
+            _ => None,
         }
     }
 

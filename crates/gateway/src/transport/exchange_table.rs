@@ -6,12 +6,14 @@ use std::task::{Context, Waker};
 
 use futures::task::waker_ref;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink, ServerSession};
+use tailwater_types::cpu_cache::prefetch_value;
 
 use super::exchange::{Exchange, Progress, RequestContext, Responder};
 use super::wake_queue::{RequestWaker, WakeQueue};
 
 /// Most requests that one turn polls, so that other tasks wait well under a millisecond.
 const MAX_TURN_POLL_COUNT: usize = 256;
+const WARM_UP_BATCH_LENGTH: usize = 16;
 
 /// A connection is taken to carry only reads after this many in a row.
 const MIN_READ_RUN_LENGTH: u8 = 64;
@@ -96,7 +98,10 @@ impl ExchangeTable {
     pub fn advance_exchanges(&mut self, task: &Waker, responder: &mut Responder<'_>) {
         self.unpolled_count = self.unpolled_count.saturating_sub(MAX_TURN_POLL_COUNT as u16);
         self.wake_queue.take_keys(&mut self.ready_keys, task);
-        for _ in 0..MAX_TURN_POLL_COUNT {
+        for poll_index in 0..MAX_TURN_POLL_COUNT {
+            if poll_index % WARM_UP_BATCH_LENGTH == 0 {
+                self.warm_up_ready_exchanges();
+            }
             if responder.has_capacity()
                 && let Some(key) = self.capacity_keys.pop_front()
             {
@@ -109,6 +114,17 @@ impl ExchangeTable {
                 break;
             }
         }
+    }
+
+    /// Follows each pointer for the next batch of requests before the next pointer, so that their cache misses overlap.
+    fn warm_up_ready_exchanges(&self) {
+        let slots = self.ready_keys.iter().take(WARM_UP_BATCH_LENGTH).map(|&key| &self.slots[key as usize]);
+        slots.clone().for_each(prefetch_value);
+        for slot in slots.clone() {
+            prefetch_value(&*slot.waker);
+            slot.exchange.prefetch_state();
+        }
+        slots.filter_map(|slot| slot.exchange.find_event_stream()).for_each(|stream| stream.prefetch_timer());
     }
 
     /// Polls the responses that have waited for this bulk turn.

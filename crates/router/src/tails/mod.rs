@@ -13,6 +13,7 @@ mod reader;
 mod refresh;
 mod refresh_queue;
 mod subscription;
+mod warm_up;
 mod window;
 
 use std::collections::{BTreeSet, VecDeque};

@@ -73,6 +73,10 @@ impl Window {
         self.append_bytes + self.cached_bytes
     }
 
+    pub fn prefetch_next_slot(&self) {
+        tailwater_types::cpu_cache::prefetch_back_slot(&self.appends);
+    }
+
     /// Adds the new part of `data`, and evicts older appends above `max_bytes`. After a gap, the window restarts
     /// at `offset`.
     pub fn add_bytes(&mut self, offset: StreamOffset, mut data: Bytes, max_bytes: usize) {

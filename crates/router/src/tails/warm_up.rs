@@ -1,0 +1,27 @@
+//! Loads the subscriptions and readers of a batch of pushes into the CPU cache, so that their misses overlap.
+
+use smallvec::SmallVec;
+use tailwater_types::cpu_cache::prefetch_value;
+
+use super::{StreamKey, Tails};
+
+impl Tails {
+    /// Follows each pointer for all `streams` before the next one.
+    pub fn warm_up_pushes(&self, streams: impl Iterator<Item = StreamKey>) {
+        let subscriptions: SmallVec<[_; 32]> = streams
+            .filter_map(|stream| self.subscriptions.get(self.find_subscription(stream)?))
+            .inspect(|subscription| prefetch_value(*subscription))
+            .collect();
+        let iter_windows = || subscriptions.iter().filter_map(|subscription| subscription.window.as_deref());
+        let iter_first_readers = || {
+            let slots = subscriptions.iter().filter_map(|subscription| subscription.reader_slots.first());
+            slots.filter_map(|&slot| self.readers.get(slot as usize))
+        };
+        iter_windows().for_each(prefetch_value);
+        iter_first_readers().for_each(prefetch_value);
+        iter_windows().for_each(|window| window.prefetch_next_slot());
+        iter_first_readers()
+            .filter_map(|reader| reader.waker.as_ref())
+            .for_each(tailwater_types::cpu_cache::prefetch_waker);
+    }
+}
