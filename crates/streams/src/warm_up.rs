@@ -72,9 +72,7 @@ impl StateMachines {
 
 #[inline]
 fn prefetch_command(command: &StreamCommand) {
-    prefetch_value(command.name.as_str());
     if let Operation::Append(append) = &command.operation {
         prefetch_value(&append.data[..]);
-        append.producer.as_ref().inspect(|producer| prefetch_value::<str>(&producer.id));
     }
 }

@@ -23,6 +23,7 @@ mod query;
 mod read;
 mod routes;
 mod segment;
+mod short_string;
 mod stream;
 mod validation;
 
@@ -42,4 +43,5 @@ pub use query::*;
 pub use read::*;
 pub use routes::*;
 pub use segment::*;
+pub use short_string::*;
 pub use stream::*;

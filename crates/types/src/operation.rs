@@ -5,15 +5,15 @@ use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CloseReason, Expiry, ForkStep, LogIndex, MediaType, Mutation, OffsetToken, Precondition, StreamName,
-    UnixMillis,
+    CloseReason, Expiry, ForkStep, LogIndex, MediaType, Mutation, OffsetToken, Precondition, ShortString,
+    StreamName, UnixMillis,
 };
 
 /// An idempotent producer's identity for one append.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProducerTuple {
     /// `Producer-Id`.
-    pub id: ByteString,
+    pub id: ShortString,
     /// `Producer-Epoch`.
     pub epoch: u64,
     /// `Producer-Seq`.

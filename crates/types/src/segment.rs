@@ -6,13 +6,13 @@ use bytes::Bytes;
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, SegmentId, StreamId, StreamName, StreamOffset, Term};
+use crate::{ClusterId, SegmentId, ShortString, StreamId, StreamName, StreamOffset, Term};
 
 /// The receipts of consecutive sequence numbers of one producer epoch on one stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReceiptRun {
     /// `Producer-Id`.
-    pub producer_id: ByteString,
+    pub producer_id: ShortString,
     /// `Producer-Epoch`.
     pub epoch: u64,
     /// The sequence number of `end_offsets[0]`.

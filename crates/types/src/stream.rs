@@ -6,14 +6,14 @@ use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::MAX_NAME_BYTES;
-use crate::{GroupId, Lineage, StreamId, StreamOffset, UnixMillis};
+use crate::{GroupId, Lineage, ShortString, StreamId, StreamOffset, UnixMillis};
 
 /// Precedes each stored message of a JSON stream: the ASCII record separator, as in RFC 7464.
 pub const JSON_SEPARATOR: u8 = 0x1e;
 
 /// A percent-decoded stream name: 1 to [`MAX_NAME_BYTES`] bytes of UTF-8 without control characters.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct StreamName(ByteString);
+pub struct StreamName(ShortString);
 
 /// Why a string is not a stream name.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -39,6 +39,7 @@ impl StreamName {
     }
 
     /// Returns the name as text.
+    #[inline]
     pub fn as_str(&self) -> &str {
         &self.0
     }

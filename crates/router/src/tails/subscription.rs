@@ -50,7 +50,7 @@ pub(super) struct Subscription {
 }
 
 // Millions of idle tails each have their own subscription.
-const _: () = assert!(size_of::<Subscription>() <= 240);
+const _: () = assert!(size_of::<Subscription>() <= 264);
 
 impl Subscription {
     pub fn get_stream_key(&self) -> StreamKey {

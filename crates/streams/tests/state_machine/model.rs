@@ -10,7 +10,7 @@ pub struct ModelStream {
     pub info: StreamInfo,
     pub data: Vec<u8>,
     /// Each producer's epoch and the end offset of each of its sequence numbers.
-    pub producers: BTreeMap<ByteString, (u64, Vec<StreamOffset>)>,
+    pub producers: BTreeMap<ShortString, (u64, Vec<StreamOffset>)>,
     stream_sequence: Option<Bytes>,
     last_append_time: UnixMillis,
     last_renewal_time: UnixMillis,

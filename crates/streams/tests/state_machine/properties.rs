@@ -49,7 +49,7 @@ impl Generator {
     }
 
     fn generate_producer(&mut self, name: &str) -> ProducerTuple {
-        let id = ByteString::from("p".repeat(1 + 9 * self.random.random_range(0..7)));
+        let id = ShortString::from("p".repeat(1 + 9 * self.random.random_range(0..7)));
         let state = self.find_stream(name).and_then(|stream| stream.producers.get(&id));
         let (epoch, next) = state.map_or((1, 0), |(epoch, receipts)| (*epoch, receipts.len() as u64));
         let (epoch, sequence) = match self.random.random_range(0..100) {

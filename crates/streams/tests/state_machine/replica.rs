@@ -30,7 +30,7 @@ impl RowSource for Rows {
 pub struct SavedRun {
     pub start_offset: StreamOffset,
     pub data: Vec<u8>,
-    pub receipts: BTreeMap<(ByteString, u64, u64), StreamOffset>,
+    pub receipts: BTreeMap<(ShortString, u64, u64), StreamOffset>,
     pub descriptor: Bytes,
 }
 

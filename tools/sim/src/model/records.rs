@@ -83,7 +83,7 @@ impl StreamModel {
                 verify!(
                     IDEMPOTENCE,
                     is_next && previous < Some((*epoch, *sequence)),
-                    "{name}: producer {id} has ({epoch}, {sequence}) after {previous:?}",
+                    "{name}: producer {id:?} has ({epoch}, {sequence}) after {previous:?}",
                 );
             }
         }
