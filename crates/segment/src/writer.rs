@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tailwater_types::codec::compute_checksum;
+use tailwater_types::yielding::yield_core;
 use tailwater_types::{ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::block::{MAX_BLOCK_BYTES, compress_block};
@@ -218,5 +219,6 @@ impl SegmentWriter {
             ..self.entry
         });
         self.records.clear();
+        yield_core();
     }
 }

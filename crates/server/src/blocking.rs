@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
+use tailwater_types::yielding::run_with_yields;
 use tailwater_types::{BlockingExecutor, Priority};
 
 use crate::allocation_cache::enable_allocation_cache;
@@ -80,7 +81,8 @@ fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<Arc<
                 enable_allocation_cache();
             }
             loop {
-                queue.wait_for_task()();
+                let task = queue.wait_for_task();
+                if niceness > 0 { run_with_yields(task) } else { task() }
             }
         })?;
     }
