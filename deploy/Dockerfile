@@ -1,10 +1,13 @@
 # From the repository root: docker build -f deploy/Dockerfile -t tailwater:0.1.0 .
 FROM rust:1.95-bookworm AS build
+RUN rustup component add llvm-tools
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
+COPY fuzz fuzz
+COPY scripts scripts
 COPY tools tools
-RUN cargo install --locked --path crates/cli --root /output && strip --strip-debug /output/bin/tailwater
+RUN scripts/build-optimized.sh /output/bin/tailwater && strip --strip-debug /output/bin/tailwater
 
 FROM debian:bookworm-slim
 # For the object store's certificate.

@@ -46,7 +46,7 @@ generate_load() {
 build_program "-Cprofile-generate=$directory/profiles" "$directory/tailwater"
 
 "$directory/tailwater" dev --port "$port" --data-dir "$directory/cluster" --set node.threads=2 \
-  --set tiering.flush_interval=20s --set tiering.hot_retention=5s >/dev/null &
+  --set tiering.flush_interval=20s --set tiering.hot_retention=5s &
 until [[ -f $directory/cluster/cluster.json ]]; do
   kill -0 $!
   sleep 0.1
@@ -59,4 +59,8 @@ generate_load 4 5000 --streams 10000 --initial-bytes 4KiB --history-rate 500 --v
 stop_cluster
 
 "$profdata" merge --output "$directory/merged.profdata" "$directory/profiles"
+if [[ $("$profdata" show --topn 200 "$directory/merged.profdata") != *tailwater_replication* ]]; then
+  echo "error: the profile lacks the nodes' counters, as if they were killed before they exited" >&2
+  exit 1
+fi
 build_program "-Cprofile-use=$directory/merged.profdata" "$output_file"
