@@ -3,9 +3,13 @@
 use std::time::Duration;
 
 use tailwater_types::GroupId;
+use tailwater_types::cpu_cache::{MAX_PREFETCH_BYTES, prefetch_value};
 
 use crate::ShardConfig;
 use crate::group::Group;
+
+// Each message would wait for the fields beyond the limit.
+const _: () = assert!(size_of::<Group>() <= MAX_PREFETCH_BYTES);
 
 pub(crate) struct GroupTable {
     worker_count: usize,
@@ -50,7 +54,7 @@ impl GroupTable {
     #[inline]
     pub(crate) fn prefetch_group(&self, id: GroupId) {
         if let Some(Some(group)) = self.slots.get(self.get_slot_index(id)) {
-            tailwater_types::cpu_cache::prefetch_value::<Group>(group);
+            prefetch_value::<Group>(group);
         }
     }
 

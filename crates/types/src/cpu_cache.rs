@@ -1,8 +1,8 @@
 //! CPU cache hints. They never change a result. See `journal/cpu-per-append.md`.
 
 const CACHE_LINE_BYTES: usize = 64;
-/// The CPU's own prefetcher takes over within a longer range.
-const MAX_PREFETCH_BYTES: usize = 1024;
+/// Only this prefix of a value is loaded. The CPU's own prefetcher takes over if the rest is read in order.
+pub const MAX_PREFETCH_BYTES: usize = 1536;
 
 /// Starts loading `value` into the CPU cache, so that its cache misses overlap.
 #[inline(always)]
