@@ -25,7 +25,7 @@ const [program, ...names] = process.argv.slice(2);
 const generator = process.env.BENCHMARK_GENERATOR ?? program;
 const port = Number(process.env.BENCHMARK_PORT ?? 15437);
 
-async function startCluster(directory, usesTls) {
+async function startCluster(directory, { usesTls, groupCount = 192 }) {
   const settings = ["node.threads=2", `node.memory_budget=${BUDGET_MIB}MiB`];
   const environment = { ...process.env };
   if (usesTls) {
@@ -33,7 +33,7 @@ async function startCluster(directory, usesTls) {
     settings.push(`http.tls_certificate=${directory}/keys/http.pem`, `http.tls_key=${directory}/keys/http-key.pem`);
     environment.TAILWATER_CA_FILE = `${directory}/keys/ca.pem`;
   }
-  const options = ["--port", port, "--groups", 192, "--data-dir", directory, ...settings.flatMap((s) => ["--set", s])];
+  const options = ["--port", port, "--groups", groupCount, "--data-dir", directory, ...settings.flatMap((s) => ["--set", s])];
   const supervisor = spawn(program, ["dev", ...options], { env: environment, stdio: "ignore" });
   while (!existsSync(`${directory}/cluster.json`)) {
     if (supervisor.exitCode !== null) throw new Error(`tailwater dev failed; its logs are in ${directory}`);
@@ -81,7 +81,7 @@ if (!program || names.some((name) => !(name in scenarios))) {
 }
 for (const name of names.length > 0 ? names : Object.keys(scenarios)) {
   const directory = mkdtempSync(`${tmpdir()}/heavy-clients-`);
-  const cluster = await startCluster(directory, scenarios[name].usesTls);
+  const cluster = await startCluster(directory, scenarios[name]);
   try {
     console.log(`${name}: ${await measureScenario(scenarios[name], cluster)}`);
   } finally {

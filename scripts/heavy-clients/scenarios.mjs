@@ -93,4 +93,12 @@ export const scenarios = {
       await sleep(10_000);
     },
   },
+  "after-chat-overload": {
+    groupCount: 3072,
+    async prepare(_client, runGenerator) {
+      const load = "--streams 800000 --idle-tails 70000 --rate 300000 --max-in-flight 5 --duration 25s";
+      await runGenerator("overload", `${load} --drain-timeout 10s --threads 2 --retry-policy immediate`);
+      await sleep(10_000);
+    },
+  },
 };

@@ -43,6 +43,12 @@ impl Budget {
         self.tree.lock().get_used_bytes(self.index)
     }
 
+    /// While this is set, [`Self::try_reserve_bytes`] and [`Reservation::try_resize`] stop at an eighth of the
+    /// capacity. Existing reservations, waiting tasks and children are not affected.
+    pub fn set_restricted(&self, is_restricted: bool) {
+        self.tree.lock().set_restricted(self.index, is_restricted);
+    }
+
     /// Returns a reservation of zero bytes, which can grow.
     pub fn create_reservation(&self) -> Reservation {
         Reservation { budget: self.clone(), byte_count: 0 }
@@ -50,7 +56,7 @@ impl Budget {
 
     /// Reserves `byte_count` bytes if they fit and no task waits at this budget.
     pub fn try_reserve_bytes(&self, byte_count: usize) -> Option<Reservation> {
-        let is_reserved = self.tree.lock().try_add_bytes(self.index, byte_count);
+        let is_reserved = self.tree.lock().try_add_optional_bytes(self.index, byte_count);
         is_reserved.then(|| Reservation { budget: self.clone(), byte_count })
     }
 
@@ -87,7 +93,12 @@ impl Reservation {
     pub fn try_resize(&mut self, byte_count: usize) -> bool {
         if byte_count <= self.byte_count {
             self.shrink_to(byte_count);
-        } else if self.budget.tree.lock().try_add_bytes(self.budget.index, byte_count - self.byte_count) {
+        } else if self
+            .budget
+            .tree
+            .lock()
+            .try_add_optional_bytes(self.budget.index, byte_count - self.byte_count)
+        {
             self.byte_count = byte_count;
         }
         self.byte_count == byte_count
@@ -201,5 +212,17 @@ mod tests {
         assert_eq!(budget.get_used_bytes(), 95);
         drop(small);
         assert_eq!(budget.get_used_bytes(), 90);
+    }
+
+    #[test]
+    fn limit_only_optional_growth_while_restricted() {
+        let budget = Budget::new(80);
+        budget.set_restricted(true);
+        let mut reservation = budget.try_reserve_bytes(10).unwrap();
+        assert!(budget.try_reserve_bytes(1).is_none() && !reservation.try_resize(11));
+        let _awaited_reservation = budget.reserve_bytes(40);
+        assert_eq!(budget.get_used_bytes(), 50);
+        budget.set_restricted(false);
+        assert!(reservation.try_resize(40));
     }
 }

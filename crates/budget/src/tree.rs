@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::task::Waker;
 
+const RESTRICTION_DIVISOR: usize = 8;
+
 #[derive(Default)]
 pub struct Tree {
     nodes: Vec<Node>,
@@ -16,6 +18,7 @@ struct Node {
     capacity_bytes: usize,
     /// Includes the descendants. Invariant: at most `capacity_bytes`.
     used_bytes: usize,
+    is_restricted: bool,
     /// By ticket. A granted waiter is removed.
     waiters: BTreeMap<u64, Waiter>,
 }
@@ -29,7 +32,13 @@ impl Tree {
     pub fn add_node(&mut self, parent_index: Option<usize>, capacity_bytes: usize) -> usize {
         let parent_bytes = parent_index.map_or(usize::MAX, |index| self.get_capacity_bytes(index));
         let capacity_bytes = capacity_bytes.clamp(1, parent_bytes);
-        self.nodes.push(Node { parent_index, capacity_bytes, used_bytes: 0, waiters: BTreeMap::new() });
+        self.nodes.push(Node {
+            parent_index,
+            capacity_bytes,
+            used_bytes: 0,
+            is_restricted: false,
+            waiters: BTreeMap::new(),
+        });
         self.nodes.len() - 1
     }
 
@@ -39,6 +48,17 @@ impl Tree {
 
     pub fn get_used_bytes(&self, index: usize) -> usize {
         self.nodes[index].used_bytes
+    }
+
+    pub fn set_restricted(&mut self, index: usize, is_restricted: bool) {
+        self.nodes[index].is_restricted = is_restricted;
+    }
+
+    /// Like [`Self::try_add_bytes`], for a caller that does not wait.
+    pub fn try_add_optional_bytes(&mut self, index: usize, byte_count: usize) -> bool {
+        let Node { capacity_bytes, used_bytes, is_restricted, .. } = self.nodes[index];
+        (!is_restricted || used_bytes + byte_count <= capacity_bytes / RESTRICTION_DIVISOR)
+            && self.try_add_bytes(index, byte_count)
     }
 
     pub fn try_add_bytes(&mut self, index: usize, byte_count: usize) -> bool {

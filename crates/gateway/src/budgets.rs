@@ -1,5 +1,7 @@
 //! The memory that the clients of one worker can hold. See `journal/client-budgets.md`.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tailwater_budget::Budget;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 
@@ -45,6 +47,7 @@ pub struct ClientBudgets {
     pub(crate) page_cache: Budget,
     /// Unsent output and incomplete input. An eviction aborts its connection or response.
     pub(crate) backlog: Budget,
+    is_restricted: AtomicBool,
 }
 
 impl ClientBudgets {
@@ -67,11 +70,27 @@ impl ClientBudgets {
             read_ahead: create_child(&responses, 30),
             page_cache: create_child(&responses, 60),
             backlog: create_child(&root, 100),
+            is_restricted: AtomicBool::new(false),
             requests,
             uploads,
             bulk_uploads,
             responses,
         }
+    }
+
+    /// While the process is nearly out of memory, clients get only a small part of the budgets that can refuse.
+    pub fn set_restricted(&self, is_restricted: bool) {
+        if self.is_restricted.swap(is_restricted, Ordering::Relaxed) != is_restricted {
+            for budget in
+                [&self.tails, &self.bulk_uploads, &self.upload_credit, &self.refusals, &self.read_ahead]
+            {
+                budget.set_restricted(is_restricted);
+            }
+        }
+    }
+
+    pub(crate) fn is_restricted(&self) -> bool {
+        self.is_restricted.load(Ordering::Relaxed)
     }
 
     /// Returns the number of open SSE responses and waiting long-polls.

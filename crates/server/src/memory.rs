@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_node::Node;
+use crate::process::Server;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Above this share of the budget, the allocator returns its free pages to the system.
@@ -17,24 +17,38 @@ const RELEASE_PERCENT: u64 = 70;
 const PRESSURE_PERCENT: u64 = 80;
 /// Above [`RELEASE_PERCENT`], because a node with full caches settles at about that size.
 const RECOVERY_PERCENT: u64 = 75;
+/// If this share remains, new tails and the further writes of busy clients are refused.
+const CRITICAL_PERCENT: u64 = 88;
+/// A huge page is resident as a whole, and the kernel joins released pages into huge ones again. They are
+/// therefore off from a release until the process is back at this share.
+const HUGE_PAGE_PERCENT: u64 = 50;
 
 /// Returns the allocator's free pages to the system.
 pub type ReleaseFreeMemory = fn();
 
 /// Starts the thread. It has no effect on a system that does not report resident memory.
 pub(crate) fn start_memory_monitor(
-    node: Arc<Node>,
+    server: Arc<Server>,
     release_free_memory: ReleaseFreeMemory,
 ) -> io::Result<()> {
-    let mut monitor = Monitor { budget_bytes: node.get_config().memory_budget_bytes, is_low: false };
+    let mut monitor = Monitor { budget_bytes: server.settings.memory_budget_bytes, ..Monitor::default() };
     let run_monitor = move || {
         loop {
             // The read also fails while the process has no free file descriptor.
             if let Some(resident_bytes) = read_resident_bytes() {
-                node.set_memory_low(monitor.record_resident_bytes(resident_bytes, || {
+                let avoided_huge_pages = monitor.avoids_huge_pages;
+                monitor.record_resident_bytes(resident_bytes, || {
                     release_free_memory();
                     read_resident_bytes().unwrap_or(resident_bytes)
-                }));
+                });
+                if monitor.avoids_huge_pages != avoided_huge_pages {
+                    #[cfg(target_os = "linux")]
+                    rustix::thread::disable_transparent_huge_pages(monitor.avoids_huge_pages).ok();
+                }
+                server.node.set_memory_low(monitor.is_low);
+                for metrics in server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics()) {
+                    metrics.budgets.set_restricted(monitor.is_critical);
+                }
             }
             std::thread::sleep(CHECK_INTERVAL);
         }
@@ -42,25 +56,26 @@ pub(crate) fn start_memory_monitor(
     std::thread::Builder::new().name("memory".into()).spawn(run_monitor).map(drop)
 }
 
+#[derive(Default)]
 struct Monitor {
     budget_bytes: u64,
     is_low: bool,
+    is_critical: bool,
+    avoids_huge_pages: bool,
 }
 
 impl Monitor {
-    /// Returns whether memory is low. `release_memory` returns the resident bytes that remain.
-    fn record_resident_bytes(
-        &mut self,
-        mut resident_bytes: u64,
-        release_memory: impl FnOnce() -> u64,
-    ) -> bool {
+    /// `release_memory` returns the resident bytes that remain.
+    fn record_resident_bytes(&mut self, mut resident_bytes: u64, release_memory: impl FnOnce() -> u64) {
         let get_limit = |percent| self.budget_bytes / 100 * percent;
         if resident_bytes > get_limit(RELEASE_PERCENT) {
             resident_bytes = release_memory();
+            self.avoids_huge_pages = true;
         }
         self.is_low =
             resident_bytes > get_limit(if self.is_low { RECOVERY_PERCENT } else { PRESSURE_PERCENT });
-        self.is_low
+        self.is_critical = resident_bytes > get_limit(CRITICAL_PERCENT);
+        self.avoids_huge_pages &= resident_bytes > get_limit(HUGE_PAGE_PERCENT);
     }
 }
 
@@ -77,11 +92,20 @@ mod tests {
 
     #[test]
     fn release_free_pages_before_shrinking_queues() {
-        let mut monitor = Monitor { budget_bytes: 1000, is_low: false };
-        assert!(!monitor.record_resident_bytes(700, || panic!("memory was released below RELEASE_PERCENT")));
-        assert!(!monitor.record_resident_bytes(950, || 750));
-        assert!(monitor.record_resident_bytes(950, || 850));
-        assert!(monitor.record_resident_bytes(800, || 760));
-        assert!(!monitor.record_resident_bytes(750, || 710));
+        let mut monitor = Monitor { budget_bytes: 1000, ..Monitor::default() };
+        monitor.record_resident_bytes(700, || panic!("memory was released below RELEASE_PERCENT"));
+        assert!(!monitor.is_low && !monitor.avoids_huge_pages);
+        for (resident_bytes, remaining_bytes, expected_state) in [
+            (950, 750, (true, false, false)),
+            (950, 850, (true, true, false)),
+            (950, 890, (true, true, true)),
+            (800, 760, (true, true, false)),
+            (750, 710, (true, false, false)),
+            (600, 600, (true, false, false)),
+            (750, 400, (false, false, false)),
+        ] {
+            monitor.record_resident_bytes(resident_bytes, || remaining_bytes);
+            assert_eq!((monitor.avoids_huge_pages, monitor.is_low, monitor.is_critical), expected_state);
+        }
     }
 }

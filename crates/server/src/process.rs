@@ -161,7 +161,7 @@ async fn serve_until_stopped(
         workers: OnceLock::new(),
         service_runtime: tokio::runtime::Handle::current(),
     });
-    start_memory_monitor(server.node.clone(), release_free_memory)?;
+    start_memory_monitor(server.clone(), release_free_memory)?;
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
     tokio::spawn(sample_storage_usage(server.clone()));

@@ -17,6 +17,8 @@ const QUIET_CLIENT_REQUEST_COUNT: usize = 64;
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 /// The refusal of a shed write waits for its stream's next turn, but at most this long.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
+/// While the process is nearly out of memory, busy clients may fill this much of the router.
+const RESTRICTED_REQUEST_BYTES: usize = 2 << 20;
 
 /// Classifies a request with `item_count` writes. Its connection's `request_count` others are taken to be as large.
 pub(super) fn classify_client(request_count: usize, item_count: usize) -> ClientClass {
@@ -45,7 +47,10 @@ impl StreamService {
     }
 
     fn shed_write(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
-        let delay = self.router.check_shedding(name, class)?;
+        let lacks_memory = class == ClientClass::Busy
+            && self.metrics.budgets.is_restricted()
+            && self.router.get_stats().request_bytes > RESTRICTED_REQUEST_BYTES;
+        let delay = self.router.check_shedding(name, class).or(lacks_memory.then_some(Duration::ZERO))?;
         self.metrics.shed_writes.add(1);
         Some(delay.clamp(MIN_REFUSAL_DELAY, MAX_REFUSAL_DELAY))
     }

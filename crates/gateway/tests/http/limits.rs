@@ -152,3 +152,19 @@ fn answer_pipelined_requests_in_order_to_late_reader() {
         assert!(bodies.map(str::len).eq((0..REQUEST_COUNT).map(|offset| 10_000 - offset).chain([0])));
     });
 }
+
+#[test]
+fn refuse_only_new_tails_while_the_process_is_nearly_out_of_memory() {
+    run_test_with_config(GatewayConfig { max_tail_count: 8, ..GatewayConfig::default() }, async |server| {
+        let (client, metrics) = (server.create_http2_client().await, server.gateway.get_metrics());
+        client.create_stream("s", &[TEXT], "").await;
+        let mut tail = client.send_get("s?offset=now&live=sse").await;
+        tail.read_control().await;
+        metrics.budgets.set_restricted(true);
+        client.send_get("s?offset=now&live=sse").await.assert_problem(503, "overloaded").await;
+        client.append_bytes("s", &[TEXT], "x").await;
+        assert_eq!(tail.read_frame().await.0, "x");
+        metrics.budgets.set_restricted(false);
+        assert_eq!(client.send_get("s?offset=now&live=sse").await.get_status(), 200);
+    });
+}
