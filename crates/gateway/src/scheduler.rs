@@ -19,7 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 /// The slice of a class with the weight one.
 const QUANTUM: Duration = Duration::from_micros(500);
 const MAX_SLICE_TIME: Duration = Duration::from_millis(10);
-/// Bulk work yields to live traffic until this long after it was last seen.
+/// Bulk work yields for this long after each live event, so one small append does not slow down an upload.
+const LIVE_EVENT_TIMEOUT: Duration = Duration::from_millis(100);
+/// Those times add up to at most this.
 const LIVE_TRAFFIC_TIMEOUT: Duration = Duration::from_secs(1);
 /// Without live traffic, bulk work gets this many times its time and its bytes in flight.
 const IDLE_BULK_FACTOR: u32 = 8;
@@ -27,6 +29,8 @@ const IDLE_BULK_FACTOR: u32 = 8;
 const BULK_WRITE_BYTES: usize = 1 << 20;
 /// A bulk write that takes longer waits for an election or a predecessor, and stops delaying the others.
 const BULK_WRITE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A bulk write is charged at most this for each byte. Any further latency is a queue that it did not cause.
+const MAX_BULK_BYTE_TIME: Duration = Duration::from_nanos(30);
 
 /// A kind of client work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -99,9 +103,11 @@ struct SchedulerState {
     queues: [RefCell<ClassQueue>; 4],
     task_queued: Notify,
     bulk_writes: Budget,
-    /// Whether live work has run since `live_time` was set. The hot path reads no clock.
-    has_new_live_work: Cell<bool>,
-    live_time: Cell<Option<Instant>>,
+    /// The live events since `live_check_time`. The hot path reads no clock.
+    live_event_count: Cell<u32>,
+    live_check_time: Cell<Instant>,
+    /// For how long after `live_check_time` bulk work yields.
+    live_duration: Cell<Duration>,
 }
 
 /// The admission of a bulk write. Drop it when the write has finished.
@@ -122,21 +128,24 @@ impl Scheduler {
             queues: WorkClass::ALL.map(create_queue).map(RefCell::new),
             task_queued: Notify::new(),
             bulk_writes: Budget::new(BULK_WRITE_BYTES),
-            has_new_live_work: Cell::new(false),
-            live_time: Cell::new(None),
+            live_event_count: Cell::new(0),
+            live_check_time: Cell::new(Instant::now()),
+            live_duration: Cell::default(),
         }))
     }
 
     /// Notes a small append or a live delivery.
     pub fn record_live_work(&self) {
-        self.0.has_new_live_work.set(true);
+        self.0.live_event_count.update(|count| count.saturating_add(1));
     }
 
     fn has_live_traffic(&self) -> bool {
-        if self.0.has_new_live_work.take() {
-            self.0.live_time.set(Some(Instant::now()));
-        }
-        self.0.live_time.get().is_some_and(|time| time.elapsed() < LIVE_TRAFFIC_TIMEOUT)
+        let SchedulerState { live_event_count, live_check_time, live_duration, .. } = &*self.0;
+        let now = Instant::now();
+        let duration = live_duration.get() + LIVE_EVENT_TIMEOUT * live_event_count.take();
+        live_duration
+            .set(duration.saturating_sub(now - live_check_time.replace(now)).min(LIVE_TRAFFIC_TIMEOUT));
+        !live_duration.get().is_zero()
     }
 
     /// Returns whether `task` may run a turn of `class` now. Otherwise it is woken when it may.
@@ -193,7 +202,7 @@ impl Scheduler {
 
     /// Waits until a large write of `byte_count` bytes may be submitted.
     ///
-    /// Its cost arises in the peer connections and on the replicas, so it is charged for its whole latency.
+    /// Its cost arises in the peer connections and on the replicas, so it is charged for its latency.
     /// Beside live traffic, the next one follows after the pause that the weights of the classes imply.
     pub async fn admit_bulk_write(&self, byte_count: usize) -> BulkWrite {
         let divisor = if self.has_live_traffic() { 1 } else { IDLE_BULK_FACTOR as usize };
@@ -202,7 +211,8 @@ impl Scheduler {
         tokio::task::spawn_local(async move {
             _ = timeout(BULK_WRITE_TIMEOUT, completion).await;
             if scheduler.has_live_traffic() {
-                sleep(start.elapsed() * WorkClass::Append.get_weight() / WorkClass::Bulk.get_weight()).await;
+                let charged_time = start.elapsed().min(MAX_BULK_BYTE_TIME * byte_count as u32);
+                sleep(charged_time * WorkClass::Append.get_weight() / WorkClass::Bulk.get_weight()).await;
             }
             drop(reservation);
         });
@@ -302,5 +312,19 @@ mod tests {
         assert_eq!(tasks.run_until(measure_interval(Duration::from_secs(20))).await, BULK_WRITE_TIMEOUT);
         scheduler.record_live_work();
         assert_eq!(tasks.run_until(measure_interval(write_time)).await, 5 * write_time);
+        tasks.run_until(sleep(LIVE_EVENT_TIMEOUT)).await;
+        assert_eq!(tasks.run_until(measure_interval(write_time)).await, write_time);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn charge_a_delayed_bulk_write_only_for_its_size() {
+        let scheduler = Scheduler::new();
+        (0..100).for_each(|_| scheduler.record_live_work());
+        let start = Instant::now();
+        let admit_writes = async {
+            (scheduler.admit_bulk_write(1_000_000).await, scheduler.admit_bulk_write(1_000_000).await)
+        };
+        LocalSet::new().run_until(admit_writes).await;
+        assert_eq!(start.elapsed(), BULK_WRITE_TIMEOUT + Duration::from_millis(120));
     }
 }
