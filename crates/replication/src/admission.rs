@@ -14,6 +14,13 @@ use crate::output::Requester;
 
 /// The credit shrinks while input waits longer than this for the worker.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(10);
+/// While a few quiet clients write beside busy ones, the credit also shrinks above this mean delay. A write waits
+/// for about fifteen turns in all, so this trades some of the busy clients' throughput for their latency.
+const QUIET_TARGET_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// That target applies for this many ticks after a quiet client's write.
+const QUIET_TICK_COUNT: u32 = 10;
+/// It does not apply if quiet clients send over one in this many writes, because they are then the load.
+const QUIET_SHARE_DIVISOR: usize = 4;
 /// With fewer writes in a tick, a delay has another cause, and less credit would not shorten it.
 const MIN_CONGESTING_WRITE_COUNT: usize = 256;
 /// A write waits this long for an exhausted budget before it is refused.
@@ -29,12 +36,30 @@ struct WaitingWrite {
     deadline: Duration,
 }
 
+/// What a shard has seen since the last tick.
+#[derive(Default)]
+struct TickLoad {
+    write_count: usize,
+    quiet_write_count: usize,
+    turn_count: u32,
+    total_queue_delay: Duration,
+    max_queue_delay: Duration,
+}
+
+impl TickLoad {
+    fn record_turn(&mut self, queue_delay: Duration) {
+        self.turn_count += 1;
+        self.total_queue_delay += queue_delay;
+        self.max_queue_delay = self.max_queue_delay.max(queue_delay);
+    }
+}
+
 pub(crate) struct Admission {
     /// Every router gets the same credit, so they share the shard equally.
     credit: u16,
-    /// The writes and the longest queue delay since the last tick.
-    write_count: usize,
-    queue_delay: Duration,
+    load: TickLoad,
+    /// The remaining ticks in which [`QUIET_TARGET_QUEUE_DELAY`] applies.
+    quiet_tick_count: u32,
     /// In their order of arrival, which no later write overtakes.
     waiting_writes: VecDeque<WaitingWrite>,
     waiting_bytes: usize,
@@ -42,8 +67,8 @@ pub(crate) struct Admission {
 
 impl Default for Admission {
     fn default() -> Self {
-        let (write_count, queue_delay, waiting_writes, waiting_bytes) = Default::default();
-        Self { credit: LeaderFeedback::MAX_CREDIT, write_count, queue_delay, waiting_writes, waiting_bytes }
+        let (load, quiet_tick_count, waiting_writes, waiting_bytes) = Default::default();
+        Self { credit: LeaderFeedback::MAX_CREDIT, load, quiet_tick_count, waiting_writes, waiting_bytes }
     }
 }
 
@@ -52,12 +77,27 @@ impl Admission {
         LeaderFeedback { credit: self.credit, commit_microseconds: commit_time.as_micros() as u32 }
     }
 
+    pub(crate) fn count_quiet_write(&mut self, is_quiet: bool) {
+        self.load.quiet_write_count += usize::from(is_quiet);
+    }
+
     pub(crate) fn handle_tick(&mut self) {
-        let (write_count, queue_delay) =
-            (std::mem::take(&mut self.write_count), std::mem::take(&mut self.queue_delay));
-        let is_congested = !self.waiting_writes.is_empty()
-            || (queue_delay > TARGET_QUEUE_DELAY && write_count >= MIN_CONGESTING_WRITE_COUNT);
-        let credit = if is_congested { self.credit - self.credit / 4 } else { self.credit + self.credit / 8 };
+        let load = std::mem::take(&mut self.load);
+        let has_quiet_minority =
+            (1..=load.write_count / QUIET_SHARE_DIVISOR).contains(&load.quiet_write_count);
+        self.quiet_tick_count =
+            if has_quiet_minority { QUIET_TICK_COUNT } else { self.quiet_tick_count.saturating_sub(1) };
+        let is_loaded = load.write_count >= MIN_CONGESTING_WRITE_COUNT;
+        let credit =
+            if !self.waiting_writes.is_empty() || (is_loaded && load.max_queue_delay > TARGET_QUEUE_DELAY) {
+                self.credit - self.credit / 4
+            } else if !is_loaded || self.quiet_tick_count == 0 {
+                self.credit + self.credit / 8
+            } else if load.total_queue_delay > QUIET_TARGET_QUEUE_DELAY * load.turn_count {
+                self.credit - self.credit / 16
+            } else {
+                self.credit + self.credit / 16
+            };
         self.credit = credit.clamp(LeaderFeedback::MIN_CREDIT, LeaderFeedback::MAX_CREDIT);
     }
 
@@ -73,13 +113,13 @@ impl Admission {
 impl Shard {
     /// Reports how long the oldest input of a turn has waited until the end of that turn.
     pub fn record_queue_delay(&mut self, delay: Duration) {
-        self.context.admission.queue_delay = self.context.admission.queue_delay.max(delay);
+        self.context.admission.load.record_turn(delay);
     }
 
     #[inline]
     pub(crate) fn admit_write(&mut self, group: GroupId, requester: Requester, command: StreamCommand) {
         let admission = &mut self.context.admission;
-        admission.write_count += 1;
+        admission.load.write_count += 1;
         if !self.context.memory.is_overloaded() && admission.waiting_writes.is_empty() {
             return self.execute_write(group, requester, command);
         }
@@ -118,11 +158,29 @@ mod tests {
     use super::*;
 
     fn run_ticks(admission: &mut Admission, write_count: usize, delay_ms: u64) -> u16 {
+        run_mixed_ticks(admission, write_count, 0, delay_ms)
+    }
+
+    fn run_mixed_ticks(
+        admission: &mut Admission,
+        write_count: usize,
+        quiet_write_count: usize,
+        delay_ms: u64,
+    ) -> u16 {
         for _ in 0..50 {
-            (admission.write_count, admission.queue_delay) = (write_count, Duration::from_millis(delay_ms));
+            admission.load = TickLoad { write_count, quiet_write_count, ..TickLoad::default() };
+            admission.load.record_turn(Duration::from_millis(delay_ms));
             admission.handle_tick();
         }
         admission.credit
+    }
+
+    #[test]
+    fn shorten_the_queue_only_for_a_minority_of_quiet_clients() {
+        let mut admission = Admission::default();
+        assert_eq!(run_mixed_ticks(&mut admission, 5000, 5000, 5), LeaderFeedback::MAX_CREDIT);
+        assert!(run_mixed_ticks(&mut admission, 5000, 1, 5) < 256);
+        assert_eq!(run_mixed_ticks(&mut admission, 5000, 0, 5), LeaderFeedback::MAX_CREDIT);
     }
 
     #[test]

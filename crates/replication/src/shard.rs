@@ -125,7 +125,8 @@ impl Shard {
         }
         match message {
             Message::Raft { group, message } => self.receive_raft_message(from, group, message),
-            Message::Request { group, worker, request_id, request } => {
+            Message::Request { group, worker, request_id, is_quiet, request } => {
+                self.context.admission.count_quiet_write(is_quiet);
                 self.receive_request(group, Requester { node: from, worker, request_id }, *request);
             }
             Message::Unsubscribe { group, worker, stream_id } => {

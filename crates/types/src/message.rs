@@ -170,6 +170,8 @@ pub enum Message {
         worker: WorkerIndex,
         /// Identifies the attempt. Never reused by the worker, also across restarts.
         request_id: u64,
+        /// Whether this is a write of a client with few requests in progress.
+        is_quiet: bool,
         /// The content.
         request: Box<Request>,
     },

@@ -43,8 +43,8 @@ pub struct RawHead<'a> {
 /// What remains of a request's head while its body arrives.
 pub struct ParsedRequest {
     route: Result<Route, Problem>,
-    /// The connection's other requests in progress.
-    request_count: usize,
+    /// The connection's other writes in progress.
+    write_count: usize,
     /// Present if the request is shed.
     refusal_delay: Option<Duration>,
     trace: Option<Rc<TraceOptions>>,
@@ -86,7 +86,7 @@ impl From<Problem> for ParsedRequest {
     fn from(problem: Problem) -> Self {
         Self {
             route: Err(problem),
-            request_count: 0,
+            write_count: 0,
             refusal_delay: None,
             options: ResponseOptions::default(),
             trace: None,
@@ -127,17 +127,17 @@ impl Dispatcher {
                 is_event_source: is_sse && is_event_source(headers),
                 allows_routes,
             },
-            request_count: 0,
+            write_count: 0,
             refusal_delay: None,
         }
     }
 
-    /// Turns `request` into a refusal if the cluster is overloaded. Its connection has `request_count` others.
-    pub fn admit_request(&self, request: &mut ParsedRequest, request_count: usize) {
-        request.request_count = request_count;
+    /// Turns `request` into a refusal if the cluster is overloaded. Its connection has `write_count` others.
+    pub fn admit_request(&self, request: &mut ParsedRequest, write_count: usize) {
+        request.write_count = write_count;
         if let Ok(Route::Stream(stream_request)) = &request.route {
             request.refusal_delay =
-                self.service.shed_request(stream_request, classify_client(request_count, 1));
+                self.service.shed_request(stream_request, classify_client(write_count, 1));
         }
     }
 
@@ -148,7 +148,7 @@ impl Dispatcher {
         body: Result<(Bytes, Guard), Problem>,
         client: &Rc<Client>,
     ) -> LocalBoxFuture<'static, Response> {
-        let (dispatcher, options, request_count) = (self.clone(), request.options, request.request_count);
+        let (dispatcher, options, write_count) = (self.clone(), request.options, request.write_count);
         if let Some(delay) = request.refusal_delay {
             return Box::pin(async move {
                 dispatcher.service.wait_before_refusal(delay).await;
@@ -173,7 +173,7 @@ impl Dispatcher {
                             let _guard = guard;
                             let result = dispatcher
                                 .service
-                                .submit_append(append, classify_client(request_count, 1))
+                                .submit_append(append, classify_client(write_count, 1))
                                 .await;
                             dispatcher.finish_response(result.map(Response::from), group, options)
                         });
@@ -187,7 +187,7 @@ impl Dispatcher {
                 let group = name.and_then(|name| self.service.router.find_group(name));
                 return Box::pin(async move {
                     let _guard = guard;
-                    let result = dispatcher.execute_route(route, body, trace, request_count, &client).await;
+                    let result = dispatcher.execute_route(route, body, trace, write_count, &client).await;
                     dispatcher.finish_response(result, group, options)
                 });
             }
@@ -200,18 +200,18 @@ impl Dispatcher {
         route: Route,
         body: Bytes,
         trace: Option<Rc<TraceOptions>>,
-        request_count: usize,
+        write_count: usize,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         match route {
             Route::Stream(request) => {
-                self.service.execute_request(request, body, classify_client(request_count, 1), client).await
+                self.service.execute_request(request, body, classify_client(write_count, 1), client).await
             }
             Route::Batch(grant) => {
                 Box::pin(async {
                     let mut items = authorize_batch(grant, parse_batch(&body)?)?;
                     items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
-                    self.execute_batch(classify_client(request_count, items.len()), items).await
+                    self.execute_batch(classify_client(write_count, items.len()), items).await
                 })
                 .await
             }

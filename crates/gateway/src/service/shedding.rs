@@ -11,8 +11,8 @@ use crate::protocol::batch::BatchItem;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::{AppendHead, StreamRequest};
 
-/// A connection with at most this many requests or batch items in progress is quiet.
-const QUIET_CLIENT_REQUEST_COUNT: usize = 64;
+/// A connection with at most this many writes or batch items in progress is quiet.
+const QUIET_CLIENT_WRITE_COUNT: usize = 64;
 /// The delay of every refusal for overload, which limits the rate of clients that ignore `Retry-After`.
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 /// The refusal of a shed write waits for its stream's next turn, but at most this long.
@@ -20,9 +20,9 @@ const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// While the process is nearly out of memory, busy clients may fill this much of the router.
 const RESTRICTED_REQUEST_BYTES: usize = 2 << 20;
 
-/// Classifies a request with `item_count` writes. Its connection's `request_count` others are taken to be as large.
-pub(super) fn classify_client(request_count: usize, item_count: usize) -> ClientClass {
-    let is_quiet = request_count.max(1) * item_count <= QUIET_CLIENT_REQUEST_COUNT;
+/// Classifies a request with `item_count` writes. Its connection's `write_count` others are taken to be as large.
+pub(super) fn classify_client(write_count: usize, item_count: usize) -> ClientClass {
+    let is_quiet = write_count.max(1) * item_count <= QUIET_CLIENT_WRITE_COUNT;
     if is_quiet { ClientClass::Quiet } else { ClientClass::Busy }
 }
 
@@ -59,6 +59,19 @@ impl StreamService {
     pub(super) async fn wait_before_refusal(&self, delay: Duration) {
         if let Some(_reservation) = self.metrics.budgets.refusals.try_reserve_bytes(REFUSAL_BYTES) {
             tokio::time::sleep(delay).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn count_batch_items_like_single_writes() {
+        for (write_count, item_count) in [(0, 1), (64, 1), (0, 64), (8, 8)] {
+            assert_eq!(classify_client(write_count, item_count), ClientClass::Quiet);
+            assert_eq!(classify_client(write_count.max(64 / item_count) + 1, item_count), ClientClass::Busy);
         }
     }
 }

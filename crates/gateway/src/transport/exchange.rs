@@ -88,12 +88,9 @@ impl Exchange {
         shared: &RequestContext,
         head: Result<&RequestHead<'_>, HeadError>,
         is_tls: bool,
-        request_count: usize,
+        write_count: usize,
     ) -> Self {
         let dispatcher = &shared.dispatcher;
-        if request_count > 0 {
-            shared.client.record_concurrent_request();
-        }
         dispatcher.service.metrics.requests.add(1);
         let head = match head {
             Ok(head) => head,
@@ -104,7 +101,7 @@ impl Exchange {
         let RequestHead { method, path, query, authority, .. } = *head;
         let mut request = dispatcher
             .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
-        dispatcher.admit_request(&mut request, request_count);
+        dispatcher.admit_request(&mut request, write_count);
         // Health checks and metrics need no budget.
         let Some(limit_bytes) = request.get_body_limit().filter(|_| !matches!(method, "GET" | "HEAD")) else {
             return Self::execute_request(shared, request, Ok(Bytes::new()), None);

@@ -25,6 +25,7 @@ struct Slot {
     needs_capacity: bool,
     /// Whether the key is in `bulk_keys`.
     needs_bulk_turn: bool,
+    is_write: bool,
 }
 
 pub struct ExchangeTable {
@@ -39,6 +40,10 @@ pub struct ExchangeTable {
     /// Responses that wait for a bulk turn, in round-robin order.
     bulk_keys: VecDeque<u32>,
     active_count: u32,
+    /// The active requests other than `GET`.
+    write_count: u16,
+    /// The recent maximum of `write_count`. It falls by one with each write, so a client stays busy between its bursts.
+    peak_write_count: u16,
     /// By how much new requests have outnumbered the polls.
     unpolled_count: u16,
     /// Whether a request has begun since the last periodic check.
@@ -59,6 +64,8 @@ impl ExchangeTable {
             capacity_keys,
             bulk_keys,
             active_count: 0,
+            write_count: 0,
+            peak_write_count: 0,
             unpolled_count: 0,
             has_new_request: false,
             read_run_length: 0,
@@ -137,7 +144,7 @@ impl ExchangeTable {
     }
 
     fn advance_exchange(&mut self, key: RequestKey, responder: &mut Responder<'_>) {
-        let Slot { exchange, waker, needs_capacity, needs_bulk_turn } = &mut self.slots[key];
+        let Slot { exchange, waker, needs_capacity, needs_bulk_turn, .. } = &mut self.slots[key];
         match exchange.advance_response(
             key,
             &self.shared,
@@ -165,6 +172,7 @@ impl ExchangeTable {
             }
             self.queue_if_runnable(key);
         }
+        self.peak_write_count = self.write_count;
         let is_idle = !std::mem::take(&mut self.has_new_request) && self.active_count == 0;
         if is_idle {
             self.cancel_all_requests();
@@ -198,13 +206,22 @@ impl RequestSink for ExchangeTable {
                 waker,
                 needs_capacity: false,
                 needs_bulk_turn: false,
+                is_write: false,
             });
         }
         let is_read = head.as_ref().is_ok_and(|head| head.method == "GET");
         self.read_run_length = if is_read { self.read_run_length.saturating_add(1) } else { 0 };
-        let exchange = &mut self.slots[key].exchange;
+        if self.active_count > 0 {
+            self.shared.client.record_concurrent_request();
+        }
+        if !is_read {
+            self.peak_write_count = self.peak_write_count.saturating_sub(1).max(self.write_count);
+            self.write_count += 1;
+        }
+        let Slot { exchange, is_write, .. } = &mut self.slots[key];
+        *is_write = !is_read;
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
-        *exchange = Exchange::begin(&self.shared, head, self.is_tls, self.active_count as usize);
+        *exchange = Exchange::begin(&self.shared, head, self.is_tls, self.peak_write_count.into());
         self.active_count += 1;
         self.unpolled_count = self.unpolled_count.saturating_add(1);
         self.has_new_request = true;
@@ -224,6 +241,7 @@ impl RequestSink for ExchangeTable {
     fn cancel_request(&mut self, key: RequestKey) {
         self.slots[key].exchange = Exchange::Vacant;
         self.active_count -= 1;
+        self.write_count -= u16::from(std::mem::take(&mut self.slots[key].is_write));
     }
 
     fn resume_response(&mut self, key: RequestKey) {

@@ -351,7 +351,7 @@ impl TestCluster {
         self.send_message(
             source,
             destination,
-            Message::Request { group: GROUP, worker: 0, request_id, request },
+            Message::Request { group: GROUP, worker: 0, request_id, is_quiet: false, request },
         );
         request_id
     }

@@ -45,27 +45,34 @@ struct QueuedWrite {
 /// The units of the unanswered writes to one node, and their limits.
 struct Balance {
     credit: u16,
-    used_unit_count: usize,
+    /// Indexed by [`ClientClass`].
+    used_unit_counts: [usize; 2],
     bulk_unit_count: usize,
 }
 
 impl Default for Balance {
     fn default() -> Self {
-        Self { credit: INITIAL_CREDIT, used_unit_count: 0, bulk_unit_count: 0 }
+        Self { credit: INITIAL_CREDIT, used_unit_counts: [0; 2], bulk_unit_count: 0 }
     }
 }
 
 impl Balance {
-    fn has_credit(&self) -> bool {
-        self.used_unit_count < self.credit.into()
+    /// Each class has the minimum credit to itself, so a quiet client does not wait for an answer to a busy one.
+    fn has_credit(&self, class: ClientClass) -> bool {
+        self.used_unit_counts.iter().sum::<usize>() < self.credit.into()
+            || self.used_unit_counts[class as usize] < LeaderFeedback::MIN_CREDIT.into()
     }
 
     fn blocks_bulk_write(&self, unit_count: u16) -> bool {
         unit_count >= MIN_BULK_UNIT_COUNT && self.bulk_unit_count >= MAX_BULK_UNIT_COUNT
     }
 
-    fn get_counter(&mut self, unit_count: u16) -> &mut usize {
-        if unit_count < MIN_BULK_UNIT_COUNT { &mut self.used_unit_count } else { &mut self.bulk_unit_count }
+    fn get_counter(&mut self, class: ClientClass, unit_count: u16) -> &mut usize {
+        if unit_count < MIN_BULK_UNIT_COUNT {
+            &mut self.used_unit_counts[class as usize]
+        } else {
+            &mut self.bulk_unit_count
+        }
     }
 }
 
@@ -88,20 +95,23 @@ impl Account {
 
     fn spend_credit(&mut self, entry: &mut Entry, unit_count: u16) {
         entry.credit_unit_count = unit_count;
-        *self.balance.get_counter(unit_count) += usize::from(unit_count);
+        *self.balance.get_counter(entry.client_class, unit_count) += usize::from(unit_count);
         self.monitors[entry.client_class as usize].record_sent_write();
     }
 
     fn pop_sendable_write(&mut self) -> Option<QueuedWrite> {
         let indexes = [self.next_queue_index, self.next_queue_index ^ 1];
-        indexes.into_iter().filter(|_| self.balance.has_credit()).find_map(|index| {
-            let write = self.queues[index].pop_item(
-                |write| self.balance.blocks_bulk_write(write.unit_count),
-                |write| self.clock - write.arrival_time > MAX_CREDIT_WAIT,
-            )?;
-            self.next_queue_index = index ^ 1;
-            Some(write)
-        })
+        indexes
+            .into_iter()
+            .filter(|&index| self.balance.has_credit([ClientClass::Quiet, ClientClass::Busy][index]))
+            .find_map(|index| {
+                let write = self.queues[index].pop_item(
+                    |write| self.balance.blocks_bulk_write(write.unit_count),
+                    |write| self.clock - write.arrival_time > MAX_CREDIT_WAIT,
+                )?;
+                self.next_queue_index = index ^ 1;
+                Some(write)
+            })
     }
 }
 
@@ -116,13 +126,13 @@ pub(super) struct Credits {
 
 impl Credits {
     /// Returns an attempt's units, once. `credit` is the grant in the node's answer, if there is one.
-    pub fn release_units(&mut self, node: NodeId, unit_count: &mut u16, credit: Option<u16>) {
-        let unit_count = std::mem::take(unit_count);
+    pub fn release_units(&mut self, node: NodeId, entry: &mut Entry, credit: Option<u16>) {
+        let unit_count = std::mem::take(&mut entry.credit_unit_count);
         if unit_count == 0 && credit.is_none() {
             return;
         }
         let account = self.accounts.entry(node).or_default();
-        *account.balance.get_counter(unit_count) -= usize::from(unit_count);
+        *account.balance.get_counter(entry.client_class, unit_count) -= usize::from(unit_count);
         if unit_count >= MIN_BULK_UNIT_COUNT {
             account.queues.iter_mut().for_each(FairQueue::unblock_streams);
         }
@@ -153,10 +163,11 @@ impl Credits {
             }
             let is_shedding = account.monitors.iter().any(QueueMonitor::is_shedding);
             self.is_shedding |= is_shedding;
-            let Balance { used_unit_count, bulk_unit_count, .. } = account.balance;
+            let Balance { used_unit_counts, bulk_unit_count, .. } = account.balance;
             has_new_answer
                 || is_shedding
-                || used_unit_count + bulk_unit_count > 0
+                || used_unit_counts != [0; 2]
+                || bulk_unit_count > 0
                 || account.has_queued_writes()
         });
     }
@@ -168,12 +179,12 @@ impl Requests {
         let (account, entry) = (self.credits.accounts.entry(node).or_default(), &mut self.entries[slot]);
         let unit_count = u16::try_from(1 + entry.reserved_bytes / UNIT_BYTES).unwrap_or(u16::MAX);
         if account.has_queued_writes()
-            || !account.balance.has_credit()
+            || !account.balance.has_credit(entry.client_class)
             || account.balance.blocks_bulk_write(unit_count)
         {
             let request = WaitingRequest { slot, sequence: entry.sequence };
             let write = QueuedWrite { request, unit_count, arrival_time: account.clock };
-            self.credits.has_sendable_writes |= account.balance.has_credit();
+            self.credits.has_sendable_writes |= account.balance.has_credit(entry.client_class);
             let stream = hash_name(&super::get_stream_name(&entry.request));
             return account.queues[entry.client_class as usize].push_item(stream, write);
         }

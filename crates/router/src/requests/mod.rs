@@ -350,6 +350,7 @@ impl Requests {
             group: entry.group,
             worker: self.config.worker,
             request_id: build_request_id(number, slot),
+            is_quiet: entry.client_class == ClientClass::Quiet,
             request: Box::new(entry.request.clone()),
         };
         self.outgoing.push((node, message));
@@ -357,11 +358,11 @@ impl Requests {
 
     /// Stops waiting for the reply to the current attempt, if there is one.
     fn end_attempt(&mut self, slot: usize) -> Option<Attempt> {
-        let Entry { state, credit_unit_count, .. } = &mut self.entries[slot];
-        let State::InFlight(attempt) = *state else { return None };
-        *state = State::Waiting;
+        let entry = &mut self.entries[slot];
+        let State::InFlight(attempt) = entry.state else { return None };
+        entry.state = State::Waiting;
         self.peers.remove_attempt(attempt.node);
-        self.credits.release_units(attempt.node, credit_unit_count, None);
+        self.credits.release_units(attempt.node, entry, None);
         Some(attempt)
     }
 

@@ -57,15 +57,9 @@ impl Requests {
             (Request::Read(_), Reply::Read(_)) | (Request::Query(_), Reply::Answer(_))
         );
         match reply {
-            Reply::Parked => {
-                self.credits.release_units(sender, &mut self.entries[slot].credit_unit_count, None)
-            }
+            Reply::Parked => self.credits.release_units(sender, &mut self.entries[slot], None),
             Reply::Applied { index, feedback, .. } if is_write => {
-                self.credits.release_units(
-                    sender,
-                    &mut self.entries[slot].credit_unit_count,
-                    Some(feedback.credit),
-                );
+                self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);
                 self.confirm_leader(group, sender);
@@ -87,7 +81,7 @@ impl Requests {
                 if is_write && refusal == Unavailability::Overloaded {
                     self.credits.release_units(
                         sender,
-                        &mut self.entries[slot].credit_unit_count,
+                        &mut self.entries[slot],
                         Some(LeaderFeedback::MIN_CREDIT),
                     );
                 }
@@ -205,7 +199,7 @@ impl Requests {
                 State::Waiting => entry.deadline,
                 State::InFlight(attempt) => {
                     if self.now + entry.attempt_timeout >= attempt.deadline + CREDIT_TIMEOUT {
-                        self.credits.release_units(attempt.node, &mut entry.credit_unit_count, None);
+                        self.credits.release_units(attempt.node, entry, None);
                     }
                     entry.deadline.min(attempt.deadline)
                 }

@@ -132,6 +132,19 @@ fn follow_the_granted_credit_after_leader_exhausts_its_budget() {
 }
 
 #[test]
+fn send_quiet_writes_while_busy_ones_hold_all_credit() {
+    let mut harness = Harness::new();
+    let _busy_writes = start_writes(&harness, 2 * WINDOW_SIZE);
+    assert_eq!(harness.take_requests().len(), WINDOW_SIZE);
+    let submit_write =
+        |_| harness.router.submit_client_write(build_name("quiet"), Operation::Delete, ClientClass::Quiet);
+    let _quiet_writes: Vec<_> = (0..100).map(submit_write).collect();
+    let messages = harness.take_messages();
+    assert_eq!(messages.len(), usize::from(LeaderFeedback::MIN_CREDIT));
+    assert!(messages.iter().all(|(_, message)| matches!(message, Message::Request { is_quiet: true, .. })));
+}
+
+#[test]
 fn limit_bytes_in_flight() {
     let mut harness = Harness::new();
     let _writes: Vec<_> = (0..20).map(|_| start_write(&harness, "s", 1 << 20)).collect();
