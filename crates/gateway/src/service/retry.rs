@@ -6,17 +6,34 @@ use tokio::time::{Instant, sleep};
 
 use crate::protocol::problem::Problem;
 
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Most shortages end with the running checkpoint, so the delay is a quarter of the time waited, within these.
+const RETRY_DELAY_RANGE: (Duration, Duration) = (Duration::from_millis(4), Duration::from_millis(50));
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Calls `submit` again while it is refused as overloaded, which means that it had no effect.
 pub async fn retry_after_overload<T>(submit: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
-    let deadline = Instant::now() + RETRY_TIMEOUT;
+    let start_time = Instant::now();
     loop {
         match submit().await {
-            Err(problem) if problem.is_overload() && Instant::now() < deadline => {}
+            Err(problem) if problem.is_overload() && start_time.elapsed() < RETRY_TIMEOUT => {}
             result => return result,
         }
-        sleep(RETRY_DELAY).await;
+        sleep((start_time.elapsed() / 4).clamp(RETRY_DELAY_RANGE.0, RETRY_DELAY_RANGE.1)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::protocol::problem::ErrorCode;
+
+    #[tokio::test(start_paused = true)]
+    async fn retry_soon_after_a_brief_shortage() {
+        let start_time = Instant::now();
+        let submit = async || match start_time.elapsed().as_millis() {
+            ..10 => Err(Problem::new(ErrorCode::Overloaded, "")),
+            elapsed_ms => Ok(elapsed_ms),
+        };
+        assert_eq!(retry_after_overload(submit).await.ok(), Some(12));
     }
 }
