@@ -60,6 +60,8 @@ pub(crate) struct Machine {
     /// When the WAL was last synced, by any process.
     pub last_sync_time: Cell<Instant>,
     pub max_disk_delay: Cell<Duration>,
+    /// Row loads and stored reads also wait for up to this long.
+    pub max_read_delay: Cell<Duration>,
     /// No disk operation finishes before this time.
     pub disk_hung_until: Cell<Instant>,
 }
@@ -84,6 +86,7 @@ impl Machine {
             is_retired: Cell::new(false),
             last_sync_time: Cell::new(Instant::now()),
             max_disk_delay: Cell::new(max_disk_delay),
+            max_read_delay: Cell::default(),
             disk_hung_until: Cell::new(Instant::now()),
         })
     }

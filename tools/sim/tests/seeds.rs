@@ -156,3 +156,11 @@ fn settle_forks_after_faults() {
         assert!(coverage.contains_key(path), "no seed reached {path:?}");
     }
 }
+
+#[test]
+fn eject_few_slow_nodes_without_flapping() {
+    let coverage = assert_seeds_pass("slow-nodes", 0..12).coverage;
+    for path in ["slow link ejected no node", "only slow node stayed ejected", "node ejected again"] {
+        assert!(coverage.contains_key(path), "no seed reached {path:?}");
+    }
+}

@@ -9,7 +9,7 @@ use tailwater_types::{BlockingExecutor, Priority};
 
 use crate::machine::Machine;
 use crate::process::Process;
-use crate::random::draw_range;
+use crate::random::{draw_range, sleep_up_to};
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -29,6 +29,9 @@ pub(crate) fn start_executor(machine: &Rc<Machine>, process: &Rc<Process>) -> Ar
         let (machine, pool_process) = (machine.clone(), process.clone());
         process.spawn(async move {
             let run_task = async |task: Task| {
+                if priority == Priority::Foreground && !machine.max_read_delay.get().is_zero() {
+                    sleep_up_to(machine.max_read_delay.get()).await;
+                }
                 machine.wait_for_disk().await;
                 if pool_process.crash_priority.get() == Some(priority) {
                     pool_process.crash_priority.set(None);

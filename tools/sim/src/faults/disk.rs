@@ -9,15 +9,8 @@ use tokio::time::Instant;
 use super::{draw_victim, hold_fault};
 use crate::cluster::Cluster;
 use crate::machine::Machine;
-use crate::random::{draw_duration, draw_option, draw_range};
+use crate::random::{draw_option, draw_range};
 use crate::signal::FaultGuard;
-
-pub(super) async fn slow_down_disk(cluster: Rc<Cluster>) {
-    let machine = draw_victim(&cluster);
-    machine.max_disk_delay.set(draw_duration(30, 1500));
-    hold_fault(&cluster).await;
-    machine.max_disk_delay.set(cluster.settings.max_disk_delay);
-}
 
 pub(crate) fn hang_disk(machine: Rc<Machine>) -> FaultGuard {
     machine.disk_hung_until.set(Instant::now() + Duration::from_secs(3600));

@@ -12,6 +12,7 @@ mod membership;
 mod network;
 mod object_store;
 mod process;
+mod slowness;
 
 use std::rc::Rc;
 
@@ -22,6 +23,7 @@ pub(crate) use self::disk::hang_disk;
 pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};
 pub(crate) use self::object_store::set_store_faults;
 pub(crate) use self::process::pause_process;
+pub(crate) use self::slowness::{Resource, slow_down_resource};
 use crate::cluster::Cluster;
 use crate::machine::Machine;
 use crate::random::{draw_chance, draw_duration, draw_magnitude, draw_option, draw_range};
@@ -54,7 +56,6 @@ const FAULTS: &[Fault] = list_faults![
     data_loss::wipe_disk,
     disk::fail_disk,
     disk::fill_disk,
-    disk::slow_down_disk,
     disk::stall_disk,
     duplicate::duplicate_disk,
     duplicate::duplicate_process,
@@ -72,6 +73,9 @@ const FAULTS: &[Fault] = list_faults![
     process::cut_power_everywhere,
     process::pause_node,
     process::restart_gracefully,
+    slowness::slow_down_disk,
+    slowness::slow_down_node,
+    slowness::slow_down_reads,
 ];
 
 /// Injects a random subset of the faults, each with a random weight, until faults end.

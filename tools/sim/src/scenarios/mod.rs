@@ -9,6 +9,7 @@ mod large_cluster;
 mod leader_change;
 mod lifecycle;
 mod membership;
+mod slow_nodes;
 mod store_stall;
 mod swarm;
 
@@ -47,6 +48,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
     Scenario { name: "forced-recovery", run: || forced_recovery::run_forced_recovery().boxed_local() },
+    Scenario { name: "slow-nodes", run: || slow_nodes::run_slow_nodes().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
 ];
 
