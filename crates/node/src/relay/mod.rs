@@ -43,9 +43,9 @@ enum Envelope {
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Body {
-    /// Answered over the same path.
     Probe,
-    Answer,
+    /// Names the relay through which the probe arrived, if any.
+    Answer(Option<NodeId>),
     /// An encoded [`Message`]. If empty, it only reveals the loss of earlier ones, or a change of path.
     Data {
         position: Position,
@@ -147,13 +147,28 @@ impl<S: PeerSender> RelayingSender<S> {
 
     fn receive_body(&mut self, source: NodeId, relay: Option<NodeId>, worker: WorkerIndex, body: Body) {
         match body {
-            Body::Probe => self.send_body(source, relay, worker, Body::Answer),
-            Body::Answer => match (self.paths.get_mut(&source), relay) {
+            Body::Probe => self.answer_probe(source, relay, worker),
+            Body::Answer(relay) => match (self.paths.get_mut(&source), relay) {
                 (Some(path), Some(relay)) => path.record_relayed_answer(relay, self.now),
                 (Some(path), None) => path.record_direct_answer(self.now),
                 (None, _) => {}
             },
             Body::Data { position, message } => self.receive_data(source, worker, position, &message),
+        }
+    }
+
+    /// A relay may work in one direction only, so a relayed probe is also answered over other paths.
+    fn answer_probe(&mut self, source: NodeId, probed_relay: Option<NodeId>, worker: WorkerIndex) {
+        self.send_body(source, None, worker, Body::Answer(probed_relay));
+        let Some(probed_relay) = probed_relay else { return };
+        let mut relays = match self.paths.get(&source) {
+            Some(Path { session: Some(session), .. }) => vec![session.relay],
+            Some(path) if path.is_working(self.now) => Vec::new(),
+            _ => self.choose_candidates(source),
+        };
+        relays.retain(|&relay| relay != probed_relay);
+        for relay in relays.into_iter().chain([probed_relay]) {
+            self.send_body(source, Some(relay), worker, Body::Answer(Some(probed_relay)));
         }
     }
 

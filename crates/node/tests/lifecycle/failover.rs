@@ -62,7 +62,10 @@ async fn tail_stream(router: &RouterHandle, name: StreamName) -> Vec<u8> {
 /// Writes and tails through the nodes at `gateway_indexes` before, during and after a fault.
 fn check_failover(gateway_indexes: &[usize], add_fault: impl FnOnce(&mut Faults)) {
     run_test(async |mut launcher| {
-        let (_machines, processes) = launcher.create_cluster().await;
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        if gateway_indexes.contains(&3) {
+            processes.push(launcher.start_node(4, &Default::default()).unwrap());
+        }
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         let routers = join_all(gateway_indexes.iter().map(|index| processes[*index].wait_for_router())).await;
         let is_done = Cell::new(false);
@@ -96,6 +99,16 @@ fn serve_all_gateways_while_two_nodes_cannot_reach_each_other() {
 #[test]
 fn serve_all_gateways_while_one_direction_is_cut() {
     check_failover(&[0, 1, 2], |faults| faults.cut_links.extend([(1, 2)]));
+}
+
+#[test]
+fn serve_all_gateways_while_the_only_relay_works_in_one_direction() {
+    check_failover(&[0, 1, 2], |faults| faults.cut_links.extend([(1, 2), (2, 3)]));
+}
+
+#[test]
+fn serve_all_gateways_while_each_direction_needs_another_relay() {
+    check_failover(&[0, 1, 2, 3], |faults| faults.cut_links.extend([(1, 2), (2, 1), (2, 3), (1, 4)]));
 }
 
 #[test]
