@@ -40,6 +40,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Tiering order](tiering-order.md) | The order of upload, commit, trim and deletion |
 | [Tiering model](tiering-model.md) | The exhaustive model of that order |
 | [Compaction policy](compaction-policy.md) | When to flush, merge and erase, and what it costs |
+| [Serving permit](serving-permit.md) | Why a cluster checks the bucket after a power loss, before it answers |
 | [Bucket ownership](bucket-ownership.md) | Wrong buckets, and copies of a cluster on the original's bucket |
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |
 | [Cold reads](cold-reads.md) | Caches, shared fetches and hedged GETs |
@@ -89,7 +90,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Bugs found by simulation](bugs-found-by-simulation.md) | Symptoms, causes and fixes |
 | [Bugs found by fault tests](bugs-found-by-fault-tests.md) | The same for real processes |
 | [A second check of the promises](promise-check.md) | Each promise with its result, and the defects that the check detects |
-| [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, what was fixed, and what is open |
+| [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, and what was fixed |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
 | [Phases of a node](node-phases.md) | Why `Node` became three phases and twenty services, and how its behaviour was compared |
 | [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |

@@ -12,7 +12,7 @@ These are the measurements and the calculation behind [capacity planning](../doc
 | Hot files | 35% of the appended bytes on each replica, for `tiering.flush_interval` + `tiering.hot_retention` | [The bucket](#the-bucket) |
 | Other disk use | 4 GiB for each node | WAL, change log, free reserve and row compaction |
 | Bucket | 29-34% of the chat bytes, plus 2.6% of that awaiting erasure | [The bucket](#the-bucket) |
-| Requests | 64 PUT, 56 GET and 2 LIST for each active group and hour; 2.7 GETs for each cold read | [The bucket](#the-bucket) |
+| Requests | 63 PUT, 61 GET and 2 LIST for each active group and hour; 2.4 GETs for each cold read | [The bucket](#the-bucket) |
 | Traffic between zones | 3.3 times the appended bytes, with three zones | Calculated: two replicas, and two thirds of the appends and deliveries are forwarded |
 
 ## Example: a large chat service
@@ -36,8 +36,8 @@ prices for `us-east-1`. The others are assumptions, so substitute yours.
 | Machines | $0.05 a core-hour | $1,750 |
 | SSD | $0.08 a GB | $1,000 |
 | Bucket | $0.022-0.023 a GB | $6,980 |
-| Requests, with erasure | $5 a million PUT or LIST, $0.40 a million GET | $1,130 |
-| **Total without traffic** | | **$10,860** |
+| Requests, with erasure | $5 a million PUT or LIST, $0.40 a million GET | $1,230 |
+| **Total without traffic** | | **$10,960** |
 | Traffic between zones, 1,040 TB | $0.02 a GB, where it is charged | $20,700 |
 
 Peer messages are not compressed, so charged traffic between zones exceeds all other items together. Traffic to clients
@@ -112,12 +112,27 @@ cargo run --release -p tailwater-tiering --example compare_policies -- TEXT_FILE
 
 | Measure | Result |
 |---|---|
-| The leader's requests in an hour | 64 PUT, 56 GET, 2 LIST |
-| The same for 3,072 groups, at S3 list prices | $774 a month; $890 with followers' HEADs and heartbeats (calculated) |
-| With sweeps and erasure, if 1% of the streams are deleted (calculated) | $1,250 a month; at most $1,630 |
+| The leader's requests in an hour | 63 PUT, 61 GET, 2 LIST |
+| The same for 3,072 groups, at S3 list prices | $773 a month; $900 with followers' HEADs and heartbeats (calculated) |
+| With sweeps and erasure, if 1% of the streams are deleted (calculated) | $1,230 a month; at most $1,430 |
 | Merged size of chat | 29% for JSON deltas, 34% for Markdown |
 | The same, spread evenly over thousands of streams | 33% and 43% |
-| Uncached read of a conversation, with GETs of p50 50 ms and p99 500 ms | 2.7 GETs; p50 133 ms, p99 430 ms |
+| Uncached read of a conversation, with GETs of p50 50 ms and p99 500 ms | 2.4 GETs; p50 126 ms, p99 440 ms |
+
+With merged objects of up to 16 MiB, the worst case was $1,630, above the target of $1,500. At 32 MiB, each merge interval gives one object
+of 23 MB, so a group has 4,320 objects instead of 6,700. That needs a `node.memory_budget` of 1.5 GiB. One run on 6 MB of Markdown, repeated, cost
+$768 at 16 MiB and $773 at 32 MiB. In the 1% case, a round now rewrites a calculated 47% of the bytes instead of 33%. A flush interval of 75 s
+would save about as much, but a restore would lose 15 s more.
+
+| Worst case, calculated | Dollars a month |
+|---|---|
+| Flush, merge and idle sweep (measured) | 773 |
+| Followers' HEADs | 106 |
+| Heartbeats, their listings, and WAL positions | 19 |
+| Sweep at its full rate, and a reference list in each of its intervals | 44 + 66 |
+| Two rewrites of each object for expiry | 52 |
+| Every object in each of 5.4 rounds | 366 |
+| **Sum** | **1,426** |
 
 `tests/soak/soak.py target/release/tailwater --duration 1500 --rate 2000` turns the data over 60 times, under kills and store faults. On a
 busy 32-core virtual machine, a release 0.1 node with a budget of 256 MiB [grew](memory-budget.md#what-still-grew) from 160 to 207 MiB;

@@ -44,15 +44,17 @@ At least one variation of each mistake passed again at `afd6f84`.
 | Beside a dead node, a clean restart meets a bucket outage, or its URL gains a trailing slash | No group, also after the outage. Release 0.1 survived both | Service resumes (`cbd4e51`) |
 | A cluster is superseded | It passed `/readyz`, and served outdated bytes | It is unready and refuses reads (`6de4fb1`) |
 
-## Open
+## Fixed after the review
 
-| Steps | Effect |
-|---|---|
-| The new release starts on snapshots while production runs release 0.1 | After `tiering.takeover_delay`, 24 of 24 production streams are lost |
-| All nodes have moved, and the old machines start again | They acknowledge appends at used offsets: 24 of 24 in their first second, and 144 of 144 if they cannot reach the bucket |
-| `cluster trust-disk` on a directory that status calls superseded | It is accepted, and loses appends in 24 of 24 streams |
-| A node that kept the old URL is corrected | 6 to 10 of 24 streams answer 503 until that node stops, although the others hold the bytes |
-| All nodes move to an outdated copy of the bucket | 24 of 24 streams are unreadable under a healthy status, until the missing objects are copied |
-| A group's objects and `owners/` are both missing | `cluster restore` exits 0 without 3 of 24 streams |
-| Beside a dead node, a new container starts once with a mistyped endpoint | That discards the clean stop, so it needs `cluster trust-disk` |
-| A node moves after a clean stop, and its old directory starts 0.2 s after the new one | The winner of the claim exits as the duplicate, and the unreachable loser stays. The node is out until an operator acts |
+The author of each fix ran these again, so the results are not independent.
+
+| Steps | Effect | Now |
+|---|---|---|
+| The new release starts on snapshots while production runs release 0.1 | After `tiering.takeover_delay`, 24 of 24 production streams were lost | The copy is `unclaimed`; no loss |
+| All nodes have moved, and the old machines start again | They acknowledged appends at used offsets | 0 of 144, with or without the bucket ([permit](serving-permit.md)) |
+| `cluster trust-disk` on a directory that status calls superseded | It lost appends in 24 of 24 streams | Refused; no loss |
+| A node that kept the old URL is corrected | 6 to 10 of 24 streams answered 503 until that node stopped | 24 of 24 are readable through each node |
+| All nodes move to an outdated copy of the bucket | 24 of 24 streams were unreadable under a healthy status | The missing objects are reported |
+| A group's objects and `owners/` are both missing | `cluster restore` exited 0 without 3 of 24 streams | See [restore](restore.md) |
+| Beside a dead node, a new container starts once with a mistyped endpoint | That discarded the clean stop | It waits, and the corrected run resumes |
+| A node moves after a clean stop, and its old directory starts 0.2 s after the new one | The winner of the claim exited, and the unreachable loser stayed | The loser exits. Only an in-memory test reproduces the race reliably |

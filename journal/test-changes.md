@@ -129,3 +129,13 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 | Gateway tests wait for budget gauges | Two thresholds rose from one byte to over one page. An aborted upload must hold some bytes, not exactly 3, and must still release all |
 | The test of `memory_low` uses 75%, not 70% | It follows the changed threshold, and still checks both sides |
 | A superseded copy must refuse reads, where it had to serve them | The behavior changed. The original's streams are still read, after its claim |
+
+## With the serving permit
+
+Not yet reviewed independently.
+
+| Change | Reason |
+|---|---|
+| A node that alone cannot reach the store must trim, where it had to keep its bytes | The behavior changed, back to release 0.1's expectation |
+| The extracted archive of release 0.1 must be `unclaimed`, not `waiting` | Stricter: it never deletes |
+| The census and the soak allow one key for each node in `positions/` | A new kind of object |

@@ -30,6 +30,18 @@ are fenced. Instead each process asks the same peer which run it has heard witho
 The first version (0a75129) saved nothing, and let a waiting process take over. A review on real processes started copies of all three disks
 beside a cluster: in 8 of 8 runs, a rolling restart then let the copies in, and 3 runs ended with two writable clusters.
 
+An incumbent that receives no heartbeats yields, or the first sender would stay although its peers send to the other process. Preferring the
+winner of a claim was rejected: it can be the unreachable one, or an old directory that was never started.
+
+## Evidence against `cluster trust-disk`
+
+The peers' generations are not enough: a voter that was down during a move knows nothing, and a clean move keeps its generation. So each
+voting node also publishes its WAL position in the bucket (`crates/node/src/run_history.rs`), for a calculated $5 a month. That also reveals
+a backup from within one run. The first version overwrote one key, which the simulator's rule against reused keys rejected.
+
+Evidence in one group refuses the whole directory, because a lagging peer has none in the others. A generation that is not confirmed counts
+too. It may stem from this disk's own interrupted rejoin, and then only `cluster recover` helps.
+
 ## Clean stops
 
 The stopping node writes its last WAL position to a file, and the next process claims it with a create-only PUT (`crates/node/src/clean_stop.rs`).

@@ -72,6 +72,12 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} reports that another copy of the cluster has used its bucket."
+      - alert: TailwaterBucketUnclaimed
+        expr: tailwater_bucket_owned == 0
+        for: 25h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not been allowed to erase objects for a day."
       - alert: TailwaterBucketUnverified
         expr: tailwater_bucket_verified == 0 or increase(tailwater_tiering_missing_objects_total[2m]) > 0
         for: 10m

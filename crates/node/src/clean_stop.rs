@@ -32,6 +32,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 /// Startup waits this long for the object store, and then continues unverified if it can rejoin.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const WAIT_MESSAGE: &str = "not starting until the object store or every other voter answers";
 
 /// The file holds `None` until the last WAL frame is durable.
 #[derive(Debug, Serialize, Deserialize)]
@@ -168,6 +169,12 @@ impl StopClaims {
         let position = match decode_stop_position(&content, url, endpoint) {
             Ok(position) => position,
             Err(cause) => {
+                // The settings may be mistyped, and a run with the right ones could still claim the stop.
+                while !self.binding.verify_catalog(CLAIM_TIMEOUT).await && !self.can_reach_all_voters().await
+                {
+                    tracing::warn!(cause, "{WAIT_MESSAGE}");
+                    sleep(STOP_TIMEOUT).await;
+                }
                 tracing::warn!(cause, "cannot claim the clean stop; replicas must rejoin");
                 return Ok(StopClaim::Failed);
             }
@@ -177,7 +184,7 @@ impl StopClaims {
             self.create_claim(&name, &self.node.environment.run_id.to_string(), CLAIM_TIMEOUT).await
         {
             if matches!(cause, ClaimError::Unavailable(_)) && !self.can_reach_all_voters().await {
-                tracing::warn!(%cause, "not starting until the object store or every other voter answers");
+                tracing::warn!(%cause, "{WAIT_MESSAGE}");
                 continue;
             }
             tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");

@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, NodeDescriptor};
-use tailwater_types::{Bytes, ClusterId, NodeId, codec};
+use tailwater_types::{Bytes, ClusterId, GroupId, NodeId, ObjectDescriptor, codec};
 
 use crate::local_node::LocalNode;
 
@@ -89,8 +89,10 @@ pub(crate) enum ControlRequest {
     ProbeStore,
     /// Answered with an `Option<bool>`: whether the receiver's store has this catalog, unless the request fails.
     FindCatalog(ClusterId),
+    /// Answered in the same way, for an object.
+    FindObject { cluster_id: ClusterId, group: GroupId, object: ObjectDescriptor },
     /// Answered with an `Option<Incumbent>`.
-    GetIncumbent { cluster_id: ClusterId, node: NodeId, is_starting: bool },
+    GetIncumbent { cluster_id: ClusterId, node: NodeId, state: crate::duplicates::RunState },
     /// Answered with a `Vec<(GroupId, MemberGeneration)>`.
     ListGenerations { cluster_id: ClusterId, node: NodeId },
     /// Answered with the number of trusted replicas or a refusal, if the receiver is serving as that node.

@@ -40,6 +40,12 @@ impl Node {
             ControlRequest::FindCatalog(cluster_id) => codec::encode(
                 &find_catalog(&*local.environment.object_store, cluster_id, PEER_CATALOG_TIMEOUT).await,
             ),
+            ControlRequest::FindObject { cluster_id, group, object } => {
+                codec::encode(&match find_running(cluster_id) {
+                    Some(running) => running.store_monitor.find_object_for_peer(group, object).await,
+                    None => None,
+                })
+            }
             ControlRequest::ProbeStore => codec::encode(&match running {
                 Some(running) => running.store_monitor.probe_store_for_peer().await,
                 None => false,
@@ -59,9 +65,9 @@ impl Node {
                     None => None,
                 })
             }
-            ControlRequest::GetIncumbent { cluster_id, node, is_starting } => {
+            ControlRequest::GetIncumbent { cluster_id, node, state } => {
                 let incumbents = find_running(cluster_id).map(|running| &running.shared.incumbents);
-                codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, is_starting)))
+                codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, state)))
             }
             ControlRequest::ListGenerations { cluster_id, node } => {
                 codec::encode(&match find_running(cluster_id) {

@@ -4,6 +4,7 @@
 //! So each node tracks the *incumbent* run of each peer: the one whose heartbeats it has received without a
 //! gap. A starting process is refused if a peer keeps hearing another incumbent. If a partition has hidden the
 //! two processes from each other, both later ask the same peer, and the one that is not its incumbent is refused.
+//! An incumbent that receives no heartbeats yields to any other run, because the peers send to that one.
 //! A refused data directory stays refused, or a supervisor would start it when the other process restarts.
 
 use std::collections::BTreeMap;
@@ -47,6 +48,16 @@ pub(crate) struct Incumbent {
     /// False from a link reset until the next heartbeat, so that a
     /// restart does not wait for its dead predecessor.
     is_connected: bool,
+    /// Whether the run has stated that it receives no heartbeats.
+    is_yielding: bool,
+}
+
+/// The sender of [`ControlRequest::GetIncumbent`].
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct RunState {
+    run_id: RunId,
+    is_starting: bool,
+    receives_heartbeats: bool,
 }
 
 /// The incumbent of each peer, and when its last heartbeat arrived.
@@ -55,8 +66,13 @@ pub(crate) struct Incumbents(Mutex<BTreeMap<NodeId, (Incumbent, Instant)>>);
 
 impl Incumbents {
     pub fn record_heartbeat(&self, node: NodeId, run_id: RunId) {
-        if self.find_incumbent(node).is_none_or(|incumbent| incumbent.run_id == run_id) {
-            self.0.lock().insert(node, (Incumbent { run_id, is_connected: true }, Instant::now()));
+        let incumbent = self.find_incumbent(node);
+        if incumbent.is_none_or(|incumbent| incumbent.run_id == run_id || incumbent.is_yielding) {
+            let is_yielding =
+                incumbent.is_some_and(|incumbent| incumbent.run_id == run_id && incumbent.is_yielding);
+            self.0
+                .lock()
+                .insert(node, (Incumbent { run_id, is_connected: true, is_yielding }, Instant::now()));
         }
     }
 
@@ -65,13 +81,22 @@ impl Incumbents {
     }
 
     /// Answers a process of `node`. One that `is_starting` does not wait for a silent incumbent, so that ends here.
-    pub fn answer_request(&self, node: NodeId, is_starting: bool) -> Option<Incumbent> {
-        if is_starting {
+    pub fn answer_request(&self, node: NodeId, state: RunState) -> Option<Incumbent> {
+        if let Some((incumbent, _)) =
+            self.0.lock().get_mut(&node).filter(|(incumbent, _)| incumbent.run_id == state.run_id)
+        {
+            incumbent.is_yielding = !state.receives_heartbeats;
+        }
+        if state.is_starting {
             self.0
                 .lock()
                 .retain(|id, (_, received_at)| *id != node || received_at.elapsed() < TAKEOVER_TIMEOUT);
         }
         self.find_incumbent(node)
+    }
+
+    fn has_recent_heartbeat(&self) -> bool {
+        self.0.lock().values().any(|(_, received_at)| received_at.elapsed() < INCUMBENT_TIMEOUT)
     }
 
     fn find_incumbent(&self, node: NodeId) -> Option<Incumbent> {
@@ -108,7 +133,7 @@ impl DuplicateDetector {
             let addresses = self.list_asked_peers();
             let calls = addresses
                 .iter()
-                .map(|address| timeout(STARTUP_CALL_TIMEOUT, self.request_incumbent(address, true)));
+                .map(|address| timeout(STARTUP_CALL_TIMEOUT, self.request_incumbent(address, None)));
             let mut incumbents = join_all(calls).await.into_iter().flatten().flatten();
             // An incumbent that has outlasted the timeout is running, so its link reset does not end the wait.
             if !incumbents.any(|incumbent| incumbent.is_connected || start_time.elapsed() > INCUMBENT_TIMEOUT)
@@ -134,12 +159,14 @@ impl DuplicateDetector {
     }
 
     /// Fails once the first peer that knows an incumbent keeps naming another process.
-    pub(crate) async fn watch_for_duplicate(&self) -> Result<(), NodeError> {
+    pub(crate) async fn watch_for_duplicate(&self, incumbents: &Incumbents) -> Result<(), NodeError> {
         let (mut other_run_id, mut conflict_count) = (None, 0);
         while conflict_count < MAX_CONFLICT_COUNT {
             sleep(CHECK_INTERVAL).await;
-            let run_id =
-                self.find_incumbent_run().await.filter(|run_id| *run_id != self.node.environment.run_id);
+            let run_id = self
+                .find_incumbent_run(incumbents)
+                .await
+                .filter(|run_id| *run_id != self.node.environment.run_id);
             if std::mem::replace(&mut other_run_id, run_id) != run_id {
                 conflict_count = 0;
             }
@@ -148,21 +175,24 @@ impl DuplicateDetector {
         self.refuse_data_directory().await
     }
 
-    async fn find_incumbent_run(&self) -> Option<RunId> {
+    async fn find_incumbent_run(&self, incumbents: &Incumbents) -> Option<RunId> {
         for address in self.list_asked_peers() {
-            if let Some(incumbent) = self.request_incumbent(&address, false).await {
+            if let Some(incumbent) = self.request_incumbent(&address, Some(incumbents)).await {
                 return Some(incumbent.run_id);
             }
         }
         None
     }
 
-    async fn request_incumbent(&self, address: &str, is_starting: bool) -> Option<Incumbent> {
+    /// A starting process has no `incumbents`.
+    async fn request_incumbent(&self, address: &str, incumbents: Option<&Incumbents>) -> Option<Incumbent> {
         let (cluster_id, node) = (self.cluster.descriptor.cluster_id, self.node.config.node_id);
-        self.node
-            .call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, is_starting })
-            .await
-            .ok()?
+        let state = RunState {
+            run_id: self.node.environment.run_id,
+            is_starting: incumbents.is_none(),
+            receives_heartbeats: incumbents.is_some_and(Incumbents::has_recent_heartbeat),
+        };
+        self.node.call_node(address, &ControlRequest::GetIncumbent { cluster_id, node, state }).await.ok()?
     }
 
     fn list_asked_peers(&self) -> Vec<String> {

@@ -34,7 +34,7 @@ pub(crate) async fn run_maintenance(
         crate::erasure::erase_superseded_files(node, shared),
         running.disk_monitor.watch_disk(),
         running.forced_recovery.finish_earlier_recoveries().map(Ok),
-        joined.duplicate_detector.watch_for_duplicate(),
+        joined.duplicate_detector.watch_for_duplicate(&running.shared.incumbents),
         running.position_publisher.publish_wal_positions().map(Ok),
         snapshot_server.run().map(Ok),
     )?;

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tailwater_tiering::get_transfer_timeout;
+use tailwater_types::{GroupId, ObjectDescriptor};
 use tokio::time::{sleep, timeout};
 
 use crate::JoinedNode;
@@ -109,6 +110,33 @@ impl StoreMonitor {
                 && tiering.probe_upload(1, OWN_PROBE_TIMEOUT).await
         };
         timeout(PEER_PROBE_TIMEOUT, probe).await.unwrap_or(false)
+    }
+
+    /// Answers [`ControlRequest::FindObject`].
+    pub(crate) async fn find_object_for_peer(
+        &self,
+        group: GroupId,
+        object: ObjectDescriptor,
+    ) -> Option<bool> {
+        let result =
+            timeout(PEER_PROBE_TIMEOUT, self.shared.tiering.find_object(group, object)).await.ok()?;
+        result.filter(|_| self.binding.is_catalog_verified())
+    }
+
+    /// Returns the answer of each other voter of `group` to [`ControlRequest::FindObject`].
+    pub(crate) async fn find_object_on_peers(
+        &self,
+        group: GroupId,
+        object: ObjectDescriptor,
+    ) -> Vec<Option<bool>> {
+        let (node, map, cluster_id) =
+            (&self.node, self.cluster.get_map(), self.cluster.descriptor.cluster_id);
+        let peers = map.get_group(group).voters.iter().filter(|&&voter| voter != node.config.node_id);
+        let addresses: Vec<_> =
+            peers.map(|&peer| node.addresses.find_address(peer).unwrap_or_default()).collect();
+        let results =
+            node.call_nodes(&addresses, &ControlRequest::FindObject { cluster_id, group, object }).await;
+        results.into_iter().map(Result::unwrap_or_default).collect()
     }
 
     /// Returns whether any of a few random peers reaches the store.

@@ -7,13 +7,14 @@ use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
 use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
-use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term, UnixMillis};
+use tailwater_types::{ClusterId, EpochStart, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
 use crate::cluster::BucketOwnership;
 use crate::forced_recovery::find_epoch_starts;
 use crate::local_node::LocalNode;
 use crate::service::Shared;
+use crate::store_access::StoreMonitor;
 use crate::store_binding::StoreBinding;
 use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
@@ -59,6 +60,7 @@ pub(crate) struct WorkerTieringHost<'a> {
     binding: &'a StoreBinding,
     ownership: &'a BucketOwnership,
     shared: &'a Shared,
+    store_monitor: &'a StoreMonitor,
     /// As of the last list of groups, and the local clock's time until a shard knows one.
     time: Cell<QuorumTime>,
     /// As of the last list of groups.
@@ -75,6 +77,7 @@ impl<'a> WorkerTieringHost<'a> {
             binding,
             ownership,
             shared: &running.shared,
+            store_monitor: &running.store_monitor,
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
             peer_retention_ms: Cell::default(),
             leadership_start: Cell::new(Instant::now()),
@@ -104,6 +107,18 @@ impl TieringHost for WorkerTieringHost<'_> {
 
     fn get_write_access(&self) -> WriteAccess {
         self.ownership.get_write_access(self.leadership_start.get().elapsed())
+    }
+
+    fn has_shared_bucket(&self) -> bool {
+        self.ownership.has_shared_bucket()
+    }
+
+    fn is_cut_off_from_store(&self) -> bool {
+        self.shared.is_cut_off_from_store.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
+    async fn find_object_on_peers(&self, group: GroupId, object: ObjectDescriptor) -> Vec<Option<bool>> {
+        self.store_monitor.find_object_on_peers(group, object).await
     }
 
     fn get_time(&self) -> QuorumTime {

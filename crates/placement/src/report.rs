@@ -51,6 +51,8 @@ pub struct NodeUsage {
     pub unverified_replica_count: usize,
     /// Replicas whose disk is known to be empty, damaged or outdated.
     pub lost_replica_count: usize,
+    /// Committed objects of the led groups that the bucket is known to lack.
+    pub missing_object_count: usize,
     /// Local bytes that are in no object yet.
     pub untiered_bytes: u64,
     /// The limit on `untiered_bytes`.

@@ -27,6 +27,11 @@ impl Confirmations {
 }
 
 impl ReplicaStore {
+    /// Returns whether the local segments, committed or not, fill half of the hot budget. Does not block.
+    pub fn is_half_full(&self) -> bool {
+        self.get_stats().live_bytes >= self.config.hot_budget_bytes / 2
+    }
+
     /// Returns the groups that have committed segments which are local and not confirmed. Does not block.
     pub fn list_unconfirmed_groups(&self) -> Vec<GroupId> {
         let state = self.get_committed_state();

@@ -1,6 +1,7 @@
 //! Looks for committed objects in this node's bucket, so that the node may drop its copies of their segments.
 //!
-//! If a leader has uploaded to another bucket, the other replicas therefore keep the bytes.
+//! If a leader has uploaded to another bucket, the other replicas therefore keep the bytes. A node that cannot
+//! rely on its own bucket also asks the group's other voters to look in theirs.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,23 +10,27 @@ use futures::stream::{self, StreamExt};
 use rustc_hash::FxHashMap;
 use tailwater_streams::list_objects;
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::{TieringContext, format_object_path};
+use crate::{TieringContext, TieringHost, format_object_path};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_GROUPS: usize = 64;
 const OBJECTS_PER_PASS: usize = 16;
+const CUT_OFF_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Each lookup opens a connection to each other voter.
+pub(crate) const MAX_PEER_LOOKUPS_PER_SECOND: u64 = 100;
 
 /// Never returns.
-pub(crate) async fn confirm_objects(context: &Arc<TieringContext>) {
+pub(crate) async fn confirm_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
     // The failure count and the time of the next attempt.
     let mut retries = FxHashMap::<GroupId, (u32, Instant)>::default();
     loop {
         sleep(POLL_INTERVAL).await;
         let mut groups = context.replicas.list_unconfirmed_groups();
         groups.retain(|group| retries.get(group).is_none_or(|&(_, time)| time <= Instant::now()));
-        let checks = stream::iter(groups).map(async |group| (group, confirm_group(context, group).await));
+        let checks =
+            stream::iter(groups).map(async |group| (group, confirm_group(host, context, group).await));
         let mut results = checks.buffer_unordered(MAX_CONCURRENT_GROUPS);
         while let Some((group, is_confirmed)) = results.next().await {
             let failure_count = retries.remove(&group).map_or(0, |(count, _)| count) + 1;
@@ -40,7 +45,7 @@ pub(crate) async fn confirm_objects(context: &Arc<TieringContext>) {
 }
 
 /// Returns whether the bucket has the next [`OBJECTS_PER_PASS`] objects of `group`.
-async fn confirm_group(context: &Arc<TieringContext>, group: GroupId) -> bool {
+async fn confirm_group(host: &impl TieringHost, context: &Arc<TieringContext>, group: GroupId) -> bool {
     let view = context.replicas.open_view(group);
     let (segments, task_view) = (context.replicas.get_unconfirmed_segments(&view), view.clone());
     let list = move || list_objects(&task_view, segments.start, OBJECTS_PER_PASS);
@@ -48,8 +53,8 @@ async fn confirm_group(context: &Arc<TieringContext>, group: GroupId) -> bool {
         context.metrics.local_read_failures.add(1);
         return false;
     };
-    let checks =
-        stream::iter(&objects).map(async |object| (object, find_object(context, group, object).await));
+    let checks = stream::iter(&objects)
+        .map(async |object| (object, confirm_object(host, context, group, *object).await));
     let mut results = checks.buffered(OBJECTS_PER_PASS / 4);
     while let Some((object, is_found)) = results.next().await {
         if !is_found {
@@ -64,19 +69,86 @@ async fn confirm_group(context: &Arc<TieringContext>, group: GroupId) -> bool {
     true
 }
 
-async fn find_object(context: &TieringContext, group: GroupId, object: &ObjectDescriptor) -> bool {
-    let path = format_object_path(context.bucket.cluster_id, group, object.key);
-    let byte_count = match context.bucket.get_size(&path).await {
-        Ok(byte_count) if byte_count == object.byte_count => return true,
-        Err(error) if !error.is_not_found() => {
-            context.metrics.get_failures.add(1);
-            return false;
+async fn confirm_object(
+    host: &impl TieringHost,
+    context: &TieringContext,
+    group: GroupId,
+    object: ObjectDescriptor,
+) -> bool {
+    let is_cut_off = host.is_cut_off_from_store();
+    let max_duration = if is_cut_off { CUT_OFF_REQUEST_TIMEOUT } else { Duration::MAX };
+    let own_result = timeout(max_duration, context.find_object(group, object)).await.unwrap_or_default();
+    match own_result {
+        Some(true) if host.has_shared_bucket() => return true,
+        Some(true) => {}
+        Some(false) => {
+            context.metrics.missing_objects.add(1);
+            context.missing_objects.add_candidate(group, object);
+            if context.take_warning_permit() {
+                tracing::warn!(%group, ?object.key, "a committed object is not in the bucket; keeping its local copy");
+            }
         }
-        result => result.ok(),
-    };
-    context.metrics.missing_objects.add(1);
-    if context.take_warning_permit() {
-        tracing::warn!(%path, ?byte_count, "a committed object is not in the bucket; keeping its local copy");
+        None => {
+            context.metrics.get_failures.add(1);
+            if !is_cut_off {
+                return false;
+            }
+        }
     }
-    false
+    let is_half_full = context.replicas.is_half_full();
+    if !is_half_full {
+        context.peer_lookup_rate.wait_for_bytes(1).await;
+    }
+    has_enough_evidence(own_result, &host.find_object_on_peers(group, object).await, is_half_full)
+}
+
+/// A majority must find the object, and none may miss it. To stay within its hot budget, a node that `is_half_full`
+/// accepts more finds than misses.
+fn has_enough_evidence(own_result: Option<bool>, peer_results: &[Option<bool>], is_half_full: bool) -> bool {
+    let count_results = |expected| {
+        peer_results.iter().chain([&own_result]).filter(|&&result| result == Some(expected)).count()
+    };
+    let (found_count, missing_count) = (count_results(true), count_results(false));
+    if is_half_full {
+        found_count > missing_count
+    } else {
+        missing_count == 0 && 2 * found_count > peer_results.len() + 1
+    }
+}
+
+impl TieringContext {
+    /// Returns whether this node's bucket has `object`, or `None` if the request fails.
+    pub async fn find_object(&self, group: GroupId, object: ObjectDescriptor) -> Option<bool> {
+        match self.bucket.get_size(&format_object_path(self.bucket.cluster_id, group, object.key)).await {
+            Ok(byte_count) => Some(byte_count == object.byte_count),
+            Err(error) => error.is_not_found().then_some(false),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accept_less_evidence_near_hot_budget() {
+        let (found, missing) = (Some(true), Some(false));
+        for (own_result, peer_results, expected) in [
+            (None, [found, found], [true, true]),
+            (None, [found, None], [false, true]),
+            (missing, [found, found], [false, true]),
+            (None, [found, missing], [false, false]),
+            (found, [missing, missing], [false, false]),
+            (None, [None, None], [false, false]),
+        ] {
+            assert_eq!(
+                [false, true].map(|is_half_full| has_enough_evidence(
+                    own_result,
+                    &peer_results,
+                    is_half_full
+                )),
+                expected
+            );
+        }
+    }
 }

@@ -13,7 +13,10 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::bucket::Bucket;
+use crate::budget::RateLimit;
+use crate::confirmation::MAX_PEER_LOOKUPS_PER_SECOND;
 use crate::metrics::RequestDurations;
+use crate::missing_objects::MissingObjects;
 use crate::{LifecycleConfig, TieringMetrics};
 
 const INITIAL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -67,7 +70,7 @@ impl Default for TieringConfig {
             max_concurrent_uploads: 128,
             lifecycle: LifecycleConfig::default(),
             compaction_budget_bytes: 64 << 20,
-            max_merged_bytes: 16 << 20,
+            max_merged_bytes: 32 << 20,
             footer_cache_bytes: 16 << 20,
             block_cache_bytes: 32 << 20,
             cold_read_bytes: 64 << 20,
@@ -100,6 +103,8 @@ pub struct TieringContext {
     /// Delays the retries of background requests.
     pub(crate) backoff: Backoff,
     pub(crate) restore_errors: Mutex<BTreeMap<GroupId, String>>,
+    pub(crate) missing_objects: MissingObjects,
+    pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
     pub(crate) next_warning: Mutex<Option<Instant>>,
 }
@@ -124,6 +129,8 @@ impl TieringContext {
             metrics,
             backoff,
             restore_errors,
+            missing_objects: MissingObjects::default(),
+            peer_lookup_rate: RateLimit::new(MAX_PEER_LOOKUPS_PER_SECOND),
             sweep_requested,
             next_warning,
         })
@@ -159,5 +166,20 @@ impl TieringContext {
     /// Returns the counters.
     pub fn get_metrics(&self) -> &TieringMetrics {
         &self.metrics
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The cost of erasure is proportional to the number of objects. See journal/cost-model.md.
+    #[test]
+    fn merge_one_interval_of_the_design_peak_into_one_object() {
+        let (config, stored_bytes_per_second) = (TieringConfig::default(), 39_000 * 40 / 100);
+        assert!(
+            config.max_merged_bytes
+                >= stored_bytes_per_second * config.lifecycle.compaction_interval.as_secs()
+        );
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, GroupTime, TieringStatus};
-use tailwater_types::{ClusterId, EpochStart, GroupId, QuorumTime, Term};
+use tailwater_types::{ClusterId, EpochStart, GroupId, ObjectDescriptor, QuorumTime, Term};
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -50,6 +50,25 @@ pub trait TieringHost {
 
     /// Returns what the node may change in its bucket now.
     fn get_write_access(&self) -> WriteAccess;
+
+    /// Returns whether heartbeats have shown that all nodes use this node's bucket. The default suits a single node.
+    fn has_shared_bucket(&self) -> bool {
+        true
+    }
+
+    /// Returns whether this node's requests fail while those of its peers succeed.
+    fn is_cut_off_from_store(&self) -> bool {
+        false
+    }
+
+    /// Returns the result of [`crate::TieringContext::find_object`] on each other voter of `group`.
+    fn find_object_on_peers(
+        &self,
+        _group: GroupId,
+        _object: ObjectDescriptor,
+    ) -> impl Future<Output = Vec<Option<bool>>> {
+        async { Vec::new() }
+    }
 
     /// Returns the wall-clock time.
     fn get_time(&self) -> QuorumTime;

@@ -23,6 +23,7 @@ mod host;
 mod local_directory;
 mod maintenance;
 mod metrics;
+mod missing_objects;
 mod ownership;
 mod phase;
 mod read;

@@ -17,6 +17,7 @@ use crate::confirmation::confirm_objects;
 use crate::flush::{SealPolicy, SealTimer, Uploader};
 use crate::host::propose_command;
 use crate::maintenance::Maintenance;
+use crate::missing_objects::repair_missing_objects;
 use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,7 +29,11 @@ const MIN_CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// Dropping the future cancels all its work. Signing an upload hashes the whole object on the polling
 /// thread, so a production node should not poll this future on a worker thread.
 pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
-    futures::join!(schedule_jobs(&host, &context), confirm_objects(&context));
+    futures::join!(
+        schedule_jobs(&host, &context),
+        confirm_objects(&host, &context),
+        repair_missing_objects(&host, &context)
+    );
 }
 
 async fn schedule_jobs(host: &impl TieringHost, context: &Arc<TieringContext>) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_segment::{EncodedSegment, Footer, SegmentError, SegmentIdentity};
-use tailwater_types::{GroupId, ObjectDescriptor};
+use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey};
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{LiveKey, RequestError};
@@ -51,14 +51,7 @@ impl TieringContext {
         };
         self.metrics.uploads.add(1);
         self.metrics.uploaded_bytes.add(segment.byte_count);
-        let descriptor = ObjectDescriptor {
-            key: live_key.key,
-            first_segment: identity.first_segment,
-            last_segment: identity.last_segment,
-            byte_count: segment.byte_count,
-            footer_byte_count: segment.footer_byte_count,
-            footer_checksum: segment.footer_checksum,
-        };
+        let descriptor = describe_object(live_key.key, identity, segment);
         Ok(UploadedObject { descriptor, _live_key: live_key })
     }
 
@@ -71,6 +64,16 @@ impl TieringContext {
         }
         is_due
     }
+}
+
+pub(crate) fn describe_object(
+    key: ObjectKey,
+    identity: SegmentIdentity,
+    segment: &EncodedSegment,
+) -> ObjectDescriptor {
+    let SegmentIdentity { first_segment, last_segment, .. } = identity;
+    let EncodedSegment { byte_count, footer_byte_count, footer_checksum, .. } = *segment;
+    ObjectDescriptor { key, first_segment, last_segment, byte_count, footer_byte_count, footer_checksum }
 }
 
 /// Accepts only the footer that the manifest entry names. That footer authenticates every block.

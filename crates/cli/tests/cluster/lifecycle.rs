@@ -217,10 +217,7 @@ fn move_leaders_off_a_node_that_alone_cannot_reach_the_store() {
     wait_until_tiered(&cluster, &[1, 2]);
     assert_streams_read_back(&streams, &[0]);
     assert_eq!(cluster.get_metric(0, "tailwater_leaders"), 0.0);
-    wait_until("the node keeps the bytes that it cannot find in its store", || {
-        cluster.get_metric(0, "tailwater_untiered_bytes") == 0.0
-            && cluster.get_metric(0, "tailwater_hot_bytes") >= 1000.0 * streams.len() as f64
-    });
+    wait_until_tiered(&cluster, &[0]);
 }
 
 #[test]

@@ -232,6 +232,7 @@ impl Reporter {
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),
             unverified_replica_count,
             lost_replica_count,
+            missing_object_count: shared.tiering.count_missing_objects(),
             untiered_bytes: shared.store.get_stats().untiered_bytes,
             hot_budget_bytes: self.node.config.hot_budget_bytes,
             upload_backlog_segments: summaries.iter().map(|summary| summary.upload_backlog_segments).sum(),

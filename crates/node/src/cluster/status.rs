@@ -87,6 +87,9 @@ pub struct ClusterStatus {
     pub unknown_group_ids: Vec<u32>,
     /// The cluster's relation to its prefix in the bucket. Absent until a coordinator has checked it.
     pub bucket_ownership: Option<Ownership>,
+    /// Committed objects that the bucket is known to lack. There may be more.
+    #[serde(default)]
+    pub missing_objects: usize,
     /// The groups whose restore needs an operator, and why.
     #[serde(default)]
     pub restore_errors: BTreeMap<u32, String>,
@@ -249,6 +252,13 @@ impl StatusCollector {
         let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
         let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes) };
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
+        let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();
+        if missing_objects > 0 {
+            remedies.push(format!(
+                "The bucket lacks at least {missing_objects} committed objects, so reads of their bytes can fail. \
+                 Correct object_store.url, or copy the objects from the bucket that the cluster has used before."
+            ));
+        }
         ClusterStatus {
             initialized: true,
             node_id: self.node.config.node_id.0,
@@ -269,6 +279,7 @@ impl StatusCollector {
             unavailable_group_ids: unavailable_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             unknown_group_ids: unknown_ids.into_iter().take(MAX_LISTED_GROUP_COUNT).collect(),
             bucket_ownership: self.ownership.get_bucket_ownership(),
+            missing_objects,
             restore_errors: reports
                 .values()
                 .flat_map(|report| &report.restore_errors)

@@ -170,6 +170,7 @@ pub struct Launcher {
     /// Replaces `object_store` for the nodes with these IDs.
     pub node_stores: BTreeMap<u32, Arc<dyn object_store::ObjectStore>>,
     pub store_url: &'static str,
+    pub store_endpoint: Option<&'static str>,
     start_time: Instant,
     run_count: u64,
 }
@@ -215,7 +216,13 @@ impl Launcher {
         let node = Node::open(config, environment)?;
         self.network.0.lock().insert(address.into(), node.clone());
         let (router_sender, router) = oneshot::channel();
-        let task = spawn_local(run_node(node.clone(), self.network.clone(), self.store_url, router_sender));
+        let task = spawn_local(run_node(
+            node.clone(),
+            self.network.clone(),
+            self.store_url,
+            self.store_endpoint,
+            router_sender,
+        ));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
     }
 
@@ -251,12 +258,13 @@ async fn run_node(
     node: Arc<Node>,
     network: Network,
     store_url: &str,
+    store_endpoint: Option<&str>,
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     let joined = node.wait_for_cluster().await?;
     joined.wait_for_exclusive_id().await?;
-    joined.wait_for_cluster_store(store_url, None).await?;
-    let claim = joined.claim_clean_stop(store_url, None).await?;
+    joined.wait_for_cluster_store(store_url, store_endpoint).await?;
+    let claim = joined.claim_clean_stop(store_url, store_endpoint).await?;
     let NodeParts { node: running, workers, services, mut wal_committer, .. } =
         node.recover(joined, claim)?;
     running.fence_outdated_replicas().await;
@@ -314,6 +322,7 @@ pub fn run_test(test: impl AsyncFnOnce(Launcher)) {
             object_store: Arc::default(),
             node_stores: BTreeMap::new(),
             store_url: "s3://bucket",
+            store_endpoint: None,
             start_time: Instant::now(),
             run_count: 0,
         };

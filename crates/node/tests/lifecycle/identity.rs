@@ -292,3 +292,38 @@ fn delete_late_positions_of_idle_and_dead_nodes() {
             .await;
     });
 }
+
+#[test]
+fn keep_clean_stop_through_start_with_mistyped_endpoint() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        disconnect_store(&mut launcher);
+        launcher.store_endpoint = Some("http://mistyped");
+        let process = launcher.start_node(2, &machines[1]).unwrap();
+        sleep(Duration::from_secs(30)).await;
+        drop(process);
+        (launcher.node_stores, launcher.store_endpoint) = Default::default();
+        assert_eq!(get_startup_trust(&mut launcher, &machines[1]).await, Trust::Verified);
+    });
+}
+
+#[test]
+fn stop_the_duplicate_that_peers_do_not_send_to() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        processes.remove(1).node.record_clean_stop(launcher.store_url, None).await;
+        let winner = launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap();
+        // The loser of the claim sends the first heartbeat.
+        launcher.add_faults(|faults| faults.cut_off_process = Some(winner.node.clone()));
+        winner.wait_for_router().await;
+        let loser = launcher.start_node(2, &machines[1]).unwrap();
+        winner.claim_address();
+        sleep(Duration::from_millis(500)).await;
+        launcher.clear_faults();
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!((winner.task.is_finished(), loser.task.is_finished()), (false, true));
+        assert!(winner.is_ready().await);
+    });
+}

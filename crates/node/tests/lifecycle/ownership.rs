@@ -8,8 +8,8 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::Disk;
-use tailwater_tiering::Ownership;
-use tailwater_types::{Operation, ReadRequest, ReadStart};
+use tailwater_tiering::{Ownership, format_object_path};
+use tailwater_types::{GroupId, ObjectKey, Operation, ReadRequest, ReadStart, Term};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
@@ -334,5 +334,18 @@ fn own_bucket_after_upgrade_in_place() {
     run_test(async |mut launcher| {
         let machines = create_cluster_without_heartbeats(&mut launcher).await;
         wait_for_ownership(&launcher.start_nodes(&machines), Ownership::Owner).await;
+    });
+}
+
+#[test]
+fn wait_for_claim_after_upgrade_in_place_if_release_0_1_has_run_elsewhere() {
+    run_test(async |mut launcher| {
+        let machines = create_cluster_without_heartbeats(&mut launcher).await;
+        let processes = launcher.start_nodes(&machines);
+        let key = ObjectKey { epoch: 0, term: Term(9), attempt: 1 };
+        let path =
+            format_object_path(processes[0].node.get_descriptor().unwrap().cluster_id, GroupId(5), key);
+        launcher.object_store.put(&path, "".into()).await.unwrap();
+        wait_for_ownership(&processes, Ownership::Unclaimed).await;
     });
 }

@@ -7,11 +7,11 @@ use futures::StreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::InitError;
-use tailwater_tiering::{CatalogError, Ownership};
+use tailwater_tiering::{CatalogError, Ownership, parse_object_path};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::faulty_store::FaultyStore;
+use crate::faulty_store::{FaultyStore, StoreState};
 use crate::restore::enable_frequent_erasure;
 use crate::{check_streams, create_streams};
 
@@ -29,6 +29,13 @@ pub async fn wait_until_trimmed(processes: &[Process]) {
     sleep(Duration::from_secs(3)).await;
     for process in processes {
         wait_until(async || process.node.get_stats().await.store.live_bytes == 0).await;
+    }
+}
+
+async fn copy_bucket(source: &InMemory, target: &InMemory) {
+    for object in source.list(None).map(Result::unwrap).collect::<Vec<_>>().await {
+        let bytes = source.get(&object.location).await.unwrap().bytes().await.unwrap();
+        target.put(&object.location, bytes.into()).await.unwrap();
     }
 }
 
@@ -137,10 +144,7 @@ fn keep_segments_that_leader_uploaded_to_replica_of_bucket() {
         let (source, target) = (launcher.object_store.clone(), replica.objects.clone());
         tokio::task::spawn_local(async move {
             loop {
-                for object in source.list(None).map(Result::unwrap).collect::<Vec<_>>().await {
-                    let bytes = source.get(&object.location).await.unwrap().bytes().await.unwrap();
-                    target.put(&object.location, bytes.into()).await.unwrap();
-                }
+                copy_bucket(&source, &target).await;
                 sleep(Duration::from_millis(100)).await;
             }
         });
@@ -218,6 +222,65 @@ fn refuse_to_initialize_unless_majority_reads_the_catalog() {
             let processes = launcher.start_nodes(&machines);
             processes[0].node.initialize_cluster(8, None).await.unwrap();
             create_streams(&processes[0], 0..8).await;
+        });
+    }
+}
+
+#[test]
+fn upload_objects_again_once_the_old_url_of_a_moved_bucket_is_corrected() {
+    let mut has_uploaded_to_old_bucket = false;
+    for id in 1..=3 {
+        run_test(async |mut launcher| {
+            let (machines, _) = launcher.create_cluster().await;
+            let old_objects = launcher.object_store.fork();
+            let old_store = connect_store(&mut launcher, id, old_objects);
+            let mut processes = launcher.start_nodes(&machines);
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            sleep(Duration::from_secs(20)).await;
+            has_uploaded_to_old_bucket |=
+                old_store.state.lock().puts.iter().any(|(path, _)| parse_object_path(path).is_some());
+
+            processes.remove(id as usize - 1);
+            launcher.node_stores.clear();
+            processes.push(launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            wait_until_trimmed(&processes).await;
+            check_streams(&processes[2], STREAM_COUNT).await;
+        });
+    }
+    assert!(has_uploaded_to_old_bucket);
+}
+
+#[test]
+fn report_outdated_copy_of_bucket_until_its_objects_are_copied() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        let outdated_store = Arc::new(launcher.object_store.fork());
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        drop(processes);
+
+        let source = std::mem::replace(&mut launcher.object_store, outdated_store);
+        let processes = launcher.start_nodes(&machines);
+        let get_remedies = async || processes[0].node.get_cluster_status().await.remedies.concat();
+        wait_until(async || get_remedies().await.contains("The bucket lacks")).await;
+        copy_bucket(&source, &launcher.object_store).await;
+        wait_until(async || get_remedies().await.is_empty()).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn trim_on_node_that_alone_cannot_reach_the_store() {
+    for is_stalled in [false, true] {
+        run_test(async |mut launcher| {
+            let objects = InMemory::clone(&launcher.object_store);
+            let store = connect_store(&mut launcher, 3, objects);
+            let (_machines, processes) = launcher.create_cluster().await;
+            *store.state.lock() = StoreState { is_stalled, is_down: true, ..StoreState::default() };
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            wait_until(async || processes[2].node.get_stats().await.store.live_bytes > 0).await;
+            wait_until_trimmed(&processes).await;
+            check_streams(&processes[2], STREAM_COUNT).await;
         });
     }
 }

@@ -2,9 +2,10 @@
 
 use tailwater_replica_store::StoreError;
 use tailwater_segment::{EncodedSegment, SegmentError, SegmentIdentity, SegmentWriter, merge_runs};
-use tailwater_types::{GroupId, SegmentId, StreamRun};
+use tailwater_types::{Bytes, GroupId, ObjectDescriptor, SegmentId, StreamRun};
 
 use crate::TieringContext;
+use crate::transfer::describe_object;
 
 /// An object that is ready to upload.
 pub(super) struct EncodedObject {
@@ -34,12 +35,13 @@ pub(super) fn is_committed(context: &TieringContext, group: GroupId, segment: Se
     view.get_header().is_some_and(|header| segment < header.first_uncommitted_segment)
 }
 
-/// Encodes consecutive segments from `first_segment`, until their decoded size reaches `target_bytes`.
-/// Blocks on disk.
+/// Encodes consecutive segments from `first_segment`, until their decoded size reaches `target_bytes`, and at most
+/// through `last_segment`. Blocks on disk.
 pub(super) fn encode_object(
     context: &TieringContext,
     group: GroupId,
     first_segment: SegmentId,
+    last_segment: Option<SegmentId>,
     target_bytes: usize,
 ) -> Result<EncodedObject, EncodeError> {
     let view = context.replicas.open_view(group);
@@ -52,7 +54,7 @@ pub(super) fn encode_object(
         let segment_runs = view.read_segment(segment)?.ok_or(EncodeError::SegmentMissing(segment))?;
         byte_count += segment_runs.iter().map(estimate_memory_bytes).sum::<usize>();
         runs.extend(segment_runs);
-        if byte_count >= target_bytes || segment.0 + 1 >= open_segment.0 {
+        if byte_count >= target_bytes || segment.0 + 1 >= open_segment.0 || Some(segment) == last_segment {
             break;
         }
         identity.last_segment = SegmentId(segment.0 + 1);
@@ -61,6 +63,18 @@ pub(super) fn encode_object(
     let mut writer = SegmentWriter::new(identity);
     merge_runs(runs)?.into_iter().for_each(|run| writer.add_run(&run));
     Ok(EncodedObject { identity, segment: writer.finish() })
+}
+
+/// Returns the bytes of `object`, if its local segments reproduce them. Blocks on disk.
+pub(crate) fn rebuild_object(
+    context: &TieringContext,
+    group: GroupId,
+    object: ObjectDescriptor,
+) -> Option<Bytes> {
+    let max_bytes = context.config.upload_budget_bytes / 4;
+    let EncodedObject { identity, segment } =
+        encode_object(context, group, object.first_segment, Some(object.last_segment), max_bytes).ok()?;
+    (describe_object(object.key, identity, &segment) == object).then_some(segment.bytes)
 }
 
 fn estimate_memory_bytes(run: &StreamRun) -> usize {

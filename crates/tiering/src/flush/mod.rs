@@ -4,6 +4,6 @@ mod encode;
 mod seal;
 mod upload;
 
-pub(crate) use encode::is_checkpointed;
+pub(crate) use encode::{is_checkpointed, rebuild_object};
 pub(crate) use seal::{SealPolicy, SealTimer};
 pub(crate) use upload::Uploader;

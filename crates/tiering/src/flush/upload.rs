@@ -88,8 +88,10 @@ impl Uploader {
                 }
                 context.metrics.commits.add(1);
                 next_segment = SegmentId(uploaded.descriptor.last_segment.0 + 1);
-                let view = context.replicas.open_view(led_group.group);
-                context.replicas.confirm_segments(&view, uploaded.descriptor.first_segment..next_segment);
+                if host.has_shared_bucket() {
+                    let view = context.replicas.open_view(led_group.group);
+                    context.replicas.confirm_segments(&view, uploaded.descriptor.first_segment..next_segment);
+                }
             }
         }
         if failure_count > 0 {
@@ -108,7 +110,7 @@ impl Uploader {
         let request_permit = self.requests.acquire_slot().await;
         let reservation = self.memory.reserve_bytes(2 * target_bytes).await;
         // The task owns the reservation, because it continues if this future is cancelled.
-        let task = move || (encode_object(&context, group, first_segment, target_bytes), reservation);
+        let task = move || (encode_object(&context, group, first_segment, None, target_bytes), reservation);
         match self.context.executor.run(Priority::Background, task).await {
             (Ok(object), mut reservation) => {
                 reservation.shrink_to(object.segment.bytes.len());

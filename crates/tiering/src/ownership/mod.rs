@@ -9,6 +9,7 @@
 //! one, and then deletes nothing for the takeover delay. See journal/bucket-ownership.md.
 
 mod arbiter;
+mod legacy_writer;
 mod records;
 
 use serde::{Deserialize, Serialize};

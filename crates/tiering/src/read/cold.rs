@@ -245,6 +245,7 @@ impl ColdReader {
         match self.context.executor.run(Priority::Foreground, task).await {
             Ok(current) if current == Some(descriptor) => {
                 tracing::warn!(%group, ?descriptor, "object is in the manifest but not in the object store");
+                self.context.missing_objects.add_candidate(group, descriptor);
                 StoredReadError::Unavailable
             }
             Ok(_) => StoredReadError::Replan,

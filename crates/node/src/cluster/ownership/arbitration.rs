@@ -24,6 +24,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_CLAIM_AGE: Duration = Duration::from_secs(15);
 /// A node repeats its report after each announcement.
 const MISSING_HEARTBEAT_LIFETIME: Duration = Duration::from_secs(15);
+const LEGACY_SAMPLE_GROUP_COUNT: usize = 64;
 /// Of the time between two listings, at most this counts, so that an outage shortens no delay.
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -87,6 +88,28 @@ impl OwnershipService {
         }
     }
 
+    /// Returns whether release 0.1 has uploaded in a term that this release leads here, and so has run elsewhere.
+    async fn find_legacy_writer(&self) -> Result<bool, RequestError> {
+        // The other groups elect their leaders meanwhile.
+        sleep(Arbiter::CHECK_INTERVAL).await;
+        let statuses = self
+            .node
+            .workers
+            .list_group_statuses()
+            .await
+            .into_iter()
+            .filter(|status| status.is_available || status.has_live_leader);
+        let checks = statuses
+            .take(LEGACY_SAMPLE_GROUP_COUNT)
+            .map(|status| self.tiering.find_legacy_object(status.group, status.term));
+        let is_found = futures::future::try_join_all(checks).await?.contains(&true);
+        if is_found {
+            tracing::warn!("release 0.1 has written to the bucket since it stopped on these disks");
+            self.ownership.knowledge.lock().local.sessions.clear();
+        }
+        Ok(is_found)
+    }
+
     async fn find_continuity(&self, lineage: &Lineage) -> Continuity {
         let session_id = lineage.get_last_heartbeat().session_id;
         if self.get_continuity(lineage) != Continuity::Running && session_id != OwnerSessionId::default() {
@@ -126,7 +149,7 @@ impl Arbitration<'_> {
 
     async fn check_bucket(&mut self, mut lineage: Lineage) -> Result<(), CheckError> {
         let service = self.service;
-        let continuity = service.find_continuity(&lineage).await;
+        let mut continuity = service.find_continuity(&lineage).await;
         let listing_time = Instant::now();
         let listing = self.records.list_records().await?;
         // A prefix without heartbeats may be an absent mount.
@@ -134,6 +157,12 @@ impl Arbitration<'_> {
             && service.binding.read_catalog(get_transfer_timeout(0)).await != Some(true)
         {
             return Err(CheckError::CatalogUnverified);
+        }
+        if continuity == Continuity::SameLocation
+            && listing.heartbeats.is_empty()
+            && service.find_legacy_writer().await?
+        {
+            continuity = Continuity::Unknown;
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;

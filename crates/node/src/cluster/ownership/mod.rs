@@ -71,6 +71,14 @@ struct OwnershipKnowledge {
     claim_time: Option<Instant>,
 }
 
+impl OwnershipKnowledge {
+    fn has_shared_bucket(&self) -> bool {
+        self.has_current_bucket == Some(true)
+            && self.first_announcement_time.is_some_and(|time| time.elapsed() >= FIRST_DELETION_DELAY)
+            && self.announcement.is_some_and(|(ownership, _)| ownership != Ownership::Contested)
+    }
+}
+
 /// Returns whether `session_id` is new.
 fn add_session(sessions: &mut VecDeque<OwnerSessionId>, session_id: OwnerSessionId) -> bool {
     let is_new = !sessions.contains(&session_id);
@@ -124,6 +132,11 @@ impl BucketOwnership {
         coordinator.inspect(|&node| self.send_ownership_message(node, OwnershipMessage::Claim)).is_some()
     }
 
+    /// Returns whether this node's bucket has the coordinator's heartbeat, and no node has reported another bucket.
+    pub(crate) fn has_shared_bucket(&self) -> bool {
+        self.knowledge.lock().has_shared_bucket()
+    }
+
     /// `leadership_duration` is how long the node has led some group with a verified catalog.
     pub(crate) fn get_write_access(&self, leadership_duration: Duration) -> WriteAccess {
         let knowledge = self.knowledge.lock();
@@ -137,13 +150,7 @@ impl BucketOwnership {
                 WriteAccess::None
             }
             Some(false) => WriteAccess::None,
-            Some(true)
-                if knowledge
-                    .first_announcement_time
-                    .is_some_and(|time| time.elapsed() >= FIRST_DELETION_DELAY) =>
-            {
-                WriteAccess::Delete
-            }
+            Some(true) if knowledge.has_shared_bucket() => WriteAccess::Delete,
             Some(true) => WriteAccess::Upload,
             None => default_access,
         };

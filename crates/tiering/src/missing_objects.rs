@@ -1,0 +1,141 @@
+//! Uploads a committed object again if the bucket lacks it and the leader still has its segments. Reports the others.
+//!
+//! Candidates come from cold reads, from confirmations, and from a sample of the newest objects in each run, which
+//! an outdated copy of the bucket lacks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tailwater_streams::{Command, list_objects};
+use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, SegmentId};
+use tokio::time::sleep;
+
+use crate::flush::rebuild_object;
+use crate::host::propose_command;
+use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess, format_object_path};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const SAMPLED_GROUP_COUNT: usize = 32;
+const MAX_CANDIDATE_COUNT: usize = 1024;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum ObjectState {
+    /// The object may exist, or may have been replaced and deleted.
+    Candidate,
+    Missing,
+    /// It is missing, and the local segments do not reproduce it.
+    Unrepairable,
+}
+
+/// The objects of led groups that the bucket may lack.
+#[derive(Default)]
+pub(crate) struct MissingObjects(Mutex<BTreeMap<(GroupId, ObjectKey), (ObjectDescriptor, ObjectState)>>);
+
+impl MissingObjects {
+    pub fn add_candidate(&self, group: GroupId, object: ObjectDescriptor) {
+        let mut objects = self.0.lock();
+        if objects.len() < MAX_CANDIDATE_COUNT {
+            objects.entry((group, object.key)).or_insert((object, ObjectState::Candidate));
+        }
+    }
+}
+
+impl TieringContext {
+    /// Returns how many objects of the led groups are known to be missing from the bucket.
+    pub fn count_missing_objects(&self) -> usize {
+        self.missing_objects.0.lock().values().filter(|(_, state)| *state != ObjectState::Candidate).count()
+    }
+}
+
+/// Never returns.
+pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Arc<TieringContext>) {
+    let (objects, mut sampled_groups) = (&context.missing_objects.0, BTreeSet::new());
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let is_idle = sampled_groups.len() == SAMPLED_GROUP_COUNT && objects.lock().is_empty();
+        if is_idle || host.get_write_access() == WriteAccess::None {
+            continue;
+        }
+        let led_groups: BTreeMap<_, _> =
+            host.list_led_groups().await.into_iter().map(|led| (led.group, led)).collect();
+        for (&group, led_group) in &led_groups {
+            if led_group.status.first_uncommitted_segment > SegmentId(0)
+                && sampled_groups.len() < SAMPLED_GROUP_COUNT
+                && sampled_groups.insert(group)
+                && let Some(newest) = read_manifest(context, group, SegmentId(0), usize::MAX)
+                    .await
+                    .into_iter()
+                    .filter(|object| object.key.term < led_group.term)
+                    .max_by_key(|object| object.key)
+            {
+                context.missing_objects.add_candidate(group, newest);
+            }
+        }
+        objects.lock().retain(|(group, _), _| led_groups.contains_key(group));
+        let entries = objects.lock().clone();
+        for (id @ (group, _), (object, state)) in entries {
+            match repair_object(host, context, led_groups[&group], object, state).await {
+                Some(state) => objects.lock().insert(id, (object, state)),
+                None => objects.lock().remove(&id),
+            };
+        }
+    }
+}
+
+async fn read_manifest(
+    context: &TieringContext,
+    group: GroupId,
+    first_segment: SegmentId,
+    limit: usize,
+) -> Vec<ObjectDescriptor> {
+    let view = context.replicas.open_view(group);
+    let result =
+        context.executor.run(Priority::Background, move || list_objects(&view, first_segment, limit)).await;
+    result.inspect_err(|_| context.metrics.local_read_failures.add(1)).unwrap_or_default()
+}
+
+/// Returns the next state, or `None` if `object` is not known to be missing.
+async fn repair_object(
+    host: &impl TieringHost,
+    context: &Arc<TieringContext>,
+    led_group: LedGroup,
+    object: ObjectDescriptor,
+    state: ObjectState,
+) -> Option<ObjectState> {
+    let LedGroup { group, term, status } = led_group;
+    match context.find_object(group, object).await {
+        Some(true) => return None,
+        Some(false) => {}
+        None => return Some(state),
+    }
+    // The commit shows that no later leader has deleted the object, and the checkpoint that no earlier one has.
+    let command = Command::RaiseFence { key: ObjectKey { epoch: status.epoch, term, attempt: 0 } };
+    if context.replicas.open_view(group).get_header()?.manifest_version < status.manifest_version
+        || (state == ObjectState::Candidate
+            && propose_command(host, led_group, command).await != ProposalResult::Accepted)
+    {
+        return Some(state);
+    }
+    let manifest = read_manifest(context, group, object.first_segment, 2).await;
+    manifest.first().filter(|&&first| first == object)?;
+    let path = format_object_path(context.bucket.cluster_id, group, object.key);
+    if state == ObjectState::Candidate {
+        tracing::error!(%path, "the bucket lacks a committed object");
+        manifest.get(1).inspect(|&&next| context.missing_objects.add_candidate(group, next));
+    }
+    context.metrics.missing_objects.add(1);
+    if state == ObjectState::Unrepairable {
+        return Some(state);
+    }
+    if host.get_write_access() < WriteAccess::Delete {
+        return Some(ObjectState::Missing);
+    }
+    let task_context = context.clone();
+    let task = move || rebuild_object(&task_context, group, object);
+    let Some(bytes) = context.executor.run(Priority::Background, task).await else {
+        return Some(ObjectState::Unrepairable);
+    };
+    context.bucket.put_metadata(&path, bytes.into()).await.is_err().then_some(ObjectState::Missing)
+}

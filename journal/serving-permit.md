@@ -1,0 +1,31 @@
+# Serving after a restart of all nodes
+
+## Problem
+
+After a move of all nodes, the old machines won a unanimous election. They acknowledged 24 of 24 appends at used offsets before their
+first listing of the bucket, and 144 of 144 without the bucket. No disk can tell that case from a power loss.
+
+## Options
+
+These were compared by reasoning. The rules are in `crates/node/src/cluster/ownership/permit.rs`.
+
+| Option | Verdict |
+|---|---|
+| Each unanimously elected group checks the bucket | 3,072 checks, and a second restart finds verified markers and needs no such election |
+| Every start checks the bucket | A process crash would depend on the store |
+| Serve after one listing | A new cluster could acknowledge and stop before its first heartbeat, and two copies could both pass |
+| Skip the challenge if the directory has the same inode | Saves 3 s, but a snapshot of the volume has that inode too |
+| A permit for each node, from a peer, the previous run, or a listing after the coordinator's own heartbeat | Chosen |
+
+Requests wait as during an election, so a short wait gives no error. A cut-off node drops its permit once the bucket shows an unknown
+session. Otherwise one old machine that kept running would pass it to the others.
+
+## Cost
+
+Three nodes with 3,072 groups, in a development build on a busy machine, three power cuts each: all groups were available after
+1.0 to 1.4 s before, and 4.7 s now. Most of that is the challenge, which was cut from 5 s to 3 s by listing twice as often.
+
+## What remains
+
+Old machines that were killed, have not rebooted, and get no listing for 2 s still serve. That equals a crash of all processes during an
+outage, which must not stop the service. A cluster with one replica records no clean stop, so there it also follows SIGTERM.
