@@ -92,6 +92,8 @@ A model that wrote none of them read every changed or removed line of the tests,
 |---|---|---|
 | The router's overload test checked fairness for each group, not each stream (`2d8b5fc`) | A starved stream, or any delay of a stored write, passed | Each stream stores at least 150 of 820 writes, within 2.3 s. That is still below the old 330 to 490: queues are now fair among groups, and streams measure 164 to 820. The backlog is 20,021 writes, where the old bound was 2,512 |
 | The simulator marked a node with a second disk as corrupt for the rest of the seed | That excused its `Corrupt` exits and turned off its crash consistency check | It only counts toward the faulty minority. With three replicas, no other node loses data later in that seed |
+| The `restore` scenario drew no copy of the cluster if the sweep interval was long | That hid a restore [from a discarded copy](restore.md#copies-of-the-cluster) | It draws all faults. During a takeover delay, its operator names the branch |
+| The model's clean-stop bounds had one proposal, not two | The larger search had been stopped after 7 minutes | Two proposals, which hold in 120 million states |
 | The chat test was rewritten for Puppeteer | It could kill a node that did not serve the response, with no words in flight, and did not check a prompt's markup after a reload | All three are restored |
 
 ### Narrower
@@ -100,8 +102,7 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 
 | Change | Not tested |
 |---|---|
-| The `restore` scenario draws no copy of the cluster if the sweep interval is long | The excluded seeds failed for a real reason: a restore [can use a discarded copy's objects](bucket-ownership.md#what-remains). The workload was changed, and the defect remains |
-| The `forced-recovery` scenario draws no copy of a disk or of the cluster | Those faults with `cluster recover`. It already excluded wipes and rollbacks, because its check needs intact disks |
+| The `forced-recovery` scenario copies the cluster and the disks of the lost nodes, but not a survivor's | A survivor becomes an only voter, so its copy is a copy of the majority. With such copies, 16 of the first 1,027 seeds failed: 6 lost or diverged entries, and 10 recoveries did not finish (in those that were read, the survivor's disk had been replaced). Without them, 3,000 seeds pass. Wipes and rollbacks stay excluded |
 | CI runs the promise check with `--short` | Faults other than six brief ones, and the mutations of the history. The full run keeps them |
 | The model's clean-stop bounds have one proposal, not two | The larger search never ended |
 
@@ -118,6 +119,7 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 | The simulator allows one vote in a term for each server, not each node | Two disks of one node cannot know each other's votes. A node that never moved has one server, and one leader in each term is still required |
 | The successor of a clean stop need not rejoin | It inherits only its predecessor's state, and a new check allows one successor |
 | The simulator allows repeated PUTs of probes and challenges, and create-only ones of claims and unconfirmed operations | Segment keys are still unique, and the catalog lost its exemption |
+| The simulator allows a repeated PUT of an empty run record, and the census does not count those | A run writes one for each branch |
 | The exit of a duplicate process moved from the swarm's required paths to a scenario | The swarm had to reach it once. Now each of four seeds needs exactly one exit |
 | `learn_time_from_nodes_that_share_no_group` waits for a campaign | A replica campaigns only once it knows the time |
 | `delay_repair_in_mass_outage` stops 3 of 12 nodes of one zone | The old choice fails with cells. The new one is not a whole zone, and the test fails without the rule of one fifth |

@@ -66,7 +66,7 @@ disk, a copy, a backup or a cleanly moved disk, and a *switch* changes which of 
 | delayed | 1 proposal, 1 delay | 4,189,100 |
 | reads | 1 switch, 1 proposal, 1 read | 11,389,241 |
 | power-loss | 1 campaign, power loss | 1,313,874 |
-| clean-stop | 1 proposal, 1 clean stop. With 2 proposals the search did not end in 7 minutes on 3 cores | 4,788,084 |
+| clean-stop | 2 proposals, 1 clean stop. It takes 30 minutes on 2 shared cores | 119,922,089 |
 | snapshots | 2 proposals, 1 checkpoint | 18,602,526 |
 | replace-follower | A membership change | 9,781,785 |
 | trust-disk | No duplicate; 1 state loss, power loss, 1 proposal, 2 trusted disks | 1,797,616 |

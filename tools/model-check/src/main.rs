@@ -33,7 +33,7 @@ fn list_restart_models() -> Vec<(&'static str, RestartModel)> {
         ),
         (
             "identity/clean-stop",
-            create_led_model(Budget { proposal_count: 1, clean_stop_count: 1, ..duplicate }),
+            create_led_model(Budget { proposal_count: 2, clean_stop_count: 1, ..duplicate }),
         ),
         (
             "identity/snapshots",

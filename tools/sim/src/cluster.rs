@@ -33,6 +33,8 @@ pub(crate) struct Cluster {
     pub streams: RefCell<Vec<Rc<Stream>>>,
     /// Raised when all faults must end.
     pub faults_ended: Flag,
+    /// Nodes that may become a group's only voter. A second disk of one is more than a faulty minority.
+    pub surviving_nodes: RefCell<Vec<NodeId>>,
     /// Raised when clients must finish.
     pub clients_ended: Flag,
     is_bootstrapped: Cell<bool>,
@@ -61,6 +63,7 @@ impl Cluster {
             invariants,
             streams: RefCell::default(),
             faults_ended: Flag::default(),
+            surviving_nodes: RefCell::default(),
             clients_ended: Flag::default(),
             is_bootstrapped: Cell::new(false),
             machines: RefCell::default(),

@@ -8,8 +8,13 @@ use super::process::stop_cleanly;
 use super::{draw_victim, hold_fault};
 use crate::cluster::Cluster;
 use crate::environment::Drive;
+use crate::machine::Machine;
 use crate::random::draw_chance;
 use crate::run_state::count_path;
+
+fn can_duplicate(cluster: &Cluster, machine: &Machine) -> bool {
+    can_corrupt(cluster, machine) && !cluster.surviving_nodes.borrow().contains(&machine.id)
+}
 
 /// Moves a node to a copy of its disk on another server, and later starts it on the old server again.
 pub(super) async fn duplicate_disk(cluster: Rc<Cluster>) {
@@ -18,7 +23,7 @@ pub(super) async fn duplicate_disk(cluster: Rc<Cluster>) {
     if draw_chance(0.5) {
         stop_cleanly(&machine).await;
     }
-    if !can_corrupt(&cluster, &machine) {
+    if !can_duplicate(&cluster, &machine) {
         return;
     }
     machine.kill_process();
@@ -37,7 +42,8 @@ pub(super) async fn duplicate_disk(cluster: Rc<Cluster>) {
 /// Starts a replacement or a copy of a node whose process keeps running, and later stops one of the two.
 pub(super) async fn duplicate_process(cluster: Rc<Cluster>) {
     let machine = draw_victim(&cluster);
-    let Some(old_process) = machine.get_serving_process().filter(|_| can_corrupt(&cluster, &machine)) else {
+    let Some(old_process) = machine.get_serving_process().filter(|_| can_duplicate(&cluster, &machine))
+    else {
         return;
     };
     // Otherwise the peers refuse the new process.

@@ -158,16 +158,21 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
 
 /// Takes away a majority, or a minority while the others reboot. Then recovers, and lets them return.
 async fn lose_quorum(cluster: &Rc<Cluster>, history: &History) {
+    let survivor = Some(cluster.draw_leader()).filter(|leader| !leader.may_lack_data());
+    // A node with a second disk is among the lost ones, so an older disk can return after the recovery.
+    let (mut lost_machines, mut others): (Vec<_>, Vec<_>) =
+        cluster.list_machines().into_iter().partition(|machine| machine.may_lack_data());
+    let survivor = survivor.unwrap_or_else(|| others[0].clone());
+    others.retain(|machine| machine.id != survivor.id);
+    let (is_majority, other_count) = (draw_chance(0.7), lost_machines.len() + others.len());
+    let lost_count = if is_majority { draw_range(other_count / 2 + 1..=other_count) } else { 1 };
+    while lost_machines.len() < lost_count {
+        lost_machines.push(others.swap_remove(draw_range(0..others.len())));
+    }
+    cluster.surviving_nodes.replace(others.iter().chain([&survivor]).map(|machine| machine.id).collect());
     // A leader that is cut off keeps entries that the others overwrite.
-    let survivor = cluster.draw_leader();
     let isolation = draw_chance(0.6).then(|| cluster.isolate_node(survivor.id));
     sleep(draw_duration(100, 5000)).await;
-    let mut others: Vec<Rc<Machine>> = cluster.list_machines();
-    others.retain(|machine| machine.id != survivor.id);
-    let is_majority = draw_chance(0.7);
-    let lost_count = if is_majority { draw_range(others.len() / 2 + 1..=others.len()) } else { 1 };
-    let lost_machines: Vec<_> =
-        (0..lost_count).map(|_| others.swap_remove(draw_range(0..others.len()))).collect();
     let outages: Vec<_> = lost_machines.iter().map(Machine::hold_down).collect();
     for machine in &lost_machines {
         if draw_chance(0.5) { machine.cut_power() } else { machine.kill_process() }
@@ -245,9 +250,7 @@ pub(super) async fn run_forced_recovery() {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
     let keeps_disks = |name: &str| {
-        !["cluster_copy", "corrupt_file", "corrupt_hot_files", "duplicate", "roll_back", "wipe"]
-            .iter()
-            .any(|word| name.contains(word))
+        !["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"].iter().any(|word| name.contains(word))
     };
     cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
     sleep(draw_duration(500, 5000)).await;
