@@ -7,8 +7,6 @@
 
 #![allow(dead_code, reason = "the tests use the rest of these modules")]
 
-#[path = "../tests/tiering/faulty_store.rs"]
-mod faulty_store;
 #[path = "../tests/tiering/node.rs"]
 mod node;
 

@@ -14,6 +14,7 @@
 
 mod census;
 mod cluster;
+mod faulty_store;
 mod http;
 mod ports;
 mod process;
@@ -23,6 +24,7 @@ use std::time::{Duration, Instant};
 
 pub use census::BucketCensus;
 pub use cluster::{ClusterOptions, StoreStats, TestCluster};
+pub use faulty_store::{FaultyStore, StoreState, take_fault};
 pub use http::{HttpResponse, send_request};
 pub use ports::PortRange;
 pub use sse::{SseEvent, SseParser};

@@ -4,8 +4,6 @@ mod backlogs;
 mod cluster;
 mod disk_faults;
 mod failover;
-#[path = "../../../tiering/tests/tiering/faulty_store.rs"]
-mod faulty_store;
 mod forced_recovery;
 mod format_versions;
 mod identity;

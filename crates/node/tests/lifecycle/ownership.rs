@@ -8,13 +8,13 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::Disk;
+use tailwater_testkit::FaultyStore;
 use tailwater_tiering::{Ownership, format_object_path};
 use tailwater_types::{GroupId, ObjectKey, Operation, ReadRequest, ReadStart, Term};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
-use crate::faulty_store::FaultyStore;
 use crate::restore::{copy_objects, enable_frequent_erasure, erase_streams};
 use crate::store_binding::{connect_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};

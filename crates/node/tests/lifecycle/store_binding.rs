@@ -7,11 +7,11 @@ use futures::StreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::InitError;
+use tailwater_testkit::{FaultyStore, StoreState};
 use tailwater_tiering::{CatalogError, Ownership, parse_object_path};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::faulty_store::{FaultyStore, StoreState};
 use crate::restore::enable_frequent_erasure;
 use crate::{check_streams, create_streams};
 

@@ -2,7 +2,6 @@
 
 mod backend;
 mod erasure_rounds;
-mod faulty_store;
 mod lifecycle;
 mod node;
 mod read;

@@ -13,12 +13,11 @@ use tailwater_replica_store::{
 };
 use tailwater_storage::{MemoryDisk, MemoryRowStore};
 use tailwater_streams::*;
+use tailwater_testkit::{FaultyStore, take_fault};
 use tailwater_tiering::*;
 use tailwater_types::*;
 use tailwater_types::{LogIndex, StreamOffset, Term, UnixMillis};
 use tokio::time::{Instant, timeout};
-
-use crate::faulty_store::{FaultyStore, take_fault};
 
 pub const GROUP: GroupId = GroupId(0);
 

@@ -16,6 +16,7 @@ use rand::{Rng, SeedableRng};
 /// The active faults, and a record of requests.
 #[derive(Debug, Default, Clone)]
 pub struct StoreState {
+    /// The delay of each request.
     pub latency: Duration,
     /// Makes the latency log-normal, with `latency` as its median and this multiple as its 99th percentile.
     pub latency_p99_factor: Option<f64>,
@@ -37,15 +38,20 @@ pub struct StoreState {
     pub failed_delete_count: usize,
     /// Each listing has its first key at its end, like a store that lists in any order.
     pub is_listing_rotated: bool,
+    /// The number of GETs.
     pub get_count: usize,
+    /// The number of listings.
     pub list_count: usize,
     /// The path and size of every PUT.
     pub puts: Vec<(Path, usize)>,
 }
 
+/// A store whose faults a test switches on and off.
 #[derive(Debug, Default)]
 pub struct FaultyStore {
+    /// The contents, without faults.
     pub objects: InMemory,
+    /// The faults and the record of requests.
     pub state: Arc<Mutex<StoreState>>,
 }
 
