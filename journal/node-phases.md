@@ -18,5 +18,5 @@ simulator, tests) would need the same enum and the same answers for a node that 
 
 ## Check
 
-The simulator's 114 path counters over 100 seeds (`0..100 --coverage`) were equal before and after. A first version
+The simulator's path counters over 400 seeds (`0..400 --coverage`) were equal before and after. A first version
 differed, because it saved the identity outside the `select!` that waits for a cluster.

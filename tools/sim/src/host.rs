@@ -108,7 +108,7 @@ impl Host {
         verify!("unexpected stop", is_expected, "node {} stopped: {error}", machine.id);
         process.kill();
         if is_corrupt && !process.replaced.is_raised() {
-            count_path("operator empties a damaged data directory");
+            count_path("operator empties a corrupt data directory");
             machine.replace_drive(Default::default());
             machine.require_distrust();
         } else if draw_chance(0.5) {
@@ -222,7 +222,7 @@ impl Host {
         let (stats, groups) = futures::join!(node.get_stats(), node.list_group_statuses());
         let sample = Rc::new(Sample { stats, groups, time });
         if sample.stats.corrupt_replica_count > 0 {
-            count_path("damaged replica found");
+            count_path("corrupt replica found");
         }
         self.process.sample.replace(Some(sample.clone()));
         self.cluster.invariants.check_sample(&self.cluster, &self.process, &sample);
@@ -239,7 +239,7 @@ impl Host {
                 && stats.wal_sync_count >= sync_count
             {
                 tracing::info!("node is restored");
-                count_path("damaged node restored");
+                count_path("corrupt node restored");
                 self.machine.is_corrupt.set(false);
             }
         }
