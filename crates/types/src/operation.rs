@@ -102,6 +102,7 @@ impl Operation {
     pub fn adds_data(&self) -> bool {
         match self {
             Self::Create(_) => true,
+            Self::Fork(step) if matches!(**step, ForkStep::Begin(_)) => true,
             Self::Conditional(_, mutation) if matches!(**mutation, Mutation::Create(_)) => true,
             _ => self.get_byte_count() > 0,
         }

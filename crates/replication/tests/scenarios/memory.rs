@@ -1,10 +1,11 @@
-//! Memory budgets.
+//! Memory and disk budgets.
 
 use std::time::Duration;
 
-use tailwater_types::{Reply, Unavailability};
+use tailwater_replication::NodeCondition;
+use tailwater_types::*;
 
-use crate::cluster::{NODES, TestCluster, build_append};
+use crate::cluster::{NODES, TestCluster, build_append, build_name, build_write};
 
 /// Bug 4.
 #[test]
@@ -45,4 +46,29 @@ fn keep_half_of_unsaved_budget_for_small_writes() {
     cluster[1].run_checkpoint();
     cluster.advance_time(Duration::from_secs(1));
     cluster.append_bytes(1, 2, 1 << 20);
+}
+
+/// Bug 40: each aborted fork stores a deletion marker.
+#[test]
+fn refuse_first_step_of_fork_at_hot_budget() {
+    let mut cluster = TestCluster::create();
+    for id in NODES {
+        cluster[id].shard.set_condition(NodeCondition { is_full: true, ..Default::default() });
+    }
+    let begin = BeginFork {
+        source: Incarnation { name: build_name("source"), stream_id: StreamId(1) },
+        lineage: Lineage::default(),
+        range: StreamOffset(0)..StreamOffset(1),
+        is_offset_explicit: false,
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        is_closed: false,
+        writer_timeout_seconds: None,
+        copy_timeout_seconds: 30,
+        may_create: true,
+    };
+    assert_eq!(
+        cluster.call_node(1, build_write(Operation::Fork(Box::new(ForkStep::Begin(begin))))),
+        Reply::Refused(Unavailability::HotBudgetExhausted)
+    );
 }
