@@ -259,7 +259,9 @@ impl Requests {
     pub fn submit_read(&mut self, mut read: ReadRequest, owner: Owner) -> Result<usize, RouteError> {
         let group = self.get_group(&read.name)?;
         let free_bytes = (self.config.get_request_budget_bytes() / 2).saturating_sub(self.reserved_bytes);
-        read.max_bytes = read.max_bytes.min(free_bytes.clamp(REDUCED_PAGE_BYTES, MAX_READ_PAGE_BYTES) as u32);
+        // A scan that took all of `free_bytes` for each page would keep concurrent scans at the reduced size.
+        let page_bytes = (free_bytes / 4 * 3).clamp(REDUCED_PAGE_BYTES, MAX_READ_PAGE_BYTES);
+        read.max_bytes = read.max_bytes.min(page_bytes as u32);
         let byte_count = REQUEST_OVERHEAD_BYTES + read.max_bytes as usize;
         // The last eighth is kept for writes, so that a mass resume cannot get them refused.
         if self.read_bytes > self.config.get_request_budget_bytes() / 8 * 7 {

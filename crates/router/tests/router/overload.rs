@@ -319,3 +319,22 @@ fn keep_memory_for_other_groups_when_one_fills_budget() {
     }
     assert!(!is_shed(&harness, "quiet", ClientClass::Busy));
 }
+
+#[test]
+fn share_little_page_memory_between_two_scans() {
+    let mut harness = Harness::with_config(GROUP_COUNT, 1 << 20, 1);
+    let start_read = |harness: &mut Harness| {
+        let (name, start) = (build_name("s"), ReadStart::Beginning);
+        let request = ReadRequest { name, start, max_bytes: u32::MAX, renews_ttl: false, subscribes: false };
+        (Task::new(Box::pin(harness.router.submit_read(request))), harness.take_request())
+    };
+    let mut reads = VecDeque::from([start_read(&mut harness), start_read(&mut harness)]);
+    for _ in 0..8 {
+        let (mut read, request) = reads.pop_front().unwrap();
+        harness.send_reply(&request, Reply::Read(Err(StreamError::NotFound)));
+        assert!(read.poll_output().is_some());
+        reads.push_back(start_read(&mut harness));
+    }
+    let page_sizes: Vec<_> = reads.iter().map(|(_, request)| request.get_read().max_bytes).collect();
+    assert!(page_sizes.iter().all(|&byte_count| byte_count >= 128 << 10), "{page_sizes:?}");
+}
