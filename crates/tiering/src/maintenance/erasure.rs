@@ -18,7 +18,7 @@ use tailwater_streams::{
 use tailwater_types::{Bytes, SegmentId};
 
 use super::erasure_plan::ErasurePlan;
-use super::rewrite::ManifestEditor;
+use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::phase::get_phase_delay;
@@ -28,8 +28,6 @@ const MAX_LIVE_BYTES_PER_GARBAGE_BYTE: u64 = 4;
 /// A round also starts early if all of the group's objects total at most this size.
 const SMALL_GROUP_BYTES: u64 = 1 << 20;
 const KEYS_PER_PURGE: usize = 512;
-/// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
-const MAX_REWRITES_PER_GROUP: usize = 8;
 
 impl<Host: TieringHost> ManifestEditor<'_, Host> {
     /// Starts a round if one is due, and advances it as far as is possible without waiting for DELETEs.

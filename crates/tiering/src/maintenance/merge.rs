@@ -4,12 +4,14 @@
 //! times, and once if one interval's objects already reach the size limit.
 
 use std::ops::Range;
+use std::pin::pin;
 
+use futures::stream::{self, StreamExt};
 use tailwater_segment::{Merger, WriterOptions};
 use tailwater_streams::list_objects;
 use tailwater_types::{ObjectDescriptor, SegmentId};
 
-use super::rewrite::ManifestEditor;
+use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor};
 use super::{MaintenanceError, Result};
 use crate::TieringHost;
 
@@ -51,9 +53,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
                 cursor.first_segment = object.first_segment;
             }
             is_settled &= merges.is_empty();
-            for indexes in merges {
-                self.merge_range(&objects[indexes]).await?;
-            }
+            self.merge_ranges(&objects, merges).await?;
             match objects.get(OBJECTS_PER_SCAN - 1) {
                 Some(last_object) => start = last_object.first_segment,
                 None => break,
@@ -64,13 +64,23 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
     }
 
     /// A corrupt or missing object is reported, and does not stop the group's other merges.
-    async fn merge_range(&mut self, inputs: &[ObjectDescriptor]) -> Result<()> {
+    async fn merge_ranges(&mut self, objects: &[ObjectDescriptor], merges: Vec<Range<usize>>) -> Result<()> {
+        let task = self.task;
         let create_merger = |segments| Merger::new(segments, WRITER_OPTIONS);
-        match self.rewrite_objects(inputs, self.erasure.clone(), create_merger).await {
-            Ok(_) => self.task.context.metrics.merges.add(1),
-            Err(MaintenanceError::Request(error)) if !error.is_not_found() => return Err(error.into()),
-            Err(MaintenanceError::Outdated) => return Err(MaintenanceError::Outdated),
-            Err(error) => self.task.report_result("merge", Err(error)),
+        let rewrites = stream::iter(merges).map(async |indexes| {
+            let inputs = &objects[indexes];
+            (inputs, task.prepare_rewrite(inputs, create_merger).await)
+        });
+        let mut rewrites = pin!(rewrites.buffered(MAX_REWRITES_PER_GROUP));
+        while let Some((inputs, result)) = rewrites.next().await {
+            match result {
+                Ok(rewrite) => {
+                    self.commit_rewrite(inputs, rewrite, self.erasure.clone()).await?;
+                    task.context.metrics.merges.add(1);
+                }
+                Err(MaintenanceError::Request(error)) if !error.is_not_found() => return Err(error.into()),
+                Err(error) => task.report_result("merge", Err(error)),
+            }
         }
         Ok(())
     }

@@ -11,6 +11,8 @@ use crate::bucket::{Bucket, get_transfer_timeout};
 use crate::transfer::{UploadedObject, decode_footer};
 use crate::{TieringHost, WriteAccess};
 
+/// Objects of one group that are rewritten concurrently, within the node's limits on rewrites and their memory.
+pub(super) const MAX_REWRITES_PER_GROUP: usize = 8;
 const MAX_CONCURRENT_DOWNLOADS: usize = 16;
 /// One background task processes this many decoded bytes, in a few milliseconds. Uploads of new
 /// segments share the threads, and so never wait for a whole rewrite.
@@ -73,19 +75,8 @@ impl<'a, Host: TieringHost> ManifestEditor<'a, Host> {
         self.commit_replacement(&[], None, erasure).await
     }
 
-    /// Replaces `inputs` with the output of a rewriter, and saves `erasure` in the same entry.
-    /// Returns false, and saves nothing, if the rewriter changed nothing.
-    pub async fn rewrite_objects<R: Rewriter + Send + 'static>(
-        &mut self,
-        inputs: &[ObjectDescriptor],
-        erasure: ErasureProgress,
-        create_rewriter: impl FnOnce(Vec<StoredSegment>) -> R,
-    ) -> Result<bool> {
-        let rewrite = self.task.prepare_rewrite(inputs, create_rewriter).await?;
-        self.commit_rewrite(inputs, rewrite, erasure).await
-    }
-
-    /// The second step of [`Self::rewrite_objects`], after [`GroupTask::prepare_rewrite`] of the same `inputs`.
+    /// Replaces `inputs` with the result of their [`GroupTask::prepare_rewrite`], and saves `erasure` in the same
+    /// entry. Returns false, and saves nothing, if the rewriter changed nothing.
     pub async fn commit_rewrite(
         &mut self,
         inputs: &[ObjectDescriptor],

@@ -1,4 +1,4 @@
-//! The rounds, rewrites and time that erasure needs for a backlog, with little memory.
+//! The rounds, rewrites and time that erasure and merging need for a backlog, with little memory.
 
 use std::time::Duration;
 
@@ -113,4 +113,19 @@ async fn download_next_object_during_upload_if_objects_exceed_rewrite_memory() {
     node.store.state.lock().latency = Duration::from_secs(1);
     node.run_with_checkpoints(28).await;
     assert_eq!(node.get_metrics().erased_objects.get_value(), 23);
+}
+
+#[tokio::test(start_paused = true)]
+async fn download_next_merge_during_upload() {
+    let mut node = start_node(Duration::from_secs(1), 64 << 10);
+    node.shard.write_access.set(WriteAccess::Upload);
+    for _ in 0..24 {
+        node.append_bytes(10 << 10);
+        node.drain_to_store().await;
+    }
+    node.shard.write_access.set(WriteAccess::Delete);
+    node.store.state.lock().latency = Duration::from_secs(1);
+    node.run_with_checkpoints(16).await;
+    assert_eq!(node.get_metrics().merges.get_value(), 12);
+    node.verify_streams().await;
 }
