@@ -64,6 +64,9 @@ An independent review on real processes broke the first version twice:
 - A session lasted as long as any node ran. Copies that could reach production learned its ID, split off, and took the other half's
   heartbeats for their own. Each term of a coordinator now has its own session.
 
+Seed 24 of the simulator's membership scenario was suspected of a false conflict. Replayed at `cbd4e51`, it starts a copy of the whole
+cluster 3 s before its warning, and a copy logs under the original's node IDs. In 200 later seeds, no conflict preceded the first copy.
+
 ## Copies of release 0.1
 
 Release 0.1 writes no heartbeats, so a rehearsal of the upgrade took over after the delay, and 24 of 24 production streams were lost.
