@@ -1,6 +1,5 @@
 """The asyncio API."""
 
-import asyncio
 import ssl
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Any, Self
@@ -29,7 +28,7 @@ from ._protocol import (
     parse_stream_info,
 )
 from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, read_chunks
-from ._renewal import renew_while_idle
+from ._renewal import Renewer
 from ._retry import RetryPolicy
 from ._routing import RouteTable
 from ._transport import AiohttpTransport, HttpxTransport, Request
@@ -111,14 +110,11 @@ class AsyncStream:
         request = Request("POST", self._path, {"stream-keep-alive": "true"})
         await self._connection.send_request(request, lambda headers, _: parse_offset(headers))
 
-    def _start_renewals(self, get_acknowledged_offset: Callable[[], str | None]) -> asyncio.Task[None]:
-        return self._connection.cluster.start_task(
-            renew_while_idle(self._fetch_writer_timeout, self.renew_writer_timeout, get_acknowledged_offset)
+    def _create_renewer(self, get_acknowledged_offset: Callable[[], str | None]) -> Renewer:
+        cluster = self._connection.cluster
+        return Renewer(
+            cluster, self._created_info, self.get_info, self.renew_writer_timeout, get_acknowledged_offset
         )
-
-    async def _fetch_writer_timeout(self) -> int | None:
-        info = self._created_info or await self.get_info()
-        return info.writer_timeout_seconds if info else None
 
     async def trim(self, offset: str | int) -> str:
         """Discards the bytes before `offset`. Returns the first retained offset."""
@@ -156,7 +152,7 @@ class AsyncStream:
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
         return AsyncProducer(
-            self._connection, self._batcher, content_type, TextEncoder(), identity, self._start_renewals
+            self._connection, self._batcher, content_type, TextEncoder(), identity, self._create_renewer
         )
 
     def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> AsyncProducer[object]:
@@ -167,7 +163,7 @@ class AsyncStream:
             JSON_CONTENT_TYPE,
             MessageEncoder(),
             identity,
-            self._start_renewals,
+            self._create_renewer,
         )
 
     def read_bytes(

@@ -20,6 +20,7 @@ from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
 from ._protocol import CloseReason, Closure, build_close_headers, parse_closure
+from ._renewal import Renewer
 
 T = TypeVar("T")
 
@@ -56,7 +57,7 @@ class AsyncProducer(Generic[T]):
         content_type: str,
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
-        start_renewals: Callable[[Callable[[], str | None]], asyncio.Task[None]],
+        create_renewer: Callable[[Callable[[], str | None]], Renewer],
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
@@ -74,8 +75,8 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
-        self._start_renewals = start_renewals
-        self._renewal_task: asyncio.Task[None] | None = None
+        self._create_renewer = create_renewer
+        self._renewer: Renewer | None = None
         # A bound method for each append would be one more object for the garbage collector.
         self._outcome_callback = self._apply_outcomes
         self._submitted_count = 0
@@ -126,8 +127,9 @@ class AsyncProducer(Generic[T]):
         return self._parse_own_closure(append.response_headers)
 
     async def __aenter__(self) -> Self:
-        if not (self._renewal_task or self._error or self._is_closing):
-            self._renewal_task = self._start_renewals(lambda: self.acknowledged_offset)
+        if not (self._renewer or self._error or self._is_closing):
+            self._renewer = self._create_renewer(lambda: self.acknowledged_offset)
+            self._renewer.schedule_check()
         return self
 
     async def __aexit__(
@@ -213,8 +215,9 @@ class AsyncProducer(Generic[T]):
         self._wake_waiters()
 
     def _stop_renewals(self) -> None:
-        if self._renewal_task:
-            self._renewal_task.cancel()
+        if self._renewer:
+            self._renewer.stop_checks()
+            self._renewer = None
 
     def _wake_waiters(self) -> None:
         waiters, self._waiters = self._waiters, []
