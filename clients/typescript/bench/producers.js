@@ -8,49 +8,59 @@ setInterval(() => {
   peakDescriptorCount = Math.max(peakDescriptorCount, readdirSync("/proc/self/fd").length);
 }, 1000);
 
-/** Returns a function that runs a callback at a time. All waits share one timer, like the tokens of one socket. */
+/** Returns a function that calls `callback(argument)` at a time. All waits share one timer. */
 function createScheduler(clock) {
-  const callbacksByTime = new Map();
+  const callsByTime = new Map();
   let currentTime = Math.floor(clock.getTime());
   setInterval(() => {
     for (const endTime = Math.floor(clock.getTime()); currentTime < endTime; ) {
-      for (const callback of callbacksByTime.get(++currentTime) ?? []) callback();
-      callbacksByTime.delete(currentTime);
+      const calls = callsByTime.get(++currentTime) ?? [];
+      while (calls.length > 0) calls.pop()(calls.pop());
+      callsByTime.delete(currentTime);
     }
   }, 1);
-  return (time, callback) => {
-    if (time <= currentTime) callback();
-    else if (!callbacksByTime.get(time)?.push(callback)) callbacksByTime.set(time, [callback]);
+  return (time, callback, argument) => {
+    if (time <= currentTime) callback(argument);
+    else if (!callsByTime.get(time)?.push(argument, callback)) callsByTime.set(time, [argument, callback]);
   };
 }
 
-/** Stands for a model's response: an asynchronous iterable with one promise for each token. */
-function createTokenSource(response, scheduleCallback) {
-  let tokenIndex = 0;
-  let resolveNext;
-  const emitToken = () => resolveNext({ done: false, value: getToken(response, tokenIndex++) });
-  const scheduleToken = (resolve) => {
-    resolveNext = resolve;
-    if (tokenIndex === response.tokenCount) resolve({ done: true, value: undefined });
-    else scheduleCallback(response.startTime + tokenIndex * TOKEN_INTERVAL_MS, emitToken);
-  };
-  return { [Symbol.asyncIterator]: () => ({ next: () => new Promise(scheduleToken) }) };
+/** Stands for a model's response: an asynchronous iterator with one promise for each token. */
+class TokenSource {
+  #tokenIndex = 0;
+
+  constructor(response, scheduleCallback) {
+    this.response = response;
+    this.scheduleCallback = scheduleCallback;
+  }
+
+  [Symbol.asyncIterator]() {
+    return this;
+  }
+
+  next() {
+    const { response } = this;
+    if (this.#tokenIndex === response.tokenCount) return Promise.resolve({ done: true, value: undefined });
+    const time = response.startTime + this.#tokenIndex * TOKEN_INTERVAL_MS;
+    const result = { done: false, value: getToken(response, this.#tokenIndex++) };
+    return new Promise((resolve) => this.scheduleCallback(time, resolve, result));
+  }
 }
 
 async function createWriter({ clientModule, endpoints, token, method, hasOwnTimers }, clock) {
   const { Client } = await import(clientModule);
   const client = new Client({ endpoints, token });
-  const startTimer = (time, callback) => {
+  const startTimer = (time, callback, argument) => {
     const delayMs = Math.ceil(time - clock.getTime());
-    if (delayMs > 0) setTimeout(callback, delayMs);
-    else callback();
+    if (delayMs > 0) setTimeout(callback, delayMs, argument);
+    else callback(argument);
   };
   const scheduleCallback = hasOwnTimers ? startTimer : createScheduler(clock);
   return async (response) => {
     const stream = client.getStream(response.name);
     await stream.create({ writerTimeoutSeconds: 60 });
     const producer = stream.createProducer();
-    const source = createTokenSource(response, scheduleCallback);
+    const source = new TokenSource(response, scheduleCallback);
     if (method === "pipeFrom") return producer.pipeFrom(source);
     for await (const value of source) await producer[method](value);
     return producer.close();
