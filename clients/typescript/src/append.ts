@@ -6,6 +6,7 @@ import { buildResponseError, type Problem, type ResponseError } from "./errors.j
 import { buildCloseHeaders, buildStreamPath, type CloseReason, type ResultHeaders } from "./protocol.js";
 import type { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
+import { Abortable, type Deferred } from "./signals.js";
 import type { HttpRequest } from "./transport.js";
 
 /** A node holds an append with this sequence number for 1 s, and then refuses it. */
@@ -18,7 +19,7 @@ const MAX_LINE_SUFFIX_BYTES = 128;
 
 const textEncoder = new TextEncoder();
 /** The length is known only after the content is encoded, so spaces reserve its digits. */
-const LENGTH_FIELD = textEncoder.encode(`,"length":${" ".repeat(`${MAX_ITEM_BYTES}`.length)}}\n`);
+const LENGTH_FIELD = [',"length":', " ".repeat(`${MAX_ITEM_BYTES}`.length), "}\n"].join("");
 const SUCCESS_PATTERN = /^\{"index":(\d+),"status":20[04],"stream-next-offset":"(\w+)"/;
 /** Reused for every batch, which is encoded without interruption. */
 let batchBuffer = new Uint8Array();
@@ -28,32 +29,45 @@ export interface ProducerIdentity {
   epoch: number;
 }
 
-/** What the appends of one producer have in common. */
-export class AppendSource implements RoutedStream {
-  readonly name: string;
+/** Returns JSON that consists of ASCII characters. */
+function quoteText(text: string): string {
+  const escapeCodeUnit = (unit: string) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
+  return JSON.stringify(text).replace(/[\u0080-\uffff]/g, escapeCodeUnit);
+}
+
+/** What the appends of one producer have in common. It is aborted when the producer fails. */
+export class AppendSource extends Abortable implements RoutedStream {
   groupIndex: number | undefined;
   /** The number of its appends without a final result. */
   pendingCount = 0;
-  readonly headers: Record<string, string>;
-  /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
-  readonly linePrefix: Uint8Array | undefined;
+  /** The approximate time at which the last finished append was sent. */
+  activityTime = 0;
+  /** Called after each result. */
+  onActivity: (() => void) | undefined;
+  /** The start of an item's line in ASCII, or `undefined` if a header would encode or trim a value differently. */
+  readonly linePrefix: string | undefined;
   readonly maxLineBytes: number;
+  readonly name: string;
+  readonly headers: Record<string, string>;
 
   constructor(
     readonly connection: Connection,
-    readonly signal: AbortSignal,
+    callerSignal: AbortSignal | undefined,
     contentType: string,
-    { id, epoch }: ProducerIdentity,
+    readonly identity: ProducerIdentity,
   ) {
+    super(callerSignal);
     this.name = connection.name;
     this.groupIndex = connection.groupIndex;
-    this.headers = { "Content-Type": contentType, "Producer-Id": `${id}`, "Producer-Epoch": `${epoch}` };
+    this.headers = {
+      "Content-Type": contentType,
+      "Producer-Id": `${identity.id}`,
+      "Producer-Epoch": `${identity.epoch}`,
+    };
     const entries = Object.entries(this.headers);
     if (entries.every(([, value]) => /^[!-~]([ -~]*[!-~])?$/.test(value))) {
-      const fields = Object.fromEntries(entries.map(([name, value]) => [name.toLowerCase(), value]));
-      this.linePrefix = textEncoder.encode(
-        `${JSON.stringify({ stream: this.name, ...fields }).slice(0, -1)},"producer-seq":`,
-      );
+      const fields = entries.map(([name, value]) => `"${name.toLowerCase()}":${JSON.stringify(value)}`);
+      this.linePrefix = [`{"stream":${quoteText(this.name)}`, ...fields, '"producer-seq":'].join();
     }
     this.maxLineBytes = (this.linePrefix?.length ?? 0) + MAX_LINE_SUFFIX_BYTES;
   }
@@ -61,24 +75,29 @@ export class AppendSource implements RoutedStream {
 
 /** Every attempt repeats `sequence` and `content` unchanged. */
 export class Append {
-  readonly startTime = performance.now();
   retryState: RetryState | undefined;
-  /** The headers of a success, which include `stream-next-offset`. */
-  headers: ResultHeaders | undefined;
+  /** The `stream-next-offset` of a success. */
+  offset: string | undefined;
   failure: { error: unknown } | undefined;
   /** Whether a predecessor was unacknowledged when it was submitted. */
   mayOvertake = false;
+  /** The producer's following append. */
+  next: Append | undefined;
+  /** Until its submission, all of its values if it has several. */
+  mergedValues: Content[] | undefined;
+  /** Present if a caller waits for `offset`. */
+  acknowledgement: Deferred<string> | undefined;
 
   constructor(
     readonly source: AppendSource,
     /** Absent in a renewal of the writer timeout, which has no content. */
     readonly sequence: number | undefined,
-    readonly content: Content,
+    public content: Content,
     /** An upper bound of the size of `content`. */
-    readonly maxByteCount: number,
+    public maxByteCount: number,
     readonly closeReason: CloseReason | undefined,
-    /** Called after `headers` or `failure` is set. */
-    readonly onResult: (append: Append) => void,
+    /** Called after `offset` or `failure` is set, with the headers of a success. */
+    readonly listener: { handleResult(headers?: ResultHeaders): void },
   ) {}
 
   isBatchable(): boolean {
@@ -109,11 +128,10 @@ function writeContent(position: number, content: Content): number {
 }
 
 /** Like `writeContent`, without the cost of a call to the encoder. */
-function writeInteger(position: number, value: number): number {
-  const digits = `${value}`;
-  for (let index = 0; index < digits.length; index++)
-    batchBuffer[position + index] = digits.charCodeAt(index);
-  return position + digits.length;
+function writeAscii(position: number, text: string): number {
+  const buffer = batchBuffer;
+  for (let index = 0; index < text.length; index++) buffer[position + index] = text.charCodeAt(index);
+  return position + text.length;
 }
 
 export function buildBatchRequest(appends: Append[]): HttpRequest {
@@ -124,13 +142,13 @@ export function buildBatchRequest(appends: Append[]): HttpRequest {
     if (sequence === undefined) {
       position = writeContent(position, `{"stream":${JSON.stringify(source.name)},"stream-keep-alive":true`);
     } else {
-      position = writeInteger(writeContent(position, source.linePrefix ?? ""), sequence);
+      position = writeAscii(writeAscii(position, source.linePrefix ?? ""), `${sequence}`);
     }
     if (closeReason)
       position = writeContent(position, `,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
-    const contentStart = writeContent(position, LENGTH_FIELD);
+    const contentStart = writeAscii(position, LENGTH_FIELD);
     const contentEnd = writeContent(contentStart, content);
-    writeInteger(position + ',"length":'.length, contentEnd - contentStart);
+    writeAscii(position + ',"length":'.length, `${contentEnd - contentStart}`);
     position = contentEnd;
   }
   return { method: "POST", path: "/v1/batch", body: batchBuffer.slice(0, position) };

@@ -1,30 +1,30 @@
 import type { HttpResponse } from "./http.js";
+import { Abortable } from "./signals.js";
 
 export class IdleTimeoutError extends Error {
   override name = "IdleTimeoutError";
 }
 
 /** One HTTP exchange. It is aborted if a single wait exceeds `idleTimeoutMs`. */
-export class Attempt {
-  readonly #controller = new AbortController();
-  readonly signal = this.#controller.signal;
-  readonly #forwardAbort = () => this.abortExchange(this.callerSignal?.reason);
+export class Attempt extends Abortable {
+  readonly #forwardAbort = () => this.abort(this.parentSignal?.reason);
   #rejectWait: ((reason: unknown) => void) | undefined;
   /** Whether the response body has been read to its end, so that there is nothing to abort. */
   #isComplete = false;
 
   constructor(
     public idleTimeoutMs: number,
-    private readonly callerSignal?: AbortSignal | undefined,
+    private readonly parentSignal?: AbortSignal | undefined,
   ) {
-    if (callerSignal?.aborted) this.#forwardAbort();
-    callerSignal?.addEventListener("abort", this.#forwardAbort);
+    super();
+    if (parentSignal?.aborted) this.#forwardAbort();
+    parentSignal?.addEventListener("abort", this.#forwardAbort);
   }
 
   /** The timer runs only during this call, so a slow consumer does not cause a timeout. */
   async waitFor<T>(operation: T | Promise<T>): Promise<T> {
     const deadline = performance.now() + this.idleTimeoutMs;
-    const abortIdle = () => this.abortExchange(new IdleTimeoutError(`no data for ${this.idleTimeoutMs} ms`));
+    const abortIdle = () => this.abort(new IdleTimeoutError(`no data for ${this.idleTimeoutMs} ms`));
     let timer = setTimeout(() => {
       // A late timer means that this process has stalled, and may not have read the bytes that arrived.
       timer = setTimeout(
@@ -35,7 +35,7 @@ export class Attempt {
     try {
       return await new Promise<T>((resolve, reject) => {
         this.#rejectWait = reject;
-        if (this.signal.aborted) reject(this.signal.reason);
+        if (this.isAborted()) reject(this.signal.reason);
         Promise.resolve(operation).then(resolve, reject);
       });
     } finally {
@@ -63,14 +63,14 @@ export class Attempt {
     };
   }
 
-  abortExchange(reason: unknown): void {
+  override abort(reason: unknown): void {
     this.#rejectWait?.(reason);
-    this.#controller.abort(reason);
+    super.abort(reason);
   }
 
   release(): void {
-    this.callerSignal?.removeEventListener("abort", this.#forwardAbort);
-    if (!this.#isComplete) this.#controller.abort();
+    this.parentSignal?.removeEventListener("abort", this.#forwardAbort);
+    if (!this.#isComplete) super.abort(undefined);
   }
 
   #createTextReader(response: HttpResponse): () => Promise<string | undefined> {

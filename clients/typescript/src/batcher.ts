@@ -25,6 +25,9 @@ const MAX_ITEM_COUNT = 1000;
 const MAX_BATCH_BYTES = 512 * 1024;
 /** The interval between a queue's batches, for each of its unfinished batches. */
 const BATCH_INTERVAL_MS = 3;
+/** A request costs as much CPU time as 100 items, so each item of a batch delays the next batch further. */
+const ITEM_INTERVAL_MS = 0.1;
+const MAX_ITEMS_INTERVAL_MS = 10;
 const DELAYED_BATCH_INTERVAL_MS = 20;
 /** Time for which appends are sent singly after a refusal of `/v1/batch`, for example by a proxy. */
 const BATCH_SUSPENSION_MS = 60_000;
@@ -85,33 +88,48 @@ export class Batcher {
     closeReason: Append["closeReason"],
   ): Promise<ResultHeaders> {
     return new Promise((resolve, reject) => {
-      const onResult = ({ headers, failure }: Append) =>
-        headers ? resolve(headers) : reject(failure?.error);
-      this.submitAppend(new Append(source, sequence, content, countBytes(content), closeReason, onResult));
+      const handleResult = (headers?: ResultHeaders) =>
+        headers ? resolve(headers) : reject(append.failure?.error);
+      const append = new Append(source, sequence, content, countBytes(content), closeReason, {
+        handleResult,
+      });
+      this.submitAppend(append);
     });
   }
 
   #dispatchAppend(append: Append): void {
     const { source } = append;
-    const { endpoints } = this.transport;
-    if (source.connection.needsToken) {
-      source.connection.loadToken(source.signal).then(
-        () => this.#dispatchAppend(append),
-        (error) => this.#retryAppend(append, error, endpoints.current),
-      );
-      return;
+    let { token } = this.transport.options;
+    if (typeof token === "function") {
+      if (source.connection.needsToken) {
+        this.#dispatchWithNewToken(append);
+        return;
+      }
+      token = source.connection.token;
     }
     const endpoint = append.retryState?.selectEndpoint() ?? this.transport.routes.selectEndpoint(source);
-    const { token } = source.connection;
     if (append.isBatchable() && this.hasOtherProducers(source) && !this.#isBatchingSuspended()) {
       this.#enqueueAppend(append, endpoint, token);
     } else {
-      this.transport
-        .runWithPermit(endpoint, endpoint.appendPermits, source.signal, () =>
-          this.#sendSingle(append, endpoint, token),
-        )
-        .catch((error) => this.#retryAppend(append, error, endpoint));
+      this.#dispatchSingle(append, endpoint, token);
     }
+  }
+
+  #dispatchWithNewToken(append: Append): void {
+    const startTime = performance.now();
+    append.source.connection.loadToken(append.source.signal).then(
+      () => this.#dispatchAppend(append),
+      (error) => this.#retryAppend(append, error, this.transport.endpoints.current, startTime),
+    );
+  }
+
+  #dispatchSingle(append: Append, endpoint: Endpoint, token: string | undefined): void {
+    const startTime = performance.now();
+    this.transport
+      .runWithPermit(endpoint, endpoint.appendPermits, append.source.signal, () =>
+        this.#sendSingle(append, endpoint, token),
+      )
+      .catch((error) => this.#retryAppend(append, error, endpoint, startTime));
   }
 
   #isBatchingSuspended(): boolean {
@@ -141,8 +159,10 @@ export class Batcher {
   async #drainQueue(queue: Queue): Promise<void> {
     queue.isDraining = true;
     while (queue.appends.length > 0) {
+      const itemsIntervalMs = Math.min(queue.appends.length * ITEM_INTERVAL_MS, MAX_ITEMS_INTERVAL_MS);
       const isBatchFull = await new Promise<boolean>((onStart) => this.#sendQueuedAppends(queue, onStart));
-      if (!isBatchFull) await sleep(queue.intervalMs * (queue.requestCount + 1), undefined);
+      if (!isBatchFull)
+        await sleep(Math.floor(queue.intervalMs * (queue.requestCount + 1) + itemsIntervalMs), undefined);
     }
     queue.isDraining = false;
     removeIdleQueue(queue);
@@ -152,6 +172,7 @@ export class Batcher {
   async #sendQueuedAppends(queue: Queue, onStart: (isBatchFull: boolean) => void): Promise<void> {
     const { endpoint, token } = queue;
     let unanswered: (Append | undefined)[] | undefined;
+    const startTime = performance.now();
     queue.requestCount++;
     try {
       await this.transport.runWithPermit(endpoint, endpoint.appendPermits, undefined, () => {
@@ -165,7 +186,7 @@ export class Batcher {
       });
     } catch (error) {
       for (const append of unanswered ?? queue.appends.splice(0)) {
-        if (append) this.#retryAppend(append, error, endpoint);
+        if (append) this.#retryAppend(append, error, endpoint, startTime);
       }
       onStart(false);
     }
@@ -175,6 +196,7 @@ export class Batcher {
 
   async #sendSingle(append: Append, endpoint: Endpoint, token: string | undefined): Promise<void> {
     const { retryState, maxByteCount, source } = append;
+    const startTime = performance.now();
     const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, maxByteCount, source.signal);
     try {
       const response = await this.transport.fetchResponse(
@@ -185,7 +207,7 @@ export class Batcher {
       );
       // Reading the empty body lets the connection be reused.
       await attempt.readText(response);
-      this.#acknowledgeAppend(append, response.headers);
+      this.#acknowledgeAppend(append, response.headers, startTime);
     } finally {
       attempt.release();
     }
@@ -195,6 +217,7 @@ export class Batcher {
   async #sendBatch(appends: Append[], endpoint: Endpoint, token: string | undefined): Promise<void> {
     this.transport.isBusy = true;
     this.transport.routes.refreshRoutes(token);
+    const startTime = performance.now();
     const request = buildBatchRequest(appends);
     const timeoutCount = appends.reduce(
       (count, { retryState }) => Math.max(count, retryState?.timeoutCount ?? 0),
@@ -206,7 +229,7 @@ export class Batcher {
       const response = await this.transport.fetchResponse(endpoint, request, token, attempt);
       const readLines = attempt.createLineReader(response);
       for (let lines = await readLines(); lines; lines = await readLines()) {
-        for (const line of lines) this.#handleResult(new BatchResult(line), unanswered, endpoint);
+        for (const line of lines) this.#handleResult(new BatchResult(line), unanswered, endpoint, startTime);
       }
       if (unanswered.some(Boolean)) throw new Error("the response to a batch ended before its last result");
     } catch (error) {
@@ -220,26 +243,31 @@ export class Batcher {
     }
   }
 
-  #handleResult(result: BatchResult, unanswered: (Append | undefined)[], endpoint: Endpoint): void {
+  #handleResult(
+    result: BatchResult,
+    unanswered: (Append | undefined)[],
+    endpoint: Endpoint,
+    startTime: number,
+  ): void {
     const { index, isSuccess } = result;
     const append = unanswered[index];
     if (!append) throw new Error(`the response to a batch has the unexpected index ${index}`);
-    if (isSuccess) this.#acknowledgeAppend(append, result);
-    else this.#retryAppend(append, result.buildError(), endpoint);
+    if (isSuccess) this.#acknowledgeAppend(append, result, startTime);
+    else this.#retryAppend(append, result.buildError(), endpoint, startTime);
     unanswered[index] = undefined;
   }
 
   /** Throws, without any effect, if `headers` are not a node's. */
-  #acknowledgeAppend(append: Append, headers: ResultHeaders): void {
-    parseOffset(headers);
+  #acknowledgeAppend(append: Append, headers: ResultHeaders, startTime: number): void {
+    append.offset = parseOffset(headers);
+    append.source.activityTime = Math.floor(startTime);
     this.transport.reportState(append.retryState ?? append, "connected");
-    append.headers = headers;
-    this.#finishAppend(append);
+    this.#finishAppend(append, headers);
   }
 
-  #retryAppend(append: Append, error: unknown, endpoint: Endpoint): void {
+  #retryAppend(append: Append, error: unknown, endpoint: Endpoint, startTime: number): void {
     const { connection, signal } = append.source;
-    append.retryState ??= new RetryState(connection, signal, append.startTime);
+    append.retryState ??= new RetryState(connection, signal, startTime);
     append.retryState.prepareRetry(error, endpoint).then(
       () => this.#dispatchAppend(append),
       (finalError) => {
@@ -249,9 +277,10 @@ export class Batcher {
     );
   }
 
-  #finishAppend(append: Append): void {
+  #finishAppend(append: Append, headers?: ResultHeaders): void {
     this.#pendingCount--;
     append.source.pendingCount--;
-    append.onResult(append);
+    append.source.onActivity?.();
+    append.listener.handleResult(headers);
   }
 }

@@ -1,4 +1,5 @@
 import { Attempt } from "./attempt.js";
+import type { ResultHeaders } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
 import { raceWithSignal } from "./signals.js";
@@ -46,7 +47,7 @@ export class Connection implements RoutedStream {
   /** Repeats an idempotent `request` until it succeeds, and returns the result of `parseResponse`. */
   async sendRequest<T>(
     request: RetriedRequest,
-    parseResponse: (headers: Headers, body: string) => T,
+    parseResponse: (headers: ResultHeaders, body: string) => T,
   ): Promise<T> {
     const { transport } = this;
     const { signal } = request;

@@ -14,10 +14,14 @@ export interface Encoding<T> {
 
 const textEncoder = new TextEncoder();
 
+const { Buffer: NodeBuffer } = globalThis as { Buffer?: { byteLength(text: string): number } };
+
 /** Returns the size in UTF-8. A string must have no unpaired surrogate. */
 export function countBytes(content: Content): number {
+  if (typeof content !== "string") return content.length;
+  if (NodeBuffer) return NodeBuffer.byteLength(content);
   let byteCount = content.length;
-  if (typeof content !== "string" || !/[\u0080-\uffff]/.test(content)) return byteCount;
+  if (!/[\u0080-\uffff]/.test(content)) return byteCount;
   for (let index = 0; index < content.length; index++) {
     const codeUnit = content.charCodeAt(index);
     if (codeUnit >= 0x80) byteCount += codeUnit < 0x800 || (codeUnit & 0xf800) === 0xd800 ? 1 : 2;

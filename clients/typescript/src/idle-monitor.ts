@@ -3,40 +3,35 @@
 import type { AppendSource } from "./append.js";
 import type { Batcher } from "./batcher.js";
 import { ResponseError, StreamClosedError } from "./errors.js";
-import { buildStreamPath } from "./protocol.js";
+import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
+import { Abortable } from "./signals.js";
 
 const MAX_PROBE_INTERVAL_MS = 1000;
 const MIN_PROBES_PER_WRITER_TIMEOUT = 4;
 /** Without renewals, probes end after this many in a row, so that an abandoned producer is freed. */
 const MAX_PROBE_COUNT = 600;
 
-function rejectClosure(headers: Headers): void {
-  if (headers.has("Stream-Closed")) {
-    throw new StreamClosedError("stream_closed", "the stream is closed", 409, headers);
-  }
+function rejectClosure(headers: ResultHeaders): void {
+  if (!headers.get("stream-closed")) return;
+  const { offset, closeReason } = parseClosure(headers);
+  const closureHeaders = new Headers({ ...buildCloseHeaders(closeReason), "Stream-Next-Offset": offset });
+  throw new StreamClosedError("stream_closed", "the stream is closed", 409, closureHeaders);
 }
 
-/** A probe is a renewal or a `HEAD` request. Both reveal the stream's closure, which goes to `onFailure`. */
+/** A probe is a renewal or a `HEAD` request. Both reveal the stream's closure, which aborts `source`. */
 export class IdleMonitor {
-  #activityTime = performance.now();
+  #lastProbeTime = performance.now();
   #probeCount = 0;
   #renewerCount = 0;
   #supportsRenewals = true;
   #isClosureWatched = false;
   #isScheduled = false;
-  readonly #stop = new AbortController();
+  readonly #stop = new Abortable();
 
   constructor(
     private readonly source: AppendSource,
     private readonly batcher: Batcher,
-    private readonly onFailure: (error: unknown) => void,
   ) {}
-
-  recordActivity(time: number): void {
-    this.#activityTime = time;
-    this.#probeCount = 0;
-    this.#scheduleProbe();
-  }
 
   /** Starts probes that do not renew the writer timeout. */
   watchClosure(): void {
@@ -59,18 +54,16 @@ export class IdleMonitor {
 
   #needsProbes(): boolean {
     const isWatching = this.#isClosureWatched && this.#probeCount < MAX_PROBE_COUNT;
-    return (
-      (this.#renewerCount > 0 || isWatching) && !this.#stop.signal.aborted && !this.source.signal.aborted
-    );
+    return (this.#renewerCount > 0 || isWatching) && !this.#stop.isAborted() && !this.source.isAborted();
   }
 
   #scheduleProbe(): void {
     if (this.#isScheduled || !this.#needsProbes()) return;
     this.#isScheduled = true;
-    const activityTime = this.#activityTime;
+    const activityTime = Math.max(this.source.activityTime, this.#lastProbeTime);
     const handleTimer = async () => {
-      if (this.#activityTime === activityTime) {
-        this.#activityTime = performance.now();
+      if (this.source.activityTime <= activityTime) {
+        this.#lastProbeTime = performance.now();
         if (this.#needsProbes() && this.source.pendingCount === 0) await this.#sendProbe();
       }
       this.#isScheduled = false;
@@ -87,6 +80,11 @@ export class IdleMonitor {
   async #sendProbe(): Promise<void> {
     const { source } = this;
     this.#probeCount++;
+    source.onActivity = () => {
+      source.onActivity = undefined;
+      this.#probeCount = 0;
+      this.#scheduleProbe();
+    };
     try {
       if (this.#renewerCount > 0 && this.#supportsRenewals) {
         await this.batcher.sendAppend(source, undefined, "", undefined);
@@ -96,9 +94,9 @@ export class IdleMonitor {
       }
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.
-      if (!(error instanceof ResponseError) || this.#stop.signal.aborted) return;
+      if (!(error instanceof ResponseError) || this.#stop.isAborted()) return;
       if (error.status === 400) this.#supportsRenewals = false;
-      if ([404, 409, 410].includes(error.status)) this.onFailure(error);
+      if ([404, 409, 410].includes(error.status)) source.abort(error);
     }
   }
 }

@@ -8,6 +8,7 @@ import {
   parseClosure,
   parseOffset,
   parseStartOffset,
+  type ResultHeaders,
 } from "./protocol.js";
 
 export interface StreamMetadata {
@@ -49,12 +50,12 @@ const parseTime = (value: string | null) => (value === null ? undefined : new Da
 
 export async function fetchMetadata(connection: Connection, signal: AbortSignal | undefined) {
   const { name } = connection;
-  const parseMetadata = (headers: Headers): StreamMetadata => ({
+  const parseMetadata = (headers: ResultHeaders): StreamMetadata => ({
     name,
     contentType: headers.get("Content-Type") ?? "",
     startOffset: parseStartOffset(headers),
     nextOffset: parseOffset(headers),
-    closeReason: headers.has("Stream-Closed") ? parseClosure(headers).closeReason : undefined,
+    closeReason: headers.get("Stream-Closed") ? parseClosure(headers).closeReason : undefined,
     ttlSeconds: parseSeconds(headers.get("Stream-TTL")),
     expiresAt: parseTime(headers.get("Stream-Expires-At")),
     writerTimeoutSeconds: parseSeconds(headers.get("Stream-Writer-Timeout")),

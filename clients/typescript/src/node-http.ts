@@ -3,7 +3,7 @@
  * requests share one HTTP/2 session for each origin: a burst over HTTP/1.1 stalls the process with handshakes.
  */
 
-import { IdleTimeoutError } from "./attempt.js";
+import { type Attempt, IdleTimeoutError } from "./attempt.js";
 import type { HttpOptions, HttpResponse } from "./http.js";
 
 type NodeHeaders = Record<string, string>;
@@ -99,21 +99,18 @@ function openSession(origin: string): void {
 function buildResponse(status: number, nodeHeaders: NodeHeaders, nodeBody: NodeBody): HttpResponse {
   if ([301, 302, 303, 307, 308].includes(status)) throw new TypeError(`unexpected redirect ${status}`);
   const body = nodeBody[Symbol.asyncIterator]();
-  let headers: Headers | undefined;
   return {
     status,
-    get headers() {
-      headers ??= new Headers(Object.entries(nodeHeaders).filter(([name]) => name !== ":status"));
-      return headers;
-    },
+    headers: { get: (name) => nodeHeaders[name.toLowerCase()] ?? null },
+    getAllHeaders: () => new Headers(Object.entries(nodeHeaders).filter(([name]) => name !== ":status")),
     readBytes: async () => (await body.next()).value,
   };
 }
 
 /** Sends the body of `request`, and resolves with the argument of its `response` event. */
-function completeRequest<T>(request: NodeRequest, { body, signal }: HttpOptions): Promise<T> {
+function completeRequest<T>(request: NodeRequest, { body }: HttpOptions, attempt: Attempt): Promise<T> {
   // The `signal` option can raise an uncaught error on a socket that has returned to the pool.
-  signal.addEventListener("abort", () => request.destroy());
+  attempt.addAbortHandler(() => request.destroy());
   return new Promise((resolve, reject) => {
     let hasResponse = false;
     request.on("response", (response: T) => {
@@ -126,31 +123,34 @@ function completeRequest<T>(request: NodeRequest, { body, signal }: HttpOptions)
 }
 
 /** A live read gets its own connection, so that reads never use up a session's concurrent streams. */
-export async function sendWithNodeHttp(target: string, options: HttpOptions): Promise<HttpResponse> {
-  const { method, headers, signal } = options;
+export async function sendWithNodeHttp(
+  target: string,
+  options: HttpOptions,
+  attempt: Attempt,
+): Promise<HttpResponse> {
+  const { method, headers } = options;
   const url = new URL(target);
   const { origin } = url;
   if (url.protocol === "https:" && !url.search.includes("live=")) {
     if (!sessions.has(origin) && performance.now() >= (http2RetryTimes.get(origin) ?? 0)) openSession(origin);
     const { session, isConnected } = sessions.get(origin) ?? {};
     if (session) {
-      signal.addEventListener(
-        "abort",
-        () => signal.reason instanceof IdleTimeoutError && retireSession(origin, session),
+      attempt.addAbortHandler(
+        (reason) => reason instanceof IdleTimeoutError && retireSession(origin, session),
       );
       if (await isConnected) {
-        signal.throwIfAborted();
+        attempt.throwIfAborted();
         const request = session.request({
           ...headers,
           ":method": method,
           ":path": url.pathname + url.search,
         });
-        const responseHeaders = await completeRequest<NodeHeaders>(request, options);
+        const responseHeaders = await completeRequest<NodeHeaders>(request, options, attempt);
         return buildResponse(Number(responseHeaders[":status"]), responseHeaders, request);
       }
     }
   }
-  signal.throwIfAborted();
+  attempt.throwIfAborted();
   const request = loadNodeModule?.(`node:${url.protocol.slice(0, -1)}`).request(url, {
     method,
     headers,
@@ -158,6 +158,7 @@ export async function sendWithNodeHttp(target: string, options: HttpOptions): Pr
   const response = await completeRequest<NodeBody & { statusCode: number; headers: NodeHeaders }>(
     request,
     options,
+    attempt,
   );
   return buildResponse(response.statusCode, response.headers, response);
 }

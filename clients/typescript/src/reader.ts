@@ -8,7 +8,7 @@ import type { Connection } from "./connection.js";
 import { encodeContents } from "./encoding.js";
 import { TailwaterError } from "./errors.js";
 import type { HttpResponse } from "./http.js";
-import { buildStreamPath, type CloseReason, rewindOffset } from "./protocol.js";
+import { buildStreamPath, type CloseReason, type ResultHeaders, rewindOffset } from "./protocol.js";
 import { RetryState } from "./retry.js";
 
 const HEARTBEAT_INTERVAL_SECONDS = 2;
@@ -114,7 +114,7 @@ async function* readPayloads(
 }
 
 /** Allows for one lost heartbeat. A server that does not confirm the interval uses a longer one. */
-function getHeartbeatTimeoutMs(headers: Headers): number {
+function getHeartbeatTimeoutMs(headers: ResultHeaders): number {
   const intervalSeconds = Number(headers.get("Stream-Heartbeat-Interval")) || Number.POSITIVE_INFINITY;
   return (2 * intervalSeconds + 1) * 1000;
 }

@@ -18,3 +18,75 @@ export async function sleep(delayMs: number, signal: AbortSignal | undefined): P
   });
   await raceWithSignal(expiry, signal).finally(() => clearTimeout(timer));
 }
+
+export interface Deferred<T> {
+  promise: Promise<T>;
+  resolve(value: T): void;
+  reject(reason: unknown): void;
+}
+
+/** `Promise.withResolvers`, which Node.js 20 lacks. */
+export function createDeferred<T>(): Deferred<T> {
+  let resolve!: Deferred<T>["resolve"];
+  let reject!: Deferred<T>["reject"];
+  const promise = new Promise<T>((resolvePromise, rejectPromise) => {
+    resolve = resolvePromise;
+    reject = rejectPromise;
+  });
+  return { promise, resolve, reject };
+}
+
+/**
+ * Like an `AbortController` that follows `callerSignal`, but creates its `signal` only on demand. In Node.js 20,
+ * creating a signal and listening to it cost as much as dozens of appends.
+ */
+export class Abortable {
+  #abortion: { reason: unknown } | undefined;
+  #handlers: Set<(reason: unknown) => void> | undefined;
+  #signal: AbortSignal | undefined;
+
+  constructor(protected readonly callerSignal?: AbortSignal | undefined) {}
+
+  get signal(): AbortSignal {
+    if (!this.#signal) {
+      const controller = new AbortController();
+      this.addAbortHandler((reason) => controller.abort(reason));
+      this.#signal = this.callerSignal
+        ? AbortSignal.any([controller.signal, this.callerSignal])
+        : controller.signal;
+    }
+    return this.#signal;
+  }
+
+  isAborted(): boolean {
+    return this.#abortion !== undefined || this.callerSignal?.aborted === true;
+  }
+
+  throwIfAborted(): void {
+    if (this.isAborted()) throw this.signal.reason;
+  }
+
+  /** Only the first reason counts. */
+  abort(reason: unknown): void {
+    if (this.#abortion) return;
+    this.#abortion = { reason: this.callerSignal?.aborted ? this.callerSignal.reason : reason };
+    for (const handler of this.#handlers ?? []) handler(this.#abortion.reason);
+  }
+
+  /** `handler` runs when `abort` is or has been called. It does not observe `callerSignal`. */
+  addAbortHandler(handler: (reason: unknown) => void): void {
+    this.#handlers ??= new Set();
+    if (this.#abortion) handler(this.#abortion.reason);
+    else this.#handlers.add(handler);
+  }
+
+  raceWithAbort<T>(operation: T | Promise<T>): Promise<T> {
+    if (this.callerSignal) return raceWithSignal(operation, this.signal);
+    const { promise, resolve, reject } = createDeferred<T>();
+    this.addAbortHandler(reject);
+    Promise.resolve(operation)
+      .then(resolve, reject)
+      .then(() => this.#handlers?.delete(reject));
+    return promise;
+  }
+}

@@ -92,26 +92,25 @@ export class Transport {
     token: string | undefined,
     attempt: Attempt,
   ): Promise<HttpResponse> {
-    attempt.signal.throwIfAborted();
+    attempt.throwIfAborted();
     const url = endpoint.buildUrl(path, query);
     const options: HttpOptions = {
       method,
       headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
       body: body ?? null,
-      signal: attempt.signal,
     };
     // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
     if (query?.live) options.cache = "no-store";
     const startTime = performance.now();
     const response = await attempt.waitFor(
       this.isBusy && !this.options.fetch && canUseNodeHttp()
-        ? sendWithNodeHttp(url, options)
-        : sendWithFetch(this.options.fetch ?? fetch, url, options),
+        ? sendWithNodeHttp(url, options, attempt)
+        : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal),
     );
     if (response.status < 200 || response.status >= 300) {
       const text = await attempt.readText(response);
       const hasProblem = text !== "" && response.headers.get("Content-Type") === "application/problem+json";
-      throw buildResponseError(response.status, response.headers, hasProblem ? JSON.parse(text) : {});
+      throw buildResponseError(response.status, response.getAllHeaders(), hasProblem ? JSON.parse(text) : {});
     }
     this.#lastResponseTimeMs = performance.now() - startTime;
     endpoint.failure = undefined;
