@@ -59,3 +59,20 @@ async def test_stop_renewals_when_producer_fails(endpoints):
                 while (info := await stream.get_info()).close_reason is None:  # noqa: ASYNC110
                     await asyncio.sleep(0.2)
         assert info.close_reason == "failed"
+
+
+async def test_fetch_writer_timeout_once_and_renew_only_when_due(endpoints):
+    renewed_paths = asyncio.Queue()
+
+    async def record_renewal(request, forward_request):
+        if "Stream-Keep-Alive" in request.headers:
+            renewed_paths.put_nowait(request.path)
+        return await forward_request()
+
+    async with HttpProxy(endpoints[0], record_renewal) as proxy, AsyncClient([proxy.url]) as client:
+        long_stream = client.get_stream("long")
+        await long_stream.create(writer_timeout_seconds=3600)
+        await client.get_stream("short").create(writer_timeout_seconds=8)
+        async with long_stream.create_producer(), client.get_stream("short").create_producer():
+            assert [await renewed_paths.get() for _ in range(3)] == ["/v1/stream/short"] * 3
+        assert len(proxy.get_requests("HEAD")) == 1

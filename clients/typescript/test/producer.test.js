@@ -1,0 +1,68 @@
+// The producer's control flow, with a `fetch` that the test answers.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { createGate, TEST_OPTIONS, waitUntil } from "./support.js";
+
+/** Each request waits for `responseGate`, and then receives its status. */
+function createProducer(options) {
+  const responseGate = createGate();
+  const requests = [];
+  const fetch = async (_, request) => {
+    requests.push(request);
+    return new Response(null, { status: await responseGate, headers: { "Stream-Next-Offset": "1_1" } });
+  };
+  const stream = new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a");
+  return { producer: stream.createProducer(options), responseGate, requests };
+}
+
+for (const kind of ["synchronous", "asynchronous"]) {
+  test(`pipeFrom pauses a fast ${kind} source, and ends it after a failure`, TEST_OPTIONS, async () => {
+    const { producer, responseGate } = createProducer();
+    const sourceEnd = createGate();
+    let valueCount = 0;
+    function* generateValues() {
+      try {
+        for (;;) yield `${++valueCount}`.padEnd(1 << 20);
+      } finally {
+        sourceEnd.resolve();
+      }
+    }
+    async function* generateAsynchronously() {
+      yield* generateValues();
+    }
+    const result = producer.pipeFrom(kind === "synchronous" ? generateValues() : generateAsynchronously());
+    await waitUntil("two appends wait behind the first", () => valueCount === 3);
+    responseGate.resolve(403);
+    await Promise.all([assert.rejects(result, { status: 403 }), sourceEnd]);
+    assert.equal(valueCount, 3);
+  });
+}
+
+test("pipeFrom closes the stream as failed if next throws synchronously", TEST_OPTIONS, async () => {
+  const { producer, responseGate, requests } = createProducer();
+  responseGate.resolve(200);
+  const results = [{ value: "a" }];
+  const next = () => results.pop() ?? assert.fail("source error");
+  await assert.rejects(producer.pipeFrom({ [Symbol.asyncIterator]: () => ({ next }) }), /source error/);
+  assert.deepEqual(
+    requests.map(({ headers }) => headers["Stream-Close-Reason"]),
+    [undefined, "failed"],
+  );
+});
+
+test("the caller's signal ends every wait with its reason", TEST_OPTIONS, async () => {
+  const controller = new AbortController();
+  const { producer, requests } = createProducer({ signal: controller.signal });
+  const results = [producer.append("a"), producer.append("b"), producer.keepAlive(createGate())];
+  await waitUntil("the first append is sent", () => requests.length === 1);
+  controller.abort("reason");
+  results.push(producer.submit("c"), producer.flush(), producer.close());
+  const reasons = (await Promise.allSettled(results)).map(({ reason }) => reason);
+  assert.deepEqual(new Set([...reasons, producer.signal.reason]), new Set(["reason"]));
+  assert.deepEqual(
+    requests.map(({ signal }) => signal.aborted),
+    [true],
+  );
+});
