@@ -6,8 +6,8 @@ use tailwater_types::limits::MAX_BATCH_ITEM_COUNT;
 use super::{Attempt, RequestKind, Timer, Worker, to_micros};
 use crate::http::{Event, HeaderValue, ReceiveMode, Request, ResponseHead, TransportError};
 
-/// A batch is sent before its interval ends if it reaches this size.
-const TARGET_BATCH_BYTES: usize = 1 << 20;
+/// A batch is sent before its interval ends if it reaches this size. Servers treat twice as much as bulk work.
+const TARGET_BATCH_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Default)]
 struct OpenBatch {
@@ -20,11 +20,13 @@ pub struct OpenBatches {
     batches: Vec<OpenBatch>,
     /// The endpoint of the interval's first append, which appends without a known leader share.
     pub first_endpoint: Option<u16>,
+    /// One interval after the batches were last due.
+    next_send_time: u64,
 }
 
 impl OpenBatches {
     pub fn new(endpoint_count: usize) -> Self {
-        Self { batches: vec![OpenBatch::default(); endpoint_count], first_endpoint: None }
+        Self { batches: vec![OpenBatch::default(); endpoint_count], first_endpoint: None, next_send_time: 0 }
     }
 
     pub fn get_body(&mut self, endpoint_index: u16) -> &mut Vec<u8> {
@@ -70,10 +72,10 @@ impl Worker<'_> {
             self.send_batch(endpoint_index.into());
         } else if self.open_batches.first_endpoint.is_none() {
             self.open_batches.first_endpoint = Some(endpoint_index);
-            self.set_timer(
-                self.now + self.run.workload.batch_interval.map_or(0, to_micros),
-                Timer::SendBatches,
-            );
+            let send_time = self.open_batches.next_send_time.max(self.get_tick_time());
+            self.open_batches.next_send_time =
+                send_time + self.run.workload.batch_interval.map_or(0, to_micros);
+            self.set_timer(send_time, Timer::SendBatches);
         }
     }
 

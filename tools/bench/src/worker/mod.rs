@@ -214,7 +214,7 @@ impl<'a> Worker<'a> {
         }
         self.batch = batch;
         self.now = self.run.get_time();
-        self.fire_timers(self.now - self.now % resolution);
+        self.fire_timers(self.get_tick_time());
         if self.now >= self.next_maintenance_time {
             self.next_maintenance_time = self.now + MAINTENANCE_INTERVAL;
             self.expire_writes();
@@ -223,6 +223,11 @@ impl<'a> Worker<'a> {
             self.poll_routes();
         }
         Ok(())
+    }
+
+    /// Returns the latest multiple of `--timer-resolution`.
+    fn get_tick_time(&self) -> u64 {
+        self.now - self.now % to_micros(self.run.workload.timer_resolution).max(1)
     }
 
     fn fire_timers(&mut self, due_time: u64) {
