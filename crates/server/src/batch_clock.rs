@@ -30,7 +30,9 @@ impl BatchClock {
     }
 
     pub fn get_interval(&self) -> Duration {
-        self.max_interval * self.step_index.load(Ordering::Relaxed) / STEP_COUNT
+        crate::knobs::get_micros('t', self.max_interval.as_micros() as u64)
+            * self.step_index.load(Ordering::Relaxed)
+            / STEP_COUNT
     }
 
     /// Returns the first tick after `now`, or `now` while the interval is zero.
@@ -40,10 +42,10 @@ impl BatchClock {
 
     /// Returns when the cycle that began at `start` ends: at the next tick, or halfway to it.
     pub fn get_cycle_end(&self, start: Instant) -> Instant {
-        self.align_time(start, self.get_interval() / 2)
+        self.align_time(start, self.get_interval() / crate::knobs::get('n', 2) as u32)
     }
 
-    fn align_time(&self, now: Instant, interval: Duration) -> Instant {
+    pub fn align_time(&self, now: Instant, interval: Duration) -> Instant {
         let phase = ((now - self.origin).as_nanos() as u64).checked_rem(interval.as_nanos() as u64);
         now + interval - Duration::from_nanos(phase.unwrap_or(0))
     }

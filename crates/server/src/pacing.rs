@@ -104,6 +104,7 @@ pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pac
     let mut clients = Phase::new(tasks.clients, runtime_waker.clone());
     let worker = pin!(worker);
     let mut worker = Phase::new(worker, runtime_waker);
+    let mut last_pinning = 0;
     let mut next_tick = Instant::now();
     poll_fn(|context| {
         let (start, interval) = (Instant::now(), clock.get_interval());
@@ -115,19 +116,44 @@ pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pac
         if now >= next_tick {
             links.write_overdue_frames(interval / 2);
             clock.update_interval(now, &count_operations);
+            crate::paced_socket::begin_tick((!interval.is_zero()).then(|| clock.get_next_tick(now)));
             let has_more_requests = clients.poll_until_idle();
             next_tick = if has_more_requests { now } else { clock.get_next_tick(now) };
             has_more_work |= has_more_requests;
             worker.poll_if_woken();
         }
         let write_deadline = links.finish_work(interval / 2);
-        if let Some(deadline) =
-            write_deadline.into_iter().chain(clients.is_woken().then_some(next_tick)).min()
+        let mode = crate::knobs::get('s', 0);
+        let pinning = crate::knobs::get('a', 0);
+        if std::mem::replace(&mut last_pinning, pinning) != pinning {
+            let mut set = rustix::thread::CpuSet::new();
+            let index: usize = std::thread::current().name().unwrap()[7..].parse().unwrap();
+            if pinning == 0 {
+                (0..64).for_each(|core| set.set(core))
+            } else {
+                set.set(pinning as usize - 1 + index)
+            }
+            rustix::thread::sched_setaffinity(None, &set).ok();
+        }
+        if mode > 0 && !interval.is_zero() {
+            context.waker().wake_by_ref();
+        } else if let Some(deadline) = write_deadline
+            .into_iter()
+            .chain((clients.is_woken() || crate::paced_socket::has_deferred_writes()).then_some(next_tick))
+            .min()
         {
             timer.schedule_wakeup(deadline, context);
         }
         if !has_more_work && !interval.is_zero() {
-            std::thread::sleep(clock.get_cycle_end(start).saturating_duration_since(Instant::now()));
+            let end = clock.get_cycle_end(start);
+            match mode {
+                0 | 1 => std::thread::sleep(end.saturating_duration_since(Instant::now())),
+                _ => {
+                    while Instant::now() < end {
+                        std::thread::yield_now()
+                    }
+                }
+            }
         }
         Poll::Pending
     })

@@ -87,9 +87,42 @@ pub(crate) fn start_worker_threads(
     tracing::debug!(peer_count, shares_connections, "starting the workers");
     let shared_links = shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex));
     let clock = Arc::new(BatchClock::new(server.settings.max_batch_delay, std::time::Instant::now()));
+    crate::knobs::start();
+    let mut io_connections = None;
+    if let Some(links) = shared_links.clone().filter(|_| std::env::var("IO").is_ok()) {
+        let (sender, receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
+        io_connections = Some(sender);
+        links.has_thread.store(true, Ordering::Relaxed);
+        let (mailboxes, clock) = (server.node.get_mailboxes().clone(), clock.clone());
+        std::thread::Builder::new().name("peers".into()).spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+            let mut tasks = LocalSet::new();
+            tasks.spawn_local(receive_connections(receiver, mailboxes, 0));
+            runtime.block_on(std::future::poll_fn(|context| {
+                let start = std::time::Instant::now();
+                _ = tasks.poll_unpin(context);
+                links.write_due_links(clock.get_interval().is_zero());
+                let end = clock.align_time(start, crate::knobs::get_micros('i', 500))
+                    + crate::knobs::get_micros('i', 500)
+                    - crate::knobs::get_micros('o', 150);
+                let end = if end > start + crate::knobs::get_micros('i', 500) {
+                    end - crate::knobs::get_micros('i', 500)
+                } else {
+                    end
+                };
+                std::thread::sleep(end.saturating_duration_since(std::time::Instant::now()));
+                context.waker().wake_by_ref();
+                std::task::Poll::<()>::Pending
+            }))
+        })?;
+    }
     workers
         .into_iter()
-        .map(|parts| start_worker_thread(server.clone(), parts, shared_links.clone(), clock.clone()))
+        .map(|parts| {
+            let mut handle = start_worker_thread(server.clone(), parts, shared_links.clone(), clock.clone())?;
+            handle.peer_connections = io_connections.clone().unwrap_or(handle.peer_connections);
+            Ok(handle)
+        })
         .collect()
 }
 
@@ -141,7 +174,9 @@ fn start_worker_thread(
             let mailboxes = server.node.get_mailboxes().clone();
             tasks.peers.spawn_local(receive_connections(peer_receiver, mailboxes, index));
             let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1));
-            let worker = worker.run(TcpPeerSender::new(links.clone()));
+            let mut sender = TcpPeerSender::new(links.clone());
+            sender.worker = index;
+            let worker = worker.run(sender);
             let count_operations = || count_operations(&server);
             run_cycles(tasks, worker, Pacing { clock, count_operations, timer, links }).await;
         });
@@ -193,9 +228,12 @@ async fn serve_clients(
                     release_connection();
                 });
             }
-            (Ok(stream), None) => {
-                drop(spawn_local(gateway.clone().serve_connection(stream).map(move |_| release_connection())))
-            }
+            (Ok(stream), None) => drop(spawn_local(
+                gateway
+                    .clone()
+                    .serve_plain_connection(crate::paced_socket::PacedSocket::new(stream))
+                    .map(move |_| release_connection()),
+            )),
             (Err(error), _) => {
                 tracing::warn!(%error, "cannot register a client connection");
                 release_connection();

@@ -93,6 +93,14 @@ impl Gateway {
         self.serve_socket(socket, true)
     }
 
+    /// Like [`Self::serve_connection`], for any plaintext socket.
+    pub fn serve_plain_connection(
+        self,
+        socket: impl AsyncRead + AsyncWrite + Unpin,
+    ) -> impl Future<Output = ()> {
+        self.serve_socket(socket, false)
+    }
+
     /// An idle HTTP/1.1 tail holds this future, so the connection is stored in it once, and closing is
     /// boxed. Turns are bounded by themselves; tokio's budget would only fail their writes.
     fn serve_socket(

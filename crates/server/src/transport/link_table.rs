@@ -44,11 +44,17 @@ pub(crate) struct LinkTable {
     pub(super) config: OutboundConfig,
     links: Mutex<FxHashMap<NodeId, Arc<Mutex<Link>>>>,
     pending_writes: Mutex<PendingWrites>,
+    pub has_thread: std::sync::atomic::AtomicBool,
 }
 
 impl LinkTable {
     pub fn new(config: OutboundConfig) -> Arc<Self> {
-        Arc::new(Self { config, links: Mutex::default(), pending_writes: Mutex::default() })
+        Arc::new(Self {
+            has_thread: false.into(),
+            config,
+            links: Mutex::default(),
+            pending_writes: Mutex::default(),
+        })
     }
 
     /// Returns the link to `destination`. The task of a new link runs on the caller's `LocalSet`.
@@ -70,7 +76,14 @@ impl LinkTable {
     pub fn finish_work(&self, max_delay: Duration) -> Option<Instant> {
         let mut pending = self.pending_writes.lock();
         pending.working_count -= 1;
+        if self.has_thread.load(std::sync::atomic::Ordering::Relaxed) && crate::knobs::get('w', 1) == 1 {
+            return None;
+        }
         let deadline = pending.start_time? + max_delay;
+        if crate::knobs::get('p', 0) > 0 {
+            drop(pending);
+            return self.write_due_links(max_delay.is_zero()).then(|| Instant::now() + max_delay / 100);
+        }
         let has_input = |worker| self.config.mailboxes.has_events(worker);
         if (pending.working_count > 0 || self.config.workers.clone().any(has_input))
             && Instant::now() < deadline
@@ -84,12 +97,36 @@ impl LinkTable {
 
     /// Writes all deferred frames if the oldest has waited for `max_delay`.
     pub fn write_overdue_frames(&self, max_delay: Duration) {
+        if crate::knobs::get('p', 0) > 0 {
+            return;
+        }
         let mut pending = self.pending_writes.lock();
         if pending.start_time.take_if(|time| time.elapsed() >= max_delay).is_some() {
             let links = std::mem::take(&mut pending.links);
             drop(pending);
             links.into_iter().for_each(|link| link.lock().start_write(&self.config.metrics));
         }
+    }
+
+    /// Returns whether writes remain.
+    pub fn write_due_links(&self, is_forced: bool) -> bool {
+        let mut links = std::mem::take(&mut self.pending_writes.lock().links);
+        let now = Instant::now();
+        links.retain(|link| {
+            let Some(mut link) = link.try_lock() else { return true };
+            let interval = (crate::knobs::get_micros('p', 0) * 1000 / link.message_count.max(1))
+                .min(crate::knobs::get_micros('P', 3000));
+            let is_due = is_forced || link.write_time.is_none_or(|time| time + interval <= now);
+            if is_due {
+                link.write_time = Some(now);
+                link.start_write(&self.config.metrics);
+            }
+            !is_due
+        });
+        let mut pending = self.pending_writes.lock();
+        pending.links.extend(links);
+        pending.start_time = (!pending.links.is_empty()).then_some(now);
+        !pending.links.is_empty()
     }
 
     /// Writes `link`, which has new frames, once no worker is working.

@@ -18,11 +18,13 @@ struct Destination {
     /// Whether the node is in [`TcpPeerSender::pending_nodes`].
     is_pending: bool,
     carries_entries: bool,
+    message_count: u32,
 }
 
 /// Connects on demand, and sends each peer's messages with at most one write per flush. Requires a `LocalSet`.
 pub(crate) struct TcpPeerSender {
     table: Arc<LinkTable>,
+    pub worker: u8,
     destinations: FxHashMap<NodeId, Destination>,
     /// The nodes for which this worker has messages since its last flush.
     pending_nodes: Vec<NodeId>,
@@ -30,7 +32,7 @@ pub(crate) struct TcpPeerSender {
 
 impl TcpPeerSender {
     pub fn new(table: Arc<LinkTable>) -> Self {
-        Self { table, destinations: FxHashMap::default(), pending_nodes: Vec::new() }
+        Self { table, worker: 0, destinations: FxHashMap::default(), pending_nodes: Vec::new() }
     }
 
     #[cfg(test)]
@@ -46,8 +48,13 @@ impl Outbox for TcpPeerSender {
             frames: FrameWriter::default(),
             is_pending: false,
             carries_entries: false,
+            message_count: 0,
         });
         destination.carries_entries |= matches!(message, Message::Raft { .. });
+        destination.message_count += 1;
+        if destination.frames.get_queued_byte_count() == 0 {
+            destination.frames.push_value(&self.worker);
+        }
         destination.frames.push_value(&message);
         if !destination.frames.get_unsent_bytes().is_empty() {
             destination.link.lock().add_frames(&mut destination.frames, self.table.config.max_queued_bytes);
@@ -71,6 +78,7 @@ impl PeerSender for TcpPeerSender {
             if destination.frames.get_queued_byte_count() > 0 {
                 link.add_frames(&mut destination.frames, config.max_queued_bytes);
             }
+            link.message_count += std::mem::take(&mut destination.message_count);
             link.carries_entries |= destination.carries_entries;
             is_share_exceeded |= link.get_queued_byte_count() > share_bytes;
             if !std::mem::replace(&mut link.is_write_scheduled, true) {
