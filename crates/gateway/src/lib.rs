@@ -27,7 +27,7 @@ pub use config::GatewayConfig;
 use guard::Credentials;
 pub use guard::{AccessConfig, AccessGuard};
 pub use metrics::{GatewayMetrics, Metric};
-pub use transport::Gateway;
+pub use transport::{Gateway, WriteDelay};
 
 /// Returns the valid appends in the body of a `POST /v1/batch`. The entry point of a fuzz target.
 #[doc(hidden)]

@@ -145,14 +145,13 @@ impl EmptyNode {
         selection: Option<RestoreSelection>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
-        let default_layout = BootstrapLayout::choose_default(nodes.len());
         let mut descriptor = ClusterDescriptor {
             cluster_id: ClusterId(0),
             group_count,
             replica_count,
             nodes,
             restore_source: selection.map(|selection| selection.source),
-            bootstrap_layout: self.node.config.tuning.bootstrap_layout.unwrap_or(default_layout),
+            bootstrap_layout: BootstrapLayout::Cells,
         };
         // A retry has the same ID, so that failed attempts leave no catalogs of other clusters.
         let seed =

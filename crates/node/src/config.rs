@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_placement::{BootstrapLayout, PlannerConfig};
+use tailwater_placement::PlannerConfig;
 use tailwater_replica_store::{SnapshotConfig, StoreConfig};
 use tailwater_storage::{Disk, FreshnessMarker, RowStore};
 use tailwater_tiering::{LifecycleConfig, ObjectStore, TieringConfig};
@@ -60,8 +60,6 @@ pub struct Tuning {
     pub snapshots: SnapshotConfig,
     /// The planner's limits, which apply while this node leads the metadata group.
     pub planner: PlannerConfig,
-    /// Replaces the default layout of a cluster that this node creates.
-    pub bootstrap_layout: Option<BootstrapLayout>,
     /// Replaces the size up to which a Raft append holds more than one entry.
     pub max_raft_append_bytes: Option<usize>,
 }

@@ -56,31 +56,6 @@ impl Dispatcher {
         self.add_event(first_worker, Event::Message(source, message), byte_count);
     }
 
-    /// Decodes and dispatches consecutive messages.
-    pub fn dispatch_frame(
-        &mut self,
-        source: NodeId,
-        mut input: &[u8],
-    ) -> Result<(), tailwater_types::codec::DecodeError> {
-        while !input.is_empty() {
-            let previous_length = input.len();
-            let message = tailwater_types::codec::decode_next(&mut input)?;
-            self.dispatch_message(source, message, previous_length - input.len());
-        }
-        Ok(())
-    }
-
-    /// Leaves the decoding to the counterpart of `source_worker`.
-    pub fn forward_frame(
-        &mut self,
-        source: NodeId,
-        source_worker: WorkerIndex,
-        frame: tailwater_types::Bytes,
-    ) {
-        let byte_count = frame.len();
-        self.add_event(source_worker % self.batches.len() as u8, Event::Frame(source, frame), byte_count);
-    }
-
     /// Tells every worker, after the messages dispatched so far, that messages from `source` may
     /// have been lost.
     pub fn report_link_reset(&mut self, source: NodeId) {

@@ -70,7 +70,7 @@ pub use relay::decode_relayed_message;
 pub use running::RunningNode;
 pub use service::Service;
 pub use status::{NodeStats, StorageUsage};
-pub use tailwater_placement::{BootstrapLayout, MemberChange, MemberChangeError, PlannerConfig};
+pub use tailwater_placement::{MemberChange, MemberChangeError, PlannerConfig};
 pub use tailwater_replica_store::StoreConfig;
 pub use tailwater_replication::ShardStats;
 pub use tailwater_router::RouterStats;

@@ -14,8 +14,6 @@ use crate::worker_request::WorkerRequest;
 pub enum Event {
     /// A message from a worker of the given node.
     Message(NodeId, Message),
-    /// Encoded messages from a worker of the given node.
-    Frame(NodeId, tailwater_types::Bytes),
     /// Messages from or to the given node may have been lost.
     LinkReset(NodeId),
     /// This worker's direct messages to the given node may have been lost.

@@ -321,7 +321,6 @@ impl Worker {
     fn handle_event(&mut self, event: Event, now: Duration, outbox: &mut WorkerOutbox<impl PeerSender>) {
         match event {
             Event::Message(source, message) => self.handle_message(source, message, now, outbox),
-            Event::Frame(source, frame) => drop(outbox.local.dispatch_frame(source, &frame)),
             Event::SendFailure(node) if outbox.remote.is_relayed(node) => {}
             Event::LinkReset(node) | Event::SendFailure(node) => {
                 self.context.shard.handle_link_reset(node, now);

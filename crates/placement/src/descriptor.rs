@@ -1,14 +1,10 @@
 //! The facts about a cluster that are fixed at its creation.
 
-use std::str::FromStr;
-
 use serde::{Deserialize, Serialize};
 use tailwater_types::{ClusterId, NodeId, RestoreSource, RunId};
 
 /// Most groups in one cluster.
 const MAX_GROUP_COUNT: u32 = 65_536;
-/// A smaller cell has few peers anyway. The planner would rebalance other rings over three zones, or cut them into cells.
-const RING_NODE_COUNTS: [usize; 3] = [9, 12, 15];
 
 /// One node, as it was when it joined the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,32 +39,10 @@ pub struct ClusterDescriptor {
 /// An algorithm for the bootstrap placement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BootstrapLayout {
-    /// Each group has consecutive nodes of a ring in which zones alternate.
+    /// Release 0.1: each group has consecutive nodes of a ring in which zones alternate.
     Ring,
     /// Each group is within one cell of about nine nodes.
     Cells,
-}
-
-impl BootstrapLayout {
-    /// Returns the default for a cluster of `node_count` nodes.
-    ///
-    /// One large cell spreads a failed node's leaders over more peers than the ring, but doubles the packets between
-    /// nodes and adds about 4 ms under load. Choose it where packets are cheap. See `journal/cells.md`.
-    pub fn choose_default(node_count: usize) -> Self {
-        if RING_NODE_COUNTS.contains(&node_count) { Self::Ring } else { Self::Cells }
-    }
-}
-
-impl FromStr for BootstrapLayout {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        match text.to_ascii_lowercase().as_str() {
-            "ring" => Ok(Self::Ring),
-            "cells" => Ok(Self::Cells),
-            _ => Err("expected ring or cells"),
-        }
-    }
 }
 
 /// Why a [`ClusterDescriptor`] is invalid.

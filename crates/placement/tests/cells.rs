@@ -171,13 +171,3 @@ fn keep_the_ring_of_release_0_1() {
     }
     assert_eq!(apply_goal(&mut map, 1), 0);
 }
-
-#[test]
-fn start_with_four_peers_below_two_cells() {
-    for node_count in [6, 9, 12, 15] {
-        let mut map = create_map(&"abc".repeat(node_count / 3), BootstrapLayout::choose_default(node_count));
-        assert!(count_shared_groups(&map, 3).values().all(|peers| peers.len() == 4), "{node_count} nodes");
-        assert!(apply_goal(&mut map, 1) <= 1, "the planner reshapes {node_count} nodes");
-        assert_cell_invariants(&map, 2);
-    }
-}

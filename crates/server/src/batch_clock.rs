@@ -1,57 +1,85 @@
-//! The node-wide tick at which workers serve their client connections.
+//! How much a node batches at its current load.
 //!
-//! A wake-up, a packet and a WAL sync cost about the same for one message as for a hundred. All workers
-//! therefore admit requests at the same moments. The interval follows the node's rate of requests, which
-//! batching does not change, and is zero under light load. See `journal/admission-tick.md`.
+//! A wake-up, a packet and a WAL sync cost about the same for one message as for a hundred. All workers therefore
+//! begin their cycles at the same moments, and sockets follow a [`WriteDelay`]. Both grow with the node's rate of
+//! requests, which batching does not change, and are zero under light load. See `journal/write-delay.md`.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tailwater_gateway::WriteDelay;
 
-/// The rate is measured, and the interval changes by one step, once in this time.
+/// The rate is measured, and the load level falls by at most one, once in this time.
 const CONTROL_INTERVAL: Duration = Duration::from_millis(20);
-/// The interval takes this many steps from zero to its limit.
-const STEP_COUNT: u32 = 6;
-/// Each step needs this many requests, appends and events a second.
-const OPERATION_RATE_PER_STEP: f64 = 5_000.0;
+/// Each load level needs this many requests, appends and events a second.
+const OPERATION_RATE_PER_LEVEL: f64 = 5_000.0;
+/// The cycle and the interval between writes reach their limits at this level, and idle workers poll from it.
+const BUSY_LEVEL: u32 = 6;
+/// The cost of a packet stops growing at this level.
+const MAX_LEVEL: u32 = 18;
+/// The cost of a packet for each level, in units of `node.max_batch_delay`.
+const PACKET_COST_PER_LEVEL: u32 = 4;
+/// The longest interval between writes, in the same unit.
+const MAX_WRITE_INTERVAL: u32 = 5;
+/// Cycles in one such unit, for workers that sleep and for those that poll.
+const SLEEPING_CYCLE_COUNT: u32 = 2;
+const POLLING_CYCLE_COUNT: u32 = 10;
+
+/// How a worker spends the rest of a cycle.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum CycleEnd {
+    AwaitEvent,
+    SleepUntil(Instant),
+    PollUntil(Instant),
+}
 
 pub(crate) struct BatchClock {
-    max_interval: Duration,
+    max_batch_delay: Duration,
+    allows_polling: bool,
     origin: Instant,
-    step_index: AtomicU32,
+    level: AtomicU32,
     /// The time and the operation count of the last measurement.
     measurement: Mutex<(Instant, u64)>,
 }
 
 impl BatchClock {
-    pub fn new(max_interval: Duration, now: Instant) -> Self {
-        Self { max_interval, origin: now, step_index: AtomicU32::new(0), measurement: Mutex::new((now, 0)) }
+    pub fn new(max_batch_delay: Duration, allows_polling: bool, now: Instant) -> Self {
+        Self {
+            max_batch_delay,
+            allows_polling,
+            origin: now,
+            level: AtomicU32::new(0),
+            measurement: Mutex::new((now, 0)),
+        }
     }
 
-    pub fn get_interval(&self) -> Duration {
-        crate::knobs::get_micros('t', self.max_interval.as_micros() as u64)
-            * self.step_index.load(Ordering::Relaxed)
-            / STEP_COUNT
+    pub fn get_write_delay(&self) -> WriteDelay {
+        let level = self.level.load(Ordering::Relaxed);
+        WriteDelay {
+            packet_cost: self.max_batch_delay * PACKET_COST_PER_LEVEL * level,
+            max_interval: self.max_batch_delay * MAX_WRITE_INTERVAL * level.min(BUSY_LEVEL) / BUSY_LEVEL,
+        }
     }
 
-    /// Returns the first tick after `now`, or `now` while the interval is zero.
-    pub fn get_next_tick(&self, now: Instant) -> Instant {
-        self.align_time(now, self.get_interval())
-    }
-
-    /// Returns when the cycle that began at `start` ends: at the next tick, or halfway to it.
-    pub fn get_cycle_end(&self, start: Instant) -> Instant {
-        self.align_time(start, self.get_interval() / crate::knobs::get('n', 2) as u32)
-    }
-
-    pub fn align_time(&self, now: Instant, interval: Duration) -> Instant {
-        let phase = ((now - self.origin).as_nanos() as u64).checked_rem(interval.as_nanos() as u64);
-        now + interval - Duration::from_nanos(phase.unwrap_or(0))
+    /// Returns the end of the cycle that began at `start`.
+    pub fn get_cycle_end(&self, start: Instant) -> CycleEnd {
+        let align_end = |length: Duration| {
+            let phase = ((start - self.origin).as_nanos() as u64).checked_rem(length.as_nanos() as u64)?;
+            Some(start + length - Duration::from_nanos(phase))
+        };
+        let level = self.level.load(Ordering::Relaxed).min(BUSY_LEVEL);
+        let end = if self.allows_polling && level == BUSY_LEVEL {
+            align_end(self.max_batch_delay / POLLING_CYCLE_COUNT).map(CycleEnd::PollUntil)
+        } else {
+            align_end(self.max_batch_delay * level / BUSY_LEVEL / SLEEPING_CYCLE_COUNT)
+                .map(CycleEnd::SleepUntil)
+        };
+        end.unwrap_or(CycleEnd::AwaitEvent)
     }
 
     /// `count_operations` returns the node's requests, appends and events since its start.
-    pub fn update_interval(&self, now: Instant, count_operations: impl FnOnce() -> u64) {
+    pub fn update_level(&self, now: Instant, count_operations: impl FnOnce() -> u64) {
         let Some(mut measurement) =
             self.measurement.try_lock().filter(|last| now >= last.0 + CONTROL_INTERVAL)
         else {
@@ -59,9 +87,9 @@ impl BatchClock {
         };
         let (previous_time, previous_count) = std::mem::replace(&mut *measurement, (now, count_operations()));
         let rate = (measurement.1 - previous_count) as f64 / (now - previous_time).as_secs_f64();
-        let step_index = self.step_index.load(Ordering::Relaxed);
-        let target_index = STEP_COUNT.min((rate / OPERATION_RATE_PER_STEP) as u32);
-        self.step_index.store(target_index.max(step_index.saturating_sub(1)), Ordering::Relaxed);
+        let level = self.level.load(Ordering::Relaxed);
+        let target_level = MAX_LEVEL.min((rate / OPERATION_RATE_PER_LEVEL) as u32);
+        self.level.store(target_level.max(level.saturating_sub(1)), Ordering::Relaxed);
     }
 }
 
@@ -69,22 +97,37 @@ impl BatchClock {
 mod tests {
     use super::*;
 
+    fn create_clock(allows_polling: bool, rates: &[u64]) -> BatchClock {
+        let (mut now, mut operation_count) = (Instant::now(), 0);
+        let clock = BatchClock::new(Duration::from_millis(2), allows_polling, now);
+        for rate in rates.iter().flat_map(|rate| [rate; 50]) {
+            (now, operation_count) = (now + CONTROL_INTERVAL, operation_count + rate / 50);
+            clock.update_level(now, || operation_count);
+        }
+        clock
+    }
+
     #[test]
-    fn tick_at_common_times_and_only_under_load() {
-        let (mut now, mut operation_count, max_interval) = (Instant::now(), 0, Duration::from_millis(2));
-        let clock = BatchClock::new(max_interval, now);
-        for (rate, expected_interval) in [
-            (3_000, Duration::ZERO),
-            (16_000, max_interval / 2),
-            (900_000, max_interval),
-            (0, Duration::ZERO),
+    fn delay_nothing_under_light_load() {
+        for rates in [&[3_000][..], &[900_000, 3_000]] {
+            let clock = create_clock(true, rates);
+            assert_eq!(clock.get_cycle_end(clock.origin), CycleEnd::AwaitEvent);
+            assert_eq!(clock.get_write_delay(), WriteDelay::default());
+        }
+    }
+
+    #[test]
+    fn end_cycles_at_common_times_and_poll_only_when_busy() {
+        for (allows_polling, rate, create_end, microseconds) in [
+            (true, 16_000, CycleEnd::SleepUntil as fn(_) -> _, 500),
+            (false, 900_000, CycleEnd::SleepUntil, 1000),
+            (true, 900_000, CycleEnd::PollUntil, 200),
         ] {
-            for _ in 0..50 {
-                (now, operation_count) = (now + CONTROL_INTERVAL, operation_count + rate / 50);
-                clock.update_interval(now, || operation_count);
+            let (clock, length) =
+                (create_clock(allows_polling, &[rate]), Duration::from_micros(microseconds));
+            for start in [clock.origin, clock.origin + length / 3] {
+                assert_eq!(clock.get_cycle_end(start), create_end(clock.origin + length));
             }
-            assert_eq!(clock.get_next_tick(now), now + expected_interval);
-            assert_eq!(clock.get_next_tick(now + expected_interval / 3), now + expected_interval);
         }
     }
 }

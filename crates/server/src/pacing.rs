@@ -1,10 +1,7 @@
 //! A worker thread's cycle.
 //!
-//! Client connections are served at the ticks of the [`BatchClock`]. Peers' messages, other workers' hand-offs
-//! and finished WAL syncs are handled at least twice as often. Under light load nothing waits.
-//!
-//! Waking for each event instead has a median that is 2 ms lower on loopback, but needs a quarter more CPU,
-//! and gains nothing on virtual machines. See `journal/admission-tick.md`.
+//! A cycle reads from peers and clients, runs the worker, and writes to the sockets that are due. The
+//! [`BatchClock`] decides when the next one begins. Under light load nothing waits.
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -13,10 +10,10 @@ use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use futures::future::poll_fn;
+use tailwater_gateway::{Gateway, WriteDelay};
 use tokio::task::LocalSet;
 
-use crate::batch_clock::BatchClock;
-use crate::precise_timer::PreciseTimer;
+use crate::batch_clock::{BatchClock, CycleEnd};
 use crate::transport::LinkTable;
 
 /// The worker gets its turn after this long, even if connection tasks have more work.
@@ -88,70 +85,42 @@ pub(crate) struct TaskSets {
 /// What paces one thread.
 pub(crate) struct Pacing<F> {
     pub clock: Arc<BatchClock>,
-    /// See [`BatchClock::update_interval`].
+    /// See [`BatchClock::update_level`].
     pub count_operations: F,
-    pub timer: PreciseTimer,
+    pub gateway: Gateway,
     pub links: Arc<LinkTable>,
 }
 
 /// Runs `tasks` and `worker` in cycles, and never completes. `worker` may not complete. They must be
-/// all that the thread runs, because it sleeps for up to half a tick at a time.
+/// all that the thread runs, because it sleeps between cycles.
 pub(crate) async fn run_cycles(tasks: TaskSets, worker: impl Future, pacing: Pacing<impl Fn() -> u64>) {
-    let Pacing { clock, count_operations, mut timer, links } = pacing;
+    let Pacing { clock, count_operations, gateway, links } = pacing;
     let _spawn_guard = tasks.peers.enter();
     let runtime_waker = poll_fn(|context| Poll::Ready(context.waker().clone())).await;
     let mut peers = Phase::new(tasks.peers, runtime_waker.clone());
     let mut clients = Phase::new(tasks.clients, runtime_waker.clone());
     let worker = pin!(worker);
     let mut worker = Phase::new(worker, runtime_waker);
-    let mut last_pinning = 0;
-    let mut next_tick = Instant::now();
     poll_fn(|context| {
-        let (start, interval) = (Instant::now(), clock.get_interval());
-        links.begin_work();
+        let start = Instant::now();
+        clock.update_level(start, &count_operations);
         let mut has_more_work = peers.poll_until_idle();
-        // Results that have just arrived leave with this tick.
+        // Results that have just arrived leave in this cycle.
         worker.poll_if_woken();
-        let now = Instant::now();
-        if now >= next_tick {
-            links.write_overdue_frames(interval / 2);
-            clock.update_interval(now, &count_operations);
-            crate::paced_socket::begin_tick((!interval.is_zero()).then(|| clock.get_next_tick(now)));
-            let has_more_requests = clients.poll_until_idle();
-            next_tick = if has_more_requests { now } else { clock.get_next_tick(now) };
-            has_more_work |= has_more_requests;
-            worker.poll_if_woken();
-        }
-        let write_deadline = links.finish_work(interval / 2);
-        let mode = crate::knobs::get('s', 0);
-        let pinning = crate::knobs::get('a', 0);
-        if std::mem::replace(&mut last_pinning, pinning) != pinning {
-            let mut set = rustix::thread::CpuSet::new();
-            let index: usize = std::thread::current().name().unwrap()[7..].parse().unwrap();
-            if pinning == 0 {
-                (0..64).for_each(|core| set.set(core))
-            } else {
-                set.set(pinning as usize - 1 + index)
-            }
-            rustix::thread::sched_setaffinity(None, &set).ok();
-        }
-        if mode > 0 && !interval.is_zero() {
+        let write_delay = clock.get_write_delay();
+        gateway.begin_cycle(write_delay);
+        has_more_work |= clients.poll_until_idle();
+        worker.poll_if_woken();
+        if links.write_due_links() || write_delay != WriteDelay::default() {
             context.waker().wake_by_ref();
-        } else if let Some(deadline) = write_deadline
-            .into_iter()
-            .chain((clients.is_woken() || crate::paced_socket::has_deferred_writes()).then_some(next_tick))
-            .min()
-        {
-            timer.schedule_wakeup(deadline, context);
         }
-        if !has_more_work && !interval.is_zero() {
-            let end = clock.get_cycle_end(start);
-            match mode {
-                0 | 1 => std::thread::sleep(end.saturating_duration_since(Instant::now())),
-                _ => {
-                    while Instant::now() < end {
-                        std::thread::yield_now()
-                    }
+        match clock.get_cycle_end(start) {
+            _ if has_more_work => {}
+            CycleEnd::AwaitEvent => {}
+            CycleEnd::SleepUntil(end) => std::thread::sleep(end.saturating_duration_since(Instant::now())),
+            CycleEnd::PollUntil(end) => {
+                while Instant::now() < end {
+                    std::thread::yield_now();
                 }
             }
         }

@@ -10,7 +10,7 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use tailwater_node::{BootstrapLayout, PlannerConfig};
+use tailwater_node::PlannerConfig;
 use tailwater_tiering::{LifecycleConfig, ObjectStoreConfig};
 use tailwater_types::NodeId;
 use tailwater_types::limits::MAX_WORKER_COUNT;
@@ -18,7 +18,7 @@ use tailwater_types::limits::MAX_WORKER_COUNT;
 use self::raw_values::RawValues;
 pub(crate) use self::security::SecuritySettings;
 
-/// A request and its response each wait for a tick, and each hop between them for up to half of one.
+/// The unit of all waits of the [`crate::batch_clock`].
 const DEFAULT_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// A worker must still tick every 20 ms.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(10);
@@ -97,6 +97,9 @@ pub struct Settings {
     /// Zero never ends an SSE response.
     pub(crate) sse_rotation_interval: Duration,
     pub(crate) max_batch_delay: Duration,
+    /// Whether the workers of a busy node stay on their cores between cycles. That lowers the median by 1.5-2 ms on
+    /// virtual machines, but needs a spare core for the other threads. See `journal/write-delay.md`.
+    pub(crate) allows_polling: bool,
     /// `None` lets the size of the cluster decide.
     pub(crate) shares_connections: Option<bool>,
     /// Compression cuts the bytes between nodes by 45%. It is off because it adds 3-5 ms to the median latency
@@ -108,8 +111,6 @@ pub struct Settings {
     pub(crate) security: SecuritySettings,
     pub(crate) log_format: LogFormat,
     pub(crate) seeds: Vec<String>,
-    /// `None` lets the size of the cluster decide.
-    pub(crate) bootstrap_layout: Option<BootstrapLayout>,
     pub(crate) planner: PlannerConfig,
     pub(crate) hot_budget_bytes: u64,
     pub(crate) catch_up_window: Duration,
@@ -181,15 +182,17 @@ impl Settings {
         let memory_budget_bytes =
             values.take_value("node.memory_budget")?.unwrap_or_else(compute_default).as_u64();
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let worker_count = values
+            .take_value("node.threads")?
+            .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes)));
         let planner = PlannerConfig::default();
         let loopback_address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         Ok(Self {
             node_id: NodeId(values.take_value("node.id")?.unwrap_or(1)),
             data_directory: values.take_value("node.data_dir")?.unwrap_or_else(|| "tailwater-data".into()),
             zone: values.take_nonempty_text("node.zone")?.unwrap_or_else(|| "default".into()),
-            worker_count: values
-                .take_value("node.threads")?
-                .unwrap_or(core_count.min(get_max_worker_count(memory_budget_bytes))),
+            worker_count,
+            allows_polling: values.take_value("node.busy_polling")?.unwrap_or(worker_count < core_count),
             memory_budget_bytes,
             http_listen: values.take_value("http.listen")?.unwrap_or(loopback_address(4437)),
             http_advertise: values.take_value("http.advertise")?,
@@ -205,7 +208,6 @@ impl Settings {
             security: SecuritySettings::parse(values)?,
             log_format: values.take_value("log.format")?.unwrap_or(LogFormat::Text),
             seeds: split_list(&values.take_value::<String>("cluster.seeds")?.unwrap_or_default()),
-            bootstrap_layout: values.take_value("cluster.layout")?,
             planner: PlannerConfig {
                 repair_timeout: values
                     .take_duration("cluster.repair_timeout", planner.repair_timeout.as_secs())?,

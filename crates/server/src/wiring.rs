@@ -46,7 +46,6 @@ pub(crate) fn open_node(
         wal_file_bytes: WalOptions::DEFAULT_FILE_BYTES,
         tuning: Tuning {
             planner: settings.planner,
-            bootstrap_layout: settings.bootstrap_layout,
             store: StoreConfig { change_retention: settings.catch_up_window, ..StoreConfig::default() },
             ..Tuning::default()
         },

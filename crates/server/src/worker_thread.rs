@@ -15,12 +15,12 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
+use crate::Settings;
 use crate::admin::handle_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
 use crate::batch_clock::BatchClock;
 use crate::client_tls::accept_tls_client;
 use crate::pacing::{Pacing, TaskSets, run_cycles};
-use crate::precise_timer::PreciseTimer;
 use crate::process::{Phase, Server};
 use crate::scheduling::pin_worker_thread;
 use crate::transport::{InboundConnection, LinkTable, OutboundConfig, TcpPeerSender, receive_connections};
@@ -32,12 +32,8 @@ const MAX_UNSENT_BYTES: u32 = 128 << 10;
 /// Clients may use this share of the limit on open files. The rest is for peers and storage.
 const CLIENT_FILE_PERCENT: u64 = 90;
 
-/// By default, workers share their peer connections if the node has this many peers. With fewer, the
-/// packets saved are not worth handing Raft messages from the reading worker to another.
-/// See `journal/peer-connections.md`.
-const MIN_SHARING_PEER_COUNT: usize = 8;
-/// Sharing also needs this many peers for each worker, because one worker reads each connection.
-const MIN_SHARING_PEERS_PER_WORKER: usize = 2;
+/// A client's operation causes about this many messages to peers.
+const MESSAGES_PER_OPERATION: u64 = 2;
 
 /// One tail is allowed for each this many bytes of the memory budget. A tail uses about a quarter.
 const BUDGET_BYTES_PER_TAIL: u64 = 16 << 10;
@@ -82,57 +78,27 @@ pub(crate) fn start_worker_threads(
     workers: Vec<WorkerParts>,
 ) -> io::Result<Vec<WorkerHandle>> {
     let peer_count = server.node.get_addresses().count_nodes().saturating_sub(1);
-    let shares_connections = (server.settings.shares_connections)
-        .unwrap_or(peer_count >= MIN_SHARING_PEER_COUNT.max(MIN_SHARING_PEERS_PER_WORKER * workers.len()));
+    // One worker reads each connection, so with few peers some workers would read everything for the others.
+    let shares_connections = server.settings.shares_connections.unwrap_or(peer_count > workers.len());
     tracing::debug!(peer_count, shares_connections, "starting the workers");
-    let shared_links = shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex));
-    let clock = Arc::new(BatchClock::new(server.settings.max_batch_delay, std::time::Instant::now()));
-    crate::knobs::start();
-    let mut io_connections = None;
-    if let Some(links) = shared_links.clone().filter(|_| std::env::var("IO").is_ok()) {
-        let (sender, receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
-        io_connections = Some(sender);
-        links.has_thread.store(true, Ordering::Relaxed);
-        let (mailboxes, clock) = (server.node.get_mailboxes().clone(), clock.clone());
-        std::thread::Builder::new().name("peers".into()).spawn(move || {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-            let mut tasks = LocalSet::new();
-            tasks.spawn_local(receive_connections(receiver, mailboxes, 0));
-            runtime.block_on(std::future::poll_fn(|context| {
-                let start = std::time::Instant::now();
-                _ = tasks.poll_unpin(context);
-                links.write_due_links(clock.get_interval().is_zero());
-                let end = clock.align_time(start, crate::knobs::get_micros('i', 500))
-                    + crate::knobs::get_micros('i', 500)
-                    - crate::knobs::get_micros('o', 150);
-                let end = if end > start + crate::knobs::get_micros('i', 500) {
-                    end - crate::knobs::get_micros('i', 500)
-                } else {
-                    end
-                };
-                std::thread::sleep(end.saturating_duration_since(std::time::Instant::now()));
-                context.waker().wake_by_ref();
-                std::task::Poll::<()>::Pending
-            }))
-        })?;
-    }
+    let Settings { max_batch_delay, allows_polling, .. } = server.settings;
+    let clock = Arc::new(BatchClock::new(max_batch_delay, allows_polling, std::time::Instant::now()));
+    let shared_links =
+        shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex, &clock));
     workers
         .into_iter()
-        .map(|parts| {
-            let mut handle = start_worker_thread(server.clone(), parts, shared_links.clone(), clock.clone())?;
-            handle.peer_connections = io_connections.clone().unwrap_or(handle.peer_connections);
-            Ok(handle)
-        })
+        .map(|parts| start_worker_thread(server.clone(), parts, shared_links.clone(), clock.clone()))
         .collect()
 }
 
-fn build_link_table(server: &Server, workers: Range<WorkerIndex>) -> Arc<LinkTable> {
+fn build_link_table(server: &Server, workers: Range<WorkerIndex>, clock: &Arc<BatchClock>) -> Arc<LinkTable> {
     LinkTable::new(OutboundConfig {
         cluster_id: server.node.get_descriptor().expect("workers start after joining").cluster_id,
         node_id: server.settings.node_id,
         max_queued_bytes: server.node.get_config().get_budgets().send_queue_bytes * workers.len(),
         workers,
         uses_compression: server.settings.uses_compression,
+        clock: clock.clone(),
         addresses: server.node.get_addresses().clone(),
         mailboxes: server.node.get_mailboxes().clone(),
         security: server.get_peer_security(),
@@ -140,12 +106,15 @@ fn build_link_table(server: &Server, workers: Range<WorkerIndex>) -> Arc<LinkTab
     })
 }
 
+/// A node without clients, such as an ejected one, is still loaded by its replicas.
 fn count_operations(server: &Server) -> u64 {
     let gateways = server.get_workers().iter().filter_map(|worker| worker.get_gateway_metrics());
-    gateways
+    let client_count: u64 = gateways
         .flat_map(|metrics| [&metrics.requests, &metrics.appends, &metrics.sse_events])
         .map(|metric| metric.get_value())
-        .sum()
+        .sum();
+    let message_count = server.transport_metrics.sent_message_count.load(Ordering::Relaxed);
+    client_count.midpoint(message_count / MESSAGES_PER_OPERATION)
 }
 
 fn start_worker_thread(
@@ -159,10 +128,6 @@ fn start_worker_thread(
     let handle = WorkerHandle { peer_connections, client_connections, counters: Arc::default() };
     let counters = handle.counters.clone();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let timer = {
-        let _runtime_guard = runtime.enter();
-        PreciseTimer::new()?
-    };
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
@@ -170,15 +135,14 @@ fn start_worker_thread(
         runtime.block_on(async {
             let tasks = TaskSets { peers: LocalSet::new(), clients: LocalSet::new() };
             let worker = Worker::new(parts);
-            start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
+            let gateway =
+                start_gateway(&tasks.clients, worker.get_router(), client_receiver, counters, server.clone());
             let mailboxes = server.node.get_mailboxes().clone();
             tasks.peers.spawn_local(receive_connections(peer_receiver, mailboxes, index));
-            let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1));
-            let mut sender = TcpPeerSender::new(links.clone());
-            sender.worker = index;
-            let worker = worker.run(sender);
+            let links = shared_links.unwrap_or_else(|| build_link_table(&server, index..index + 1, &clock));
+            let worker = worker.run(TcpPeerSender::new(links.clone()));
             let count_operations = || count_operations(&server);
-            run_cycles(tasks, worker, Pacing { clock, count_operations, timer, links }).await;
+            run_cycles(tasks, worker, Pacing { clock, count_operations, gateway, links }).await;
         });
     })?;
     Ok(handle)
@@ -190,15 +154,17 @@ fn start_gateway(
     streams: mpsc::Receiver<std::net::TcpStream>,
     counters: Arc<WorkerCounters>,
     server: Arc<Server>,
-) {
+) -> Gateway {
     let _spawn_guard = tasks.enter();
     let gateway = Gateway::new(router, build_gateway_config(&server), build_admin_handler(&server));
     counters.gateway_metrics.get_or_init(|| gateway.get_metrics());
     spawn_local(serve_clients(streams, gateway.clone(), counters, server.clone()));
+    let draining_gateway = gateway.clone();
     spawn_local(async move {
         server.phase.subscribe().wait_for(|phase| *phase == Phase::Draining).await.ok();
-        gateway.begin_drain();
+        draining_gateway.begin_drain();
     });
+    gateway
 }
 
 async fn serve_clients(
@@ -228,12 +194,9 @@ async fn serve_clients(
                     release_connection();
                 });
             }
-            (Ok(stream), None) => drop(spawn_local(
-                gateway
-                    .clone()
-                    .serve_plain_connection(crate::paced_socket::PacedSocket::new(stream))
-                    .map(move |_| release_connection()),
-            )),
+            (Ok(stream), None) => {
+                drop(spawn_local(gateway.clone().serve_connection(stream).map(move |_| release_connection())))
+            }
             (Err(error), _) => {
                 tracing::warn!(%error, "cannot register a client connection");
                 release_connection();

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::pin::Pin;
 use std::rc::Rc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
 use tailwater_http::{FieldList, MAX_HEAD_BYTES, MAX_UNPARSED_BYTES, ServerSession};
@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::exchange::{OUTPUT_LIMIT_BYTES, RequestContext, Responder};
 use super::exchange_table::ExchangeTable;
 use super::response_head::DateCache;
+use super::write_delay::{DeferredWrites, WriteSchedule};
 use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::backlog::{Backlog, Evicted, HeldBytes};
 use crate::client::{Client, WorkerResources};
@@ -38,19 +39,21 @@ pub struct SharedBuffers {
     fields: FieldList,
     date: DateCache,
     backlog: Backlog,
+    pub deferred_writes: DeferredWrites,
     /// The bytes that the latest turn has read.
     read_bytes: usize,
 }
 
 impl SharedBuffers {
     pub fn new(backlog: Backlog) -> Self {
-        let (output, fields, date, read_bytes) = Default::default();
+        let (output, fields, date, deferred_writes, read_bytes) = Default::default();
         Self {
             input: vec![0; MAX_UNPARSED_BYTES + TURN_INPUT_BYTES].into(),
             output,
             fields,
             date,
             backlog,
+            deferred_writes,
             read_bytes,
         }
     }
@@ -89,6 +92,8 @@ pub struct Connection<S> {
     unparsed: Option<HeldBytes>,
     unsent: VecDeque<HeldBytes>,
     unsent_bytes: usize,
+    /// Only HTTP/2 has several responses that can share a write.
+    write_schedule: Option<Box<WriteSchedule>>,
     /// Whether `unparsed` was left because the session did not accept input, not as incomplete.
     is_input_deferred: bool,
     is_input_closed: bool,
@@ -115,6 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             unparsed: None,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
+            write_schedule: None,
             is_input_deferred: false,
             is_input_closed: false,
             needs_flush: false,
@@ -146,7 +152,9 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let mut charged_turn =
             self.input_class.filter(|_| has_input_turn).map(|class| (class, Instant::now()));
         let (request_count, shed_count) = (metrics.requests.get_value(), metrics.shed_writes.get_value());
-        self.send_unsent(context)?;
+        if !self.is_output_deferred() {
+            self.send_unsent(context)?;
+        }
         let was_input_paused = self.is_input_paused();
         let has_more_input = has_input_turn
             && !was_input_paused
@@ -325,8 +333,36 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Ok(())
     }
 
-    fn send_output(&mut self, context: &mut Context<'_>, buffers: &SharedBuffers) -> Result<(), Disconnect> {
-        let length = if self.unsent.is_empty() { self.write_socket(context, &buffers.output)? } else { 0 };
+    /// Returns whether `unsent` waits for its [`WriteSchedule`], and not for the socket.
+    fn is_output_deferred(&self) -> bool {
+        self.write_schedule.as_ref().is_some_and(|schedule| schedule.is_deferring())
+    }
+
+    /// Returns whether this turn writes its output, which then begins with all deferred output.
+    fn prepare_write(&mut self, task: &Waker, buffers: &mut SharedBuffers) -> Result<bool, Evicted> {
+        let is_blocked = !self.unsent.is_empty() && !self.is_output_deferred();
+        if is_blocked || !self.session.is_multiplexed() {
+            return Ok(!is_blocked);
+        }
+        let (schedule, byte_count) =
+            (self.write_schedule.get_or_insert_default(), self.unsent_bytes + buffers.output.len());
+        if schedule.try_defer_write(byte_count, &mut buffers.deferred_writes, task) {
+            return Ok(false);
+        }
+        for held in self.unsent.drain(..) {
+            buffers.output.extend_from_slice(&held.get_bytes()?);
+        }
+        buffers.output.rotate_right(std::mem::take(&mut self.unsent_bytes));
+        Ok(true)
+    }
+
+    fn send_output(
+        &mut self,
+        context: &mut Context<'_>,
+        buffers: &mut SharedBuffers,
+    ) -> Result<(), Disconnect> {
+        let is_due = self.prepare_write(context.waker(), buffers)?;
+        let length = if is_due { self.write_socket(context, &buffers.output)? } else { 0 };
         if let remainder @ [_, ..] = &buffers.output[length..] {
             self.unsent.push_back(buffers.backlog.hold_bytes(
                 Bytes::copy_from_slice(remainder),

@@ -13,8 +13,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::task::unconstrained;
 
-use super::TICKS_PER_TIMEOUT;
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
+use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::backlog::Backlog;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::scheduler::WorkClass;
@@ -65,6 +65,12 @@ impl Gateway {
         self.get_service().metrics.clone()
     }
 
+    /// Makes HTTP/2 connections follow `delay`, and wakes those whose output is due. Unless `delay` is
+    /// the default, the owner must keep calling this, because nothing else sends that output.
+    pub fn begin_cycle(&self, delay: WriteDelay) {
+        self.0.buffers.borrow_mut().deferred_writes.begin_cycle(delay);
+    }
+
     /// Ends tails cleanly, and closes each connection after its current requests.
     pub fn begin_drain(&self) {
         self.0.is_draining.set(true);
@@ -91,14 +97,6 @@ impl Gateway {
         socket: impl AsyncRead + AsyncWrite + Unpin,
     ) -> impl Future<Output = ()> {
         self.serve_socket(socket, true)
-    }
-
-    /// Like [`Self::serve_connection`], for any plaintext socket.
-    pub fn serve_plain_connection(
-        self,
-        socket: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> impl Future<Output = ()> {
-        self.serve_socket(socket, false)
     }
 
     /// An idle HTTP/1.1 tail holds this future, so the connection is stored in it once, and closing is

@@ -11,8 +11,10 @@ mod gateway;
 mod response_head;
 mod upload;
 mod wake_queue;
+mod write_delay;
 
 pub use gateway::Gateway;
+pub use write_delay::WriteDelay;
 
 /// Periodic checks of a connection in one `client_timeout`. No request has a timer of its own.
 const TICKS_PER_TIMEOUT: u32 = 2;

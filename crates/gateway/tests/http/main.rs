@@ -8,4 +8,5 @@ mod limits;
 mod live;
 mod reads;
 mod server;
+mod write_delay;
 mod writes;

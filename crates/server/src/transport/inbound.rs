@@ -5,7 +5,7 @@ use std::io;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tailwater_node::{Dispatcher, Mailboxes};
-use tailwater_types::{NodeId, WorkerIndex};
+use tailwater_types::{NodeId, WorkerIndex, codec};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -74,10 +74,11 @@ async fn read_messages(
                 dispatcher.flush_batches();
                 return Ok(());
             }
-            if crate::knobs::get('h', 0) == 1 {
-                dispatcher.forward_frame(source, payload[0], payload.freeze().slice(1..));
-            } else {
-                dispatcher.dispatch_frame(source, &payload[1..]).map_err(build_protocol_error)?;
+            let mut input = &payload[..];
+            while !input.is_empty() {
+                let previous_length = input.len();
+                let message = codec::decode_next(&mut input).map_err(build_protocol_error)?;
+                dispatcher.dispatch_message(source, message, previous_length - input.len());
             }
         }
         dispatcher.flush_and_wait_for_capacity().await;

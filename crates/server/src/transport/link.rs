@@ -35,15 +35,11 @@ pub(super) struct Link {
     stream: Option<PeerStream>,
     /// Set when a write fails or the queue overflows. No frame is queued until the task resets the link.
     error: Option<io::Error>,
-    /// Whether a call of [`Self::start_write`] is scheduled.
-    pub is_write_scheduled: bool,
     /// The size of the frames at the end of the queue that no write has considered.
     new_byte_count: usize,
     /// Whether the link has carried entries. Only those few links are worth a compressor's memory.
     pub carries_entries: bool,
     allows_compression: bool,
-    pub message_count: u32,
-    pub write_time: Option<std::time::Instant>,
     compressor: Option<Compressor>,
     /// Idle checks since the last frame.
     idle_check_count: u32,
@@ -75,7 +71,6 @@ impl Link {
 
     /// Writes as much as the socket accepts. The link's task connects if necessary, and writes the rest.
     pub fn start_write(&mut self, metrics: &TransportMetrics) {
-        (self.is_write_scheduled, self.message_count) = (false, 0);
         let Some(waker) = self.task_waker.take() else { return };
         if self.stream.is_none() {
             waker.wake_by_ref();
@@ -107,10 +102,7 @@ impl Link {
     fn poll_send(&mut self, context: &mut Context<'_>, metrics: &TransportMetrics) -> Poll<io::Result<()>> {
         let Some(stream) = &mut self.stream else { return Poll::Pending };
         let new_byte_count = std::mem::take(&mut self.new_byte_count);
-        if (self.allows_compression || crate::knobs::get('z', 0) == 1)
-            && self.carries_entries
-            && INPUT_BYTES_RANGE.contains(&new_byte_count)
-        {
+        if self.allows_compression && self.carries_entries && INPUT_BYTES_RANGE.contains(&new_byte_count) {
             let compressor = match &mut self.compressor {
                 Some(compressor) => compressor,
                 slot => slot.insert(Compressor::new()?),

@@ -8,6 +8,7 @@ mod frame;
 mod handshake;
 mod inbound;
 mod link;
+mod link_queue;
 mod link_table;
 mod listener;
 mod outbound;
@@ -35,6 +36,7 @@ const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(10);
 #[derive(Debug, Default)]
 pub(crate) struct TransportMetrics {
     pub sent_bytes: AtomicU64,
+    pub sent_message_count: AtomicU64,
     pub write_count: AtomicU64,
     pub reset_count: AtomicU64,
     pub rejected_connection_count: AtomicU64,

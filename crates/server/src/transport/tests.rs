@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::task::Poll;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::poll_fn;
@@ -13,6 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use super::*;
+use crate::batch_clock::BatchClock;
 
 const CLUSTER: ClusterId = ClusterId(7);
 const SENDER: NodeId = NodeId(1);
@@ -63,6 +65,7 @@ fn create_link_table(
         workers: 0..worker_count,
         max_queued_bytes: 16 << 20,
         uses_compression: false,
+        clock: Arc::new(BatchClock::new(Duration::from_secs(3600), false, Instant::now())),
         addresses,
         mailboxes: mailboxes.clone(),
         security: PeerSecurity::default(),
@@ -249,7 +252,7 @@ async fn report_failure_of_shared_connection_to_every_sender() {
 }
 
 #[tokio::test]
-async fn write_all_workers_messages_once_the_last_one_finishes() {
+async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
     let test = async {
         let (address, mailboxes) = start_receiver().await;
         let (table, _) = create_link_table(CLUSTER, &address, 2);
@@ -262,17 +265,14 @@ async fn write_all_workers_messages_once_the_last_one_finishes() {
         send_message(0, 0);
         wait_for_events(&mailboxes, 0, 1).await;
 
-        let max_delay = Duration::from_secs(3600);
-        for (index, group) in [(0, 2), (1, 4)] {
-            table.begin_work();
+        let (clock, now) = (&table.config.clock, Instant::now());
+        clock.update_level(now + Duration::from_secs(1000), || 7_000_000);
+        for (index, group) in [(0, 2), (1, 4), (0, 6)] {
             send_message(index, group);
         }
-        assert!(table.finish_work(max_delay).is_some() && get_write_count() == 1);
-        assert!(table.finish_work(max_delay).is_none() && get_write_count() == 2);
-
-        (0..2).for_each(|_| table.begin_work());
-        send_message(0, 6);
-        assert_eq!(table.finish_work(Duration::ZERO), None, "a stalled worker delays the other's write");
+        assert!(table.write_due_links() && get_write_count() == 1);
+        clock.update_level(now + Duration::from_secs(2000), || 7_000_000);
+        assert!(!table.write_due_links() && get_write_count() == 2);
         assert_eq!(
             wait_for_events(&mailboxes, 0, 3).await,
             [2, 4, 6].map(|group| Some(build_message(group)))

@@ -1,0 +1,63 @@
+//! The messages for one node that wait until a write is due.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tailwater_gateway::WriteDelay;
+
+use super::frame::FrameWriter;
+use super::link::Link;
+use super::link_table::OutboundConfig;
+
+/// This many bytes are due at once.
+const MAX_DEFERRED_BYTES: usize = 48 << 10;
+
+#[derive(Default)]
+struct Batch {
+    frames: FrameWriter,
+    message_count: u32,
+    carries_entries: bool,
+    write_time: Option<Instant>,
+}
+
+/// The batch has its own lock, so that workers add to it while one of them compresses, encrypts and writes.
+#[derive(Default)]
+pub(super) struct LinkQueue {
+    pub link: Arc<Mutex<Link>>,
+    /// Locked after `link`.
+    batch: Mutex<Batch>,
+}
+
+impl LinkQueue {
+    /// Takes `frames`, which hold `message_count` messages. Returns whether they begin a batch.
+    pub fn add_frames(&self, frames: &mut FrameWriter, message_count: u32, carries_entries: bool) -> bool {
+        let mut batch = self.batch.lock();
+        batch.frames.take_frames(frames);
+        batch.carries_entries |= carries_entries;
+        batch.message_count += message_count;
+        batch.message_count == message_count
+    }
+
+    pub fn is_due(&self, delay: WriteDelay, now: Instant) -> bool {
+        let batch = self.batch.lock();
+        batch.frames.get_queued_byte_count() >= MAX_DEFERRED_BYTES
+            || batch.write_time.is_none_or(|time| {
+                now.saturating_duration_since(time) >= delay.compute_interval(batch.message_count)
+            })
+    }
+
+    /// Returns the number of bytes that the socket has yet to accept.
+    pub fn write_batch(&self, config: &OutboundConfig, now: Instant) -> usize {
+        let mut link = self.link.lock();
+        let mut batch = self.batch.lock();
+        config.metrics.sent_message_count.fetch_add(batch.message_count.into(), Ordering::Relaxed);
+        (batch.message_count, batch.write_time) = (0, Some(now));
+        link.carries_entries = batch.carries_entries;
+        link.add_frames(&mut batch.frames, config.max_queued_bytes);
+        drop(batch);
+        link.start_write(&config.metrics);
+        link.get_queued_byte_count()
+    }
+}
