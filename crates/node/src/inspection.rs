@@ -44,6 +44,11 @@ impl Node {
         self.get_running().map_or(Some(Impairment::CatchingUp), |running| running.health.get_impairment())
     }
 
+    /// Returns how much optional work the node takes on.
+    pub fn get_load_limits(&self) -> tailwater_replication::LoadLimits {
+        self.get_running().map(|running| running.health.get_limits()).unwrap_or_default()
+    }
+
     /// Returns why a load balancer should not send requests to this node, if there is a cause.
     pub async fn find_unready_cause(&self) -> Option<String> {
         match self.get_running() {

@@ -40,7 +40,7 @@ impl RunningNode {
         run_history: RunHistory,
     ) -> Arc<Self> {
         let routes = Arc::new(RoutePublisher::new(joined));
-        let health = Arc::new(HealthMonitor::new(joined, &routes));
+        let health = Arc::new(HealthMonitor::new(joined, &shared, &routes));
         let reporter = Arc::new(Reporter::new(joined, &shared, &health, rejoin_progress));
         let ownership_service = Arc::new(OwnershipService::new(joined, &health, &shared.tiering));
         Arc::new(Self {

@@ -17,7 +17,7 @@ use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, T
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{Fitness, GroupId, Message, NodeId, Outbox, WorkerIndex};
+use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
@@ -232,15 +232,6 @@ impl Worker {
         let is_over_budget =
             self.shared.store.get_stats().untiered_bytes >= self.node.config.hot_budget_bytes;
         let is_disk_full = self.shared.is_disk_full.load(Ordering::Relaxed);
-        let is_unfit = is_disk_full
-            || self.shared.disk_health.is_checkpoint_stalled.load(Ordering::Relaxed)
-            || self.shared.is_cut_off_from_store.load(Ordering::Relaxed)
-            || self.health.is_stopping();
-        let fitness = match self.health.get_impairment() {
-            _ if is_unfit => Fitness::Unfit,
-            None | Some(crate::Impairment::Superseded | crate::Impairment::AwaitingPermit) => Fitness::Fit,
-            Some(_) => Fitness::Degraded,
-        };
         let permit = self.ownership.get_serving_permit();
         self.context.shard.set_condition(NodeCondition {
             is_full: is_over_budget || is_disk_full,
@@ -249,7 +240,8 @@ impl Worker {
             awaits_permit: permit == ServingPermit::Pending,
             retention_ms: self.node.config.lifecycle.get_retention_ms(),
             is_memory_low: self.node.is_memory_low.load(Ordering::Relaxed),
-            fitness,
+            fitness: self.health.get_fitness(),
+            limits: self.health.get_limits(),
         });
     }
 

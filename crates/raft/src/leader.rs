@@ -194,10 +194,15 @@ impl Replica {
             let mut must_send = std::mem::take(&mut follower.is_heartbeat_requested) | is_new_round;
             loop {
                 let index = follower.next_index - 1;
-                let (mut entry_count, byte_count) =
-                    follower.measure_next_append(log, environment.get_max_append_bytes());
                 let is_catch_up = index < leader.offered_index;
-                if entry_count > 0 && !environment.reserve_send_bytes(follower.node, byte_count, is_catch_up)
+                // Measuring reads many entries, which a follower that is down or at its limit would cost in every call.
+                let is_blocked = is_catch_up
+                    && !follower.is_probing
+                    && !environment.reserve_send_bytes(follower.node, 0, true);
+                let max_bytes = if is_blocked { 0 } else { environment.get_max_append_bytes() };
+                let (mut entry_count, byte_count) = follower.measure_next_append(log, max_bytes);
+                if entry_count > 0
+                    && (is_blocked || !environment.reserve_send_bytes(follower.node, byte_count, is_catch_up))
                 {
                     (entry_count, is_held_back) = (0, true);
                 }

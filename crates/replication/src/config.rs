@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tailwater_types::limits::MAX_MESSAGE_BYTES;
-use tailwater_types::{Fitness, NodeId, RunId, WorkerIndex};
+use tailwater_types::{Fitness, LeaderCapacity, NodeId, RunId, WorkerIndex};
 
 /// How often the owner calls [`crate::Shard::handle_tick`].
 pub const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -50,6 +50,21 @@ pub struct ShardConfig {
     pub max_raft_append_bytes: Option<usize>,
 }
 
+/// What a node can do without delaying its clients.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LoadLimits {
+    /// The groups that the node is willing to lead.
+    pub leader_capacity: LeaderCapacity,
+    /// The rate at which each shard reduces the lag of another node.
+    pub catch_up_bytes_per_second: u64,
+}
+
+impl Default for LoadLimits {
+    fn default() -> Self {
+        Self { leader_capacity: LeaderCapacity::default(), catch_up_bytes_per_second: u64::MAX }
+    }
+}
+
 /// The state of the node around a shard.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct NodeCondition {
@@ -59,6 +74,8 @@ pub struct NodeCondition {
     pub is_disk_full: bool,
     /// The node hands its leaderships to fitter nodes.
     pub fitness: Fitness,
+    /// How much optional work the node takes on.
+    pub limits: LoadLimits,
     /// Another copy of the cluster has superseded this one in the bucket, so all requests are refused.
     pub is_cluster_superseded: bool,
     /// The cluster may be a superseded copy, so requests wait as if their groups had no leader.

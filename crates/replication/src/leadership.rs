@@ -254,7 +254,16 @@ impl Group {
         let preferred_leader = self.target.get_voters().first().or(membership.voters.first()).copied();
         let get_priority = |node: NodeId| {
             let hash = (u64::from(self.id.0) << 32 | u64::from(node.0)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            (Some(node) != preferred_leader, (hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9))
+            let capacity = if node == own_node {
+                context.condition.limits.leader_capacity
+            } else {
+                context.health.get_leader_capacity(node)
+            };
+            (
+                !capacity.accepts_group(self.id),
+                Some(node) != preferred_leader,
+                (hash ^ hash >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9),
+            )
         };
         let own_fitness = context.get_fitness();
         let is_ahead = |&node: &NodeId| {

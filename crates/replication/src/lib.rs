@@ -52,10 +52,11 @@ mod warm_up;
 mod writes;
 
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
-pub use config::{NodeCondition, ShardConfig, TICK_INTERVAL};
+pub use config::{LoadLimits, NodeCondition, ShardConfig, TICK_INTERVAL};
 pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
 pub use health::{ShardHealth, ZoneMap};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};
+pub use proposals::CommitTotals;
 pub use queries::QueryTicket;
 pub use recovery::{
     FormatError, RecoveredGroup, Recovery, decode_applied_position, encode_distrust_batch,

@@ -72,6 +72,11 @@ impl Group {
         self.replica.compact_through(index.min(self.get_applied_index()));
     }
 
+    /// Returns how much the log has grown since the last flush.
+    pub(crate) fn get_unaccounted_log_bytes(&self) -> usize {
+        self.replica.get_log().get_byte_count().saturating_sub(self.log_share.0)
+    }
+
     /// Updates `total_bytes` by the change in this log's size since the last call.
     pub(crate) fn account_log_bytes(&mut self, total_bytes: &mut usize) {
         let byte_count = self.replica.get_log().get_byte_count();
@@ -100,10 +105,11 @@ impl Shard {
                 self.context.request_checkpoint();
             }
             // A follower catches up only if the log survives its whole snapshot transfer. Groups
-            // therefore drop their logs in a fixed order, and only as many as necessary.
+            // therefore drop their logs in a fixed order, and only as many as necessary. Freeing all
+            // that a dead node lacks would also stall the worker.
             self.groups.visit_all(|group| {
-                if pressure < LogPressure::Exhausted
-                    || LogPressure::measure(self.log_bytes, budget_bytes) >= LogPressure::High
+                if pressure == LogPressure::High
+                    || LogPressure::measure(self.log_bytes, budget_bytes) >= pressure.min(LogPressure::High)
                 {
                     group.compact_log(pressure, &self.context);
                     group.account_log_bytes(&mut self.log_bytes);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tailwater_streams::{Command, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
-use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{Bytes, LatencyHistogram, LogIndex};
 
 use crate::Shard;
@@ -91,20 +91,41 @@ impl ProposalQueue {
     }
 }
 
+/// The small writes that a shard has committed since the start.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CommitTotals {
+    /// Their number.
+    pub count: u64,
+    /// The sum of their times from proposal to application.
+    pub delay: Duration,
+    /// The shortest of those times.
+    pub min_delay: Option<Duration>,
+}
+
 /// What the proposals of all groups share.
 #[derive(Default)]
 pub(crate) struct ProposalContext {
     encode_buffer: Vec<u8>,
     commit_durations: LatencyHistogram,
+    totals: CommitTotals,
 }
 
 impl ProposalContext {
+    pub(crate) fn get_totals(&self) -> CommitTotals {
+        self.totals
+    }
+
     /// Records and returns the time from `proposal` to its application at `now`.
     #[inline]
     pub(crate) fn record_commit(&mut self, proposal: &Proposal, now: Duration) -> Duration {
         let duration = now.saturating_sub(proposal.proposed_at);
         if matches!(proposal.proposer, Proposer::Router { .. }) {
             self.commit_durations.record_duration(duration);
+            if proposal.byte_count <= SMALL_BODY_BYTES {
+                let CommitTotals { count, delay, min_delay } = self.totals;
+                let min_delay = Some(min_delay.unwrap_or(duration).min(duration));
+                self.totals = CommitTotals { count: count + 1, delay: delay + duration, min_delay };
+            }
         }
         duration
     }

@@ -219,6 +219,9 @@ impl Shard {
     fn replicate_group(&mut self, id: GroupId, wal: &mut impl WalSink) {
         let context = &mut self.context;
         let group = self.groups.get_mut(id).expect("groups are never dropped");
+        if group.flush.has_unsent_entries {
+            group.refund_new_entries(&mut context.catch_up_budget);
+        }
         group.flush.has_unsent_entries = group.replica.is_leader() && {
             let is_held_back =
                 group.call_replica(context, |replica, environment| replica.replicate_entries(environment));

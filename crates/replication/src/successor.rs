@@ -2,21 +2,21 @@
 
 use std::time::Duration;
 
-use rand::Rng;
-use tailwater_types::{Fitness, NodeId};
+use rand::seq::IndexedRandom;
+use tailwater_types::{Fitness, NodeId, NodeList};
 
 use crate::group::{Context, Group};
 
 /// Leadership returns to the preferred node only after it has been healthy this long.
 const PREFERRED_LEADER_UPTIME: Duration = Duration::from_secs(2);
-/// The groups return one after another over this further time.
-const LEADER_RETURN_PERIOD: Duration = Duration::from_secs(3);
 /// A transfer starts only if the target is within this many entries of the commit index.
 const MAX_TRANSFER_LAG: u64 = 1024;
-/// Transfers toward preferred leaders that a shard starts in one tick.
+/// A group is shed only to a node whose commits are faster by this factor, so never to a saturated one.
+const MIN_SPEED_FACTOR: f64 = 1.25;
+/// Transfers that a fit shard starts in one tick.
 const TRANSFERS_PER_TICK: usize = 8;
 
-/// Limits the rate of a shard's transfers toward preferred leaders.
+/// Limits the rate of a fit shard's transfers.
 #[derive(Debug, Default)]
 pub(crate) struct TransferBudget {
     remaining_count: usize,
@@ -31,36 +31,70 @@ impl TransferBudget {
 impl Group {
     pub(crate) fn choose_successor(&self, context: &mut Context) -> Option<NodeId> {
         let own_fitness = if self.is_corrupt(context.now) { Fitness::Unfit } else { context.get_fitness() };
-        let declines_leadership = own_fitness < Fitness::Fit;
-        let membership = self.replica.get_log().get_membership();
+        if own_fitness < Fitness::Fit {
+            return self.choose_fitter_node(own_fitness, context);
+        }
         // Every node must connect and report to a new coordinator, so the metadata group keeps its leader.
-        let is_stream_group = self.id.0 < context.config.group_count;
-        let preferred_leader = self.target.get_voters().first().copied().filter(|_| is_stream_group);
-        if !declines_leadership && preferred_leader.is_none_or(|node| node == context.config.node_id) {
-            return None;
-        }
-        let mut candidates: tailwater_types::NodeList = (self.replica.iter_followers())
-            .filter(|follower| follower.is_replicating && membership.voters.contains(&follower.node))
-            .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
-            .map(|follower| follower.node)
-            .filter(|&node| !self.is_peer_corrupt(node, context.now))
-            .collect();
-        let best_fitness = candidates.iter().map(|&node| context.health.get_fitness(node)).max()?;
-        candidates.retain(|node| context.health.get_fitness(*node) == best_fitness);
-        let preferred_candidate = preferred_leader.filter(|node| candidates.contains(node));
-        if declines_leadership {
-            let choose_any =
-                || candidates.get(context.random.random_range(0..candidates.len().max(1))).copied();
-            return preferred_candidate.or_else(choose_any).filter(|_| best_fitness > own_fitness);
-        }
         // A learner's first response appends an entry, even during a transfer. The successor would lack
         // it and lose its election, which stops the group for `VOTE_TIMEOUT`.
-        let successor = preferred_candidate.filter(|_| membership.learners.is_empty())?;
-        let uptime = PREFERRED_LEADER_UPTIME + LEADER_RETURN_PERIOD * self.id.0 / context.config.group_count;
-        if !context.health.is_fit_for(successor, uptime, context.now) {
+        if self.id.0 >= context.config.group_count
+            || !self.replica.get_log().get_membership().learners.is_empty()
+        {
             return None;
         }
+        let successor =
+            self.find_preferred_successor(context).or_else(|| self.choose_faster_node(context))?;
         context.transfer_budget.remaining_count = context.transfer_budget.remaining_count.checked_sub(1)?;
         Some(successor)
+    }
+
+    /// Iterates over the followers that could take over at once.
+    fn iter_candidates(&self, now: Duration) -> impl Iterator<Item = NodeId> {
+        let voters = &self.replica.get_log().get_membership().voters;
+        (self.replica.iter_followers())
+            .filter(|follower| follower.is_replicating && voters.contains(&follower.node))
+            .filter(|follower| follower.match_index + MAX_TRANSFER_LAG >= self.replica.get_commit_index())
+            .map(|follower| follower.node)
+            .filter(move |&node| !self.is_peer_corrupt(node, now))
+    }
+
+    fn choose_fitter_node(&self, own_fitness: Fitness, context: &mut Context) -> Option<NodeId> {
+        let get_priority = |node| {
+            let capacity = context.health.get_leader_capacity(node);
+            let weight = if capacity.accepts_group(self.id) { u8::MAX } else { capacity.weight };
+            (context.health.get_fitness(node), weight, self.target.get_voters().first() == Some(&node))
+        };
+        let best_priority = self
+            .iter_candidates(context.now)
+            .map(get_priority)
+            .max()
+            .filter(|(fitness, ..)| *fitness > own_fitness)?;
+        let nodes: NodeList =
+            self.iter_candidates(context.now).filter(|&node| get_priority(node) == best_priority).collect();
+        nodes.choose(&mut context.random).copied()
+    }
+
+    fn find_preferred_successor(&self, context: &Context) -> Option<NodeId> {
+        self.target.get_voters().first().copied().filter(|&node| {
+            context.health.is_fit_for(node, PREFERRED_LEADER_UPTIME, context.now)
+                && context.health.get_leader_capacity(node).accepts_group(self.id)
+                && self.iter_candidates(context.now).any(|candidate| candidate == node)
+        })
+    }
+
+    /// Sheds a group that exceeds this node's weight. It goes to a higher weight, so it cannot circulate.
+    fn choose_faster_node(&self, context: &mut Context) -> Option<NodeId> {
+        let own_capacity = context.condition.limits.leader_capacity;
+        let own_delay = own_capacity.commit_delay.filter(|_| !own_capacity.accepts_group(self.id))?;
+        let has_capacity = |&node: &NodeId| {
+            let capacity = context.health.get_leader_capacity(node);
+            context.health.get_fitness(node) == Fitness::Fit
+                && (capacity.accepts_group(self.id) || capacity.weight / 2 > own_capacity.weight)
+                && capacity
+                    .commit_delay
+                    .is_none_or(|delay| delay.mean < own_delay.mean.div_f64(MIN_SPEED_FACTOR))
+        };
+        let nodes: NodeList = self.iter_candidates(context.now).filter(has_capacity).collect();
+        nodes.choose(&mut context.random).copied()
     }
 }

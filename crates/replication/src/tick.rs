@@ -19,7 +19,7 @@ impl Shard {
         );
         context.now = now;
         context.transfer_budget.handle_tick();
-        context.catch_up_budget.handle_tick();
+        context.catch_up_budget.handle_tick(context.condition.limits.catch_up_bytes_per_second);
         context.parking_budget.handle_tick();
         context.admission.handle_tick();
         let wait_starts = [self.wal.get_oldest_submit_time(), self.row_loads.get_wait_start()];

@@ -305,6 +305,11 @@ async fn add_latency_metrics(output: &mut Exposition, server: &Server) {
         ("superseded", u8::from(impairment == Some(Impairment::Superseded))),
     ];
     output.add_labelled_metric("impaired", "1 while the node cannot serve at normal speed.", "cause", causes);
+    let limits = server.node.get_load_limits();
+    let help = "How many of every 32 groups the node is willing to lead.";
+    output.add_metric("leader_weight", help, u64::from(limits.leader_capacity.weight));
+    let help = "The rate at which each worker may copy data for lagging replicas.";
+    output.add_metric("catch_up_bytes_per_second", help, limits.catch_up_bytes_per_second);
     let mut refusals = BTreeMap::from([("overloaded", 0)]);
     for (code, count) in gateways.iter().flat_map(|metrics| metrics.refusals.lock().clone()) {
         *refusals.entry(code).or_default() += count;

@@ -137,6 +137,8 @@ pub struct Heartbeat {
     pub is_full: bool,
     /// The sender's fitness.
     pub fitness: Fitness,
+    /// Which groups the sender accepts while it is fit.
+    pub leader_capacity: crate::LeaderCapacity,
     /// The sender's recent wait for its disk.
     pub disk_delay_ms: u32,
     /// How the receiver compares with the sender's other followers, if known.

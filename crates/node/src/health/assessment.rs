@@ -116,7 +116,9 @@ impl Assessor {
         let is_dispensable =
             has_all_peers && (self.ejection.is_some() || sum(|s| s.impaired_peer_count) == 0);
         let may_eject = |slowness| (is_dispensable || slowness == Slowness::Severe) && may_eject(slowness);
-        self.update_ejection(count_votes(shards), may_eject, step);
+        // A node that catches up is slow for that reason, which must not start a probation.
+        let vote = if self.catch_up_time.is_some() { Slowness::None } else { count_votes(shards) };
+        self.update_ejection(vote, may_eject, step);
         if self.cut_off.confirm_condition(seems_cut_off, step) {
             self.catch_up_time = Some(Duration::ZERO);
             return Some(Impairment::CutOff);
@@ -216,6 +218,14 @@ mod tests {
             serving_step_count += usize::from(impairment.is_none());
         }
         assert!((70..140).contains(&serving_step_count), "{serving_step_count} slow steps in an hour");
+    }
+
+    #[test]
+    fn serve_at_once_after_slow_catch_up() {
+        let mut assessor = Assessor::default();
+        let lagging = ShardHealth { lagging_replica_count: 90, ..build_health(&[true; 3]) };
+        assert_eq!(run_steps(&mut assessor, &lagging, 100), Some(Impairment::CatchingUp));
+        assert_eq!(run_steps(&mut assessor, &build_health(&[false; 3]), 1), None);
     }
 
     #[test]

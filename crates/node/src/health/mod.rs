@@ -1,29 +1,37 @@
-//! The one owner of a node's health, from which its readiness and its fitness to lead follow.
+//! The one owner of a node's health, from which its readiness, its fitness to lead and its load limits follow.
 //!
 //! The node decides by itself, from the opinions in its peers' heartbeats. See `journal/health.md`.
 
 mod assessment;
+mod catch_up_rate;
+mod commit_meter;
+mod leader_weight;
+mod limits;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tailwater_replication::LoadLimits;
 use tailwater_router::TailPolicy;
-use tailwater_types::Slowness;
+use tailwater_types::{Fitness, Slowness};
 use tokio::time::{Instant, sleep};
 
 use self::assessment::Assessor;
 pub use self::assessment::Impairment;
+use self::limits::LoadController;
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, RoutePublisher, ServingPermit};
 use crate::local_node::LocalNode;
+use crate::service::Shared;
 use crate::worker_request::WorkerRequest;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 struct Health {
     assessor: Assessor,
+    load: LoadController,
     assessed_at: Option<Instant>,
     impairment: Option<Impairment>,
     leader_count: usize,
@@ -33,6 +41,7 @@ impl Default for Health {
     fn default() -> Self {
         Self {
             assessor: Assessor::default(),
+            load: LoadController::default(),
             assessed_at: None,
             impairment: Some(Impairment::CatchingUp),
             leader_count: 0,
@@ -46,17 +55,19 @@ pub(crate) struct HealthMonitor {
     cluster: Arc<ClusterView>,
     ownership: Arc<BucketOwnership>,
     routes: Arc<RoutePublisher>,
+    shared: Arc<Shared>,
     state: Mutex<Health>,
     is_stopping: AtomicBool,
 }
 
 impl HealthMonitor {
-    pub(crate) fn new(joined: &JoinedNode, routes: &Arc<RoutePublisher>) -> Self {
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, routes: &Arc<RoutePublisher>) -> Self {
         Self {
             node: joined.node.clone(),
             cluster: joined.cluster.clone(),
             ownership: joined.ownership.clone(),
             routes: routes.clone(),
+            shared: shared.clone(),
             state: Mutex::default(),
             is_stopping: AtomicBool::new(false),
         }
@@ -65,6 +76,25 @@ impl HealthMonitor {
     /// Returns the result of the last assessment.
     pub(crate) fn get_impairment(&self) -> Option<Impairment> {
         self.state.lock().impairment
+    }
+
+    pub(crate) fn get_fitness(&self) -> Fitness {
+        let shared = &self.shared;
+        let faults = [
+            &shared.is_disk_full,
+            &shared.disk_health.is_checkpoint_stalled,
+            &shared.is_cut_off_from_store,
+            &self.is_stopping,
+        ];
+        match self.get_impairment() {
+            _ if faults.iter().any(|fault| fault.load(Ordering::Relaxed)) => Fitness::Unfit,
+            None | Some(Impairment::Superseded | Impairment::AwaitingPermit) => Fitness::Fit,
+            Some(_) => Fitness::Degraded,
+        }
+    }
+
+    pub(crate) fn get_limits(&self) -> LoadLimits {
+        self.state.lock().load.get_limits()
     }
 
     pub(crate) fn mark_stopping(&self) {
@@ -90,12 +120,18 @@ impl HealthMonitor {
         let leader_count = shards.iter().map(|shard| shard.leader_count).sum();
         let levels = [Slowness::Moderate, Slowness::Severe];
         let ejectable_level = levels.into_iter().find(|&level| self.routes.may_eject_itself(level));
-        let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level);
         let permit = self.ownership.get_serving_permit();
         let now = Instant::now();
         let health = &mut *self.state.lock();
         let elapsed = health.assessed_at.replace(now).map_or(Duration::ZERO, |time| now - time);
+        // A moderately slow node first sheds leaderships, which overloads no peer.
+        let min_level =
+            if health.load.can_shed_leaderships() { Slowness::Severe } else { Slowness::Moderate };
+        let may_eject = |slowness| ejectable_level.is_some_and(|level| slowness >= level.max(min_level));
         let impairment = health.assessor.assess_health(&shards, may_eject, elapsed);
+        let snapshots = &self.shared.snapshots;
+        health.load.update_limits(&shards, snapshots.get_stats().page_bytes, impairment.is_some(), elapsed);
+        snapshots.set_spare_rate(health.load.get_limits().catch_up_bytes_per_second * shards.len() as u64);
         let impairment = match permit {
             ServingPermit::Granted => impairment,
             ServingPermit::Pending => impairment.or(Some(Impairment::AwaitingPermit)),

@@ -7,6 +7,7 @@
 //! A receiver that has a checkpoint states its log index. If the source still has the keys that
 //! changed since then, it sends only those rows: a *delta*.
 
+mod pacer;
 mod page;
 mod protocol;
 mod server;
@@ -47,7 +48,7 @@ pub struct SnapshotConfig {
     pub delta_budget_bytes: usize,
 }
 
-/// Counts what a [`SnapshotService`] has received since the start.
+/// Counts what a [`SnapshotService`] has transferred since the start.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct SnapshotStats {
     /// Completed fetches of full snapshots.
@@ -56,6 +57,8 @@ pub struct SnapshotStats {
     pub delta_count: u64,
     /// Size of all responses, including those of failed fetches.
     pub received_bytes: u64,
+    /// Size of the pages that were sent or received.
+    pub page_bytes: u64,
 }
 
 impl Default for SnapshotConfig {

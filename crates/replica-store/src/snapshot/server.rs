@@ -103,7 +103,7 @@ impl SnapshotServer {
             Ok(start) => start,
             Err(refusal) => return (self.context.send)(key.0, encode(refusal.into())),
         };
-        let (executor, page_bytes) = (self.context.executor.clone(), self.context.config.page_bytes);
+        let (context, page_bytes) = (self.context.clone(), self.context.config.page_bytes);
         let read = move || {
             let response = read_response(&view, start, page_bytes).unwrap_or_else(|error| {
                 tracing::error!(%error, "cannot read a snapshot page");
@@ -115,9 +115,17 @@ impl SnapshotServer {
                 Response::Continued { .. } => false,
                 _ => true,
             };
-            FinishedRead { key, message: encode(response), ends_session }
+            let byte_count = match &response {
+                Response::Opened { page, .. } | Response::Continued { page } => page.byte_count,
+                _ => 0,
+            };
+            (FinishedRead { key, message: encode(response), ends_session }, byte_count)
         };
-        self.reads.push(Box::pin(async move { executor.run(Priority::Background, read).await }));
+        self.reads.push(Box::pin(async move {
+            let (read, byte_count) = context.executor.run(Priority::Background, read).await;
+            context.wait_for_spare_capacity(byte_count).await;
+            read
+        }));
     }
 
     fn open_session(&mut self, key: SessionKey, group: GroupId) -> Result<GroupView, SessionError> {

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{BlockingExecutor, Bytes, GroupId, NodeId, Priority, RunId};
 use tokio::sync::{Semaphore, mpsc};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::pacer::Pacer;
 use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::server::IncomingRequest;
@@ -24,8 +24,6 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 1024;
 /// How often a page after the first is requested before the fetch fails.
 const PAGE_ATTEMPT_COUNT: usize = 3;
 const SESSION_LIMIT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// How far reception may run ahead of `max_bytes_per_second`.
-const BURST_DURATION: Duration = Duration::from_millis(10);
 
 /// State shared by a service and its server.
 pub(super) struct Context {
@@ -43,11 +41,21 @@ pub(super) struct Context {
     waiters: Mutex<BTreeMap<(NodeId, TransferId), Waiter>>,
     /// How often the fetches from each source were cancelled.
     cancellation_counts: Mutex<BTreeMap<NodeId, u64>>,
-    /// When the bytes received so far are within `max_bytes_per_second`.
-    pacing_deadline: Mutex<Option<Instant>>,
+    /// Enforces `max_bytes_per_second`.
+    reception_pacer: Pacer,
+    /// Enforces `spare_bytes_per_second`.
+    load_pacer: Pacer,
+    spare_bytes_per_second: AtomicU64,
 }
 
 impl Context {
+    /// Delays a page that is sent or received. Many transfers exceed the rate instead of timing out.
+    pub async fn wait_for_spare_capacity(&self, byte_count: usize) {
+        let bytes_per_second = self.spare_bytes_per_second.load(Ordering::Relaxed);
+        self.load_pacer.wait_for_turn(byte_count, bytes_per_second, self.config.request_timeout / 5).await;
+        self.stats.lock().page_bytes += byte_count as u64;
+    }
+
     fn get_cancellation_count(&self, source: NodeId) -> u64 {
         self.cancellation_counts.lock().get(&source).copied().unwrap_or(0)
     }
@@ -115,7 +123,9 @@ impl SnapshotService {
             next_sequence: AtomicU64::new(0),
             waiters: Mutex::default(),
             cancellation_counts: Mutex::default(),
-            pacing_deadline: Mutex::default(),
+            reception_pacer: Pacer::default(),
+            load_pacer: Pacer::default(),
+            spare_bytes_per_second: AtomicU64::new(u64::MAX),
         });
         let (requests, receiver) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
         (Self { context: context.clone(), requests }, SnapshotServer::new(context, receiver))
@@ -154,6 +164,11 @@ impl SnapshotService {
     pub fn cancel_fetches(&self, source: NodeId) {
         *self.context.cancellation_counts.lock().entry(source).or_default() += 1;
         self.handle_link_reset(source);
+    }
+
+    /// Limits the pages that this node sends and receives together, to what its other load leaves.
+    pub fn set_spare_rate(&self, bytes_per_second: u64) {
+        self.context.spare_bytes_per_second.store(bytes_per_second, Ordering::Relaxed);
     }
 
     /// Returns the counters.
@@ -248,7 +263,9 @@ impl<'a> Transfer<'a> {
             if let Some(delta) = &mut snapshot.delta {
                 self.context.reserve_rows(delta, &page)?;
             }
-            self.limit_rate(page.byte_count).await;
+            let max_rate = self.context.config.max_bytes_per_second;
+            self.context.reception_pacer.wait_for_turn(page.byte_count, max_rate, Duration::MAX).await;
+            self.context.wait_for_spare_capacity(page.byte_count).await;
             let store = self.context.store.clone();
             let stage_page = move || {
                 page.verify(snapshot.header.as_ref(), &mut last_key)?;
@@ -295,21 +312,6 @@ impl<'a> Transfer<'a> {
             self.source,
             SnapshotMessage::Request { transfer_id, page_index, request }.encode(),
         );
-    }
-
-    async fn limit_rate(&self, byte_count: usize) {
-        let now = Instant::now();
-        let start = {
-            let mut deadline = self.context.pacing_deadline.lock();
-            let start = deadline.map_or(now, |deadline| deadline.max(now));
-            let seconds =
-                byte_count.min(MAX_MESSAGE_BYTES) as f64 / self.context.config.max_bytes_per_second as f64;
-            *deadline = Some(start + Duration::from_secs_f64(seconds));
-            start
-        };
-        if start > now + BURST_DURATION {
-            sleep_until(start).await;
-        }
     }
 }
 

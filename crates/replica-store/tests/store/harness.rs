@@ -119,6 +119,7 @@ pub fn build_removal(group: GroupId) -> GroupCheckpoint {
 
 /// Connects [`SOURCE`] and [`RECEIVER`] until it is dropped.
 pub struct Network {
+    pub source: SnapshotService,
     pub receiver: SnapshotService,
     _tasks: JoinSet<()>,
 }
@@ -150,14 +151,14 @@ impl Network {
             tasks.spawn(server.run());
             service
         });
-        let receiver = services[1].clone();
+        let [source, receiver] = services.clone();
         tasks.spawn(async move {
             while let Some((destination, payload)) = messages.recv().await {
                 let from = if destination == SOURCE { RECEIVER } else { SOURCE };
                 services[destination.0 as usize].receive_message(from, payload);
             }
         });
-        Self { receiver, _tasks: tasks }
+        Self { source, receiver, _tasks: tasks }
     }
 }
 

@@ -187,3 +187,15 @@ async fn replace_abandoned_transfer_on_a_busy_source() {
     assert!(matches!(network.receiver.fetch_snapshot(SOURCE, GROUP).await, Err(FetchError::Unreachable)));
     scenario.assert_transfer_succeeds(&network).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn pace_pages_by_spare_rate_without_timeout() {
+    for (bytes_per_second, expected_ms) in [(10_000, 300..2000), (1, 4000..60_000)] {
+        let scenario = Scenario::new();
+        let (network, start_time) =
+            (scenario.connect(|_, payload| Some(payload)), tokio::time::Instant::now());
+        network.source.set_spare_rate(bytes_per_second);
+        scenario.assert_transfer_succeeds(&network).await;
+        assert!(expected_ms.contains(&start_time.elapsed().as_millis()), "{:?}", start_time.elapsed());
+    }
+}

@@ -41,6 +41,7 @@ impl Context {
             is_disk_stalled: self.health.is_disk_stalled(),
             is_full: self.condition.is_full,
             fitness: self.get_fitness(),
+            leader_capacity: self.condition.limits.leader_capacity,
             disk_delay_ms: self.health.get_disk_delay().as_millis() as u32,
             receiver_slowness: None,
             is_receiving: true,

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tailwater_types::{Fitness, Heartbeat, NodeId, RunId};
+use tailwater_types::{CommitDelay, Fitness, Heartbeat, LeaderCapacity, NodeId, RunId};
 
 use self::disk::DiskSpeed;
 use self::heartbeats::HeartbeatSchedule;
@@ -144,6 +144,17 @@ impl FailureDetector {
     pub(crate) fn is_fit_for(&self, node: NodeId, duration: Duration, now: Duration) -> bool {
         let up_since = self.peers.get(&node).and_then(|peer| peer.up_since);
         self.get_fitness(node) == Fitness::Fit && up_since.is_some_and(|time| time + duration <= now)
+    }
+
+    pub(crate) fn get_leader_capacity(&self, node: NodeId) -> LeaderCapacity {
+        self.find_live_heartbeat(node).map(|heartbeat| heartbeat.leader_capacity).unwrap_or_default()
+    }
+
+    fn list_commit_delays(&self) -> Vec<(NodeId, CommitDelay)> {
+        self.peers
+            .keys()
+            .filter_map(|&node| Some((node, self.get_leader_capacity(node).commit_delay?)))
+            .collect()
     }
 
     fn list_slowness_votes(&self) -> Vec<(NodeId, tailwater_types::Slowness)> {

@@ -4,15 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tailwater_raft::{has_quorum, is_voter};
-use tailwater_types::{Fitness, NodeId, Slowness};
+use tailwater_types::{CommitDelay, Fitness, NodeId, Slowness};
 
-use crate::{Shard, ZoneMap};
+use crate::{CommitTotals, Shard, ZoneMap};
 
 /// What one shard observes. The counts of replicas include only voters.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct ShardHealth {
     /// Each live peer's opinion of this node.
     pub slowness_votes: Vec<(NodeId, Slowness)>,
+    /// The shard's own commits.
+    pub commits: CommitTotals,
+    /// What each live and busy peer reports about its commits.
+    pub peer_commit_delays: Vec<(NodeId, CommitDelay)>,
+    /// Size of the entries that the shard has sent to lagging followers since the start.
+    pub catch_up_bytes: u64,
+    /// Whether a group cannot commit until a replica has caught up.
+    pub is_catch_up_urgent: bool,
     /// The nodes that share a group with this shard.
     pub peer_count: usize,
     /// Those with which messages pass in both directions.
@@ -51,6 +59,9 @@ impl Shard {
         let own_node = context.config.node_id;
         let mut health = ShardHealth {
             slowness_votes: context.health.list_slowness_votes(),
+            commits: context.proposals.get_totals(),
+            peer_commit_delays: context.health.list_commit_delays(),
+            catch_up_bytes: context.catch_up_budget.get_total_bytes(),
             peer_count: peers.len(),
             impaired_peer_count: peers
                 .iter()
@@ -62,6 +73,7 @@ impl Shard {
         let is_reachable = |node| node == own_node || context.health.is_reachable(node);
         for group in self.iter_stream_groups().filter(|group| !group.is_removed()) {
             let membership = group.replica.get_log().get_membership();
+            health.is_catch_up_urgent |= group.is_catch_up_urgent(context);
             if is_voter(membership, own_node) {
                 let is_isolated =
                     health.reachable_peer_count < health.peer_count && !has_quorum(membership, is_reachable);

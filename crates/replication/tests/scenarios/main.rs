@@ -6,6 +6,7 @@ mod cluster;
 mod corruption;
 mod forced_recovery;
 mod leadership;
+mod load_limits;
 mod malformed_input;
 mod memory;
 mod subscriptions;

@@ -1,0 +1,192 @@
+//! Finds how many groups a node can lead while it commits about as fast as its peers.
+//!
+//! The weight falls quickly, rises in small steps, and rises much more slowly near a weight at which the
+//! node was slow. See `journal/leader-weights.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tailwater_replication::ShardHealth;
+use tailwater_types::{CommitDelay, LeaderCapacity};
+
+use super::commit_meter::CommitWindow;
+
+/// A node keeps a few groups, because only they show how fast it is.
+const MIN_WEIGHT: u8 = 1;
+/// The weight falls above this ratio of the node's commit delay to that of its peers.
+const DECREASE_RATIO: f64 = 1.6;
+/// The weight rises below this ratio.
+const INCREASE_RATIO: f64 = 1.3;
+/// Bounds the effect of one window, so that what counts is the share of the time that a node stalls.
+const MAX_WINDOW_RATIO: f64 = 3.0;
+const RATIO_TIME_CONSTANT: Duration = Duration::from_millis(1600);
+const DELAY_TIME_CONSTANT: Duration = Duration::from_millis(400);
+/// Differences among shorter delays do not matter to a client.
+const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(4);
+/// With fewer busy peers, moving leaderships would only move the bottleneck.
+const MIN_PEER_COUNT: usize = 3;
+/// The time for each increase of a node that has not been slow, as after a restart.
+const STARTUP_INTERVAL: Duration = Duration::from_millis(300);
+/// The time for each increase below and above the ceiling of a node that has been slow.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(1);
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub(super) struct WeightController {
+    capacity: LeaderCapacity,
+    /// The moving average of the node's commit delay relative to that of its peers.
+    ratio: f64,
+    /// The highest weight that is presumed safe.
+    ceiling: u8,
+    /// Whether the last change was a decrease. Consecutive ones lower the ceiling only once.
+    is_decreasing: bool,
+    /// For how long the node has been fast since the last change.
+    fast_time: Duration,
+}
+
+impl Default for WeightController {
+    fn default() -> Self {
+        Self {
+            capacity: LeaderCapacity { weight: MIN_WEIGHT, commit_delay: None },
+            ratio: 1.0,
+            ceiling: LeaderCapacity::MAX_WEIGHT,
+            is_decreasing: false,
+            fast_time: Duration::ZERO,
+        }
+    }
+}
+
+/// Returns by how much each busy peer's commit delay exceeds its minimum, in ascending order.
+fn list_peer_queue_delays(shards: &[ShardHealth]) -> Vec<Duration> {
+    let peers: BTreeMap<_, _> = shards.iter().flat_map(|shard| &shard.peer_commit_delays).copied().collect();
+    let mut delays: Vec<_> = peers.values().map(|delay| delay.mean.saturating_sub(delay.min)).collect();
+    delays.sort_unstable();
+    delays
+}
+
+impl WeightController {
+    pub fn get_capacity(&self) -> LeaderCapacity {
+        self.capacity
+    }
+
+    /// Returns whether slowness has left the node no more leaderships to give up.
+    pub fn is_exhausted(&self) -> bool {
+        self.capacity.weight == MIN_WEIGHT && self.ceiling < LeaderCapacity::MAX_WEIGHT
+    }
+
+    pub fn update_weight(&mut self, window: CommitWindow, shards: &[ShardHealth], is_impaired: bool) {
+        self.capacity.commit_delay = window.delay.map(|delay| {
+            let previous = self.capacity.commit_delay.unwrap_or(delay);
+            let seconds = window.update_average(
+                previous.mean.as_secs_f64(),
+                delay.mean.as_secs_f64(),
+                DELAY_TIME_CONSTANT,
+            );
+            CommitDelay { mean: Duration::from_secs_f64(seconds), ..delay }
+        });
+        if is_impaired {
+            (self.capacity.weight, self.ratio, self.fast_time) = (MIN_WEIGHT, 1.0, Duration::ZERO);
+            return;
+        }
+        let peer_delays = list_peer_queue_delays(shards);
+        let ratio = window.delay.filter(|_| peer_delays.len() >= MIN_PEER_COUNT).map_or(1.0, |delay| {
+            // The node's own minimum is part of the reference, so a distant zone is not slow.
+            let reference = MIN_REFERENCE_DELAY.max(delay.min + peer_delays[peer_delays.len() / 2]);
+            delay.mean.div_duration_f64(reference).min(MAX_WINDOW_RATIO)
+        });
+        self.ratio = window.update_average(self.ratio, ratio, RATIO_TIME_CONSTANT);
+        if self.ratio > DECREASE_RATIO {
+            self.decrease_weight();
+        } else if self.ratio < INCREASE_RATIO && self.capacity.weight < LeaderCapacity::MAX_WEIGHT {
+            self.increase_weight(window.duration, peer_delays.is_empty());
+        }
+    }
+
+    /// The ratio starts again from the lower threshold, so a slower node takes the next step sooner.
+    fn decrease_weight(&mut self) {
+        let reduce_weight = |weight: u8| MIN_WEIGHT.max(weight * 3 / 4);
+        if !std::mem::replace(&mut self.is_decreasing, true) {
+            self.ceiling = reduce_weight(self.ceiling);
+        }
+        self.capacity.weight = reduce_weight(self.capacity.weight);
+        (self.ratio, self.fast_time) = (INCREASE_RATIO, Duration::ZERO);
+    }
+
+    fn increase_weight(&mut self, elapsed: Duration, is_cluster_idle: bool) {
+        let interval = match self.ceiling {
+            _ if is_cluster_idle => STARTUP_INTERVAL / 4,
+            LeaderCapacity::MAX_WEIGHT => STARTUP_INTERVAL,
+            ceiling if self.capacity.weight < ceiling => RECOVERY_INTERVAL,
+            _ => PROBE_INTERVAL,
+        };
+        self.fast_time = self.fast_time.min(interval) + elapsed;
+        while self.fast_time >= interval {
+            self.fast_time -= interval;
+            self.capacity.weight = LeaderCapacity::MAX_WEIGHT.min(self.capacity.weight + 1);
+            (self.ceiling, self.is_decreasing) = (self.ceiling.max(self.capacity.weight), false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::NodeId;
+
+    use super::*;
+
+    /// The peers commit in 8 ms, and in 2 ms at best. `build_window` gets the window's index and the weight.
+    /// Returns the weight after each window.
+    fn run_windows(
+        controller: &mut WeightController,
+        window_count: usize,
+        build_window: impl Fn(usize, f64) -> CommitWindow,
+    ) -> Vec<u8> {
+        let peer_commit_delays =
+            (1..5).map(|id| (NodeId(id), CommitWindow::create(8.0, 2).delay.unwrap())).collect();
+        let shards = [ShardHealth { peer_commit_delays, ..Default::default() }];
+        let run_window = |index| {
+            controller.update_weight(build_window(index, controller.capacity.weight.into()), &shards, false);
+            controller.capacity.weight
+        };
+        (0..window_count).map(run_window).collect()
+    }
+
+    fn create_started_controller() -> WeightController {
+        WeightController { capacity: LeaderCapacity::default(), ..Default::default() }
+    }
+
+    #[test]
+    fn take_leaderships_gradually_after_start() {
+        let weights = run_windows(&mut WeightController::default(), 100, |_, _| CommitWindow::create(8.0, 2));
+        assert_eq!([weights[0], weights[45], weights[99]], [1, 16, 32]);
+    }
+
+    #[test]
+    fn settle_below_weight_that_saturates_node() {
+        let get_delay_ms = |weight| if weight > 16.0 { 25.0 } else { 9.0 };
+        let weights = run_windows(&mut create_started_controller(), 6000, |_, weight| {
+            CommitWindow::create(get_delay_ms(weight), 2)
+        });
+        assert!(weights[15] <= 16, "the weight is {} after 1.5 s", weights[15]);
+        let slow_count = weights.iter().filter(|&&weight| weight > 16).count();
+        assert!(slow_count < 120, "{slow_count} of 6000 windows are slow");
+        assert!(weights.iter().all(|&weight| weight >= 9));
+    }
+
+    #[test]
+    fn shed_leaderships_for_frequent_stalls_only() {
+        let get_min_weight = |period| {
+            let build_window =
+                |index, _| CommitWindow::create(if index % period < 2 { 200.0 } else { 8.0 }, 2);
+            run_windows(&mut create_started_controller(), 200, build_window).into_iter().min()
+        };
+        assert_eq!([get_min_weight(30), get_min_weight(5)], [Some(32), Some(MIN_WEIGHT)]);
+    }
+
+    #[test]
+    fn keep_weight_in_distant_zone() {
+        let weights =
+            run_windows(&mut create_started_controller(), 100, |_, _| CommitWindow::create(47.0, 40));
+        assert_eq!(weights, [32; 100]);
+    }
+}
