@@ -19,6 +19,8 @@ const CAUGHT_UP_DIVISOR: usize = 50;
 /// ejection, because a node that is slow only under load is fast as soon as it is ejected.
 const PROBATION_RANGE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(320));
 const PROBATION_FACTOR: u32 = 4;
+/// Slow time cancels this multiple of fast time in a probation, so a node that is slow intermittently stays out.
+const SLOW_VOTE_PENALTY_FACTOR: u32 = 8;
 /// The probation shrinks again after each such time without an ejection.
 const PROBATION_DECAY_TIME: Duration = Duration::from_secs(300);
 
@@ -137,7 +139,12 @@ impl Assessor {
     fn update_ejection(&mut self, vote: Slowness, may_eject: impl Fn(Slowness) -> bool, step: Duration) {
         let is_severe = self.severely_slow.confirm_condition(vote == Slowness::Severe, step);
         let slowness = if is_severe { Slowness::Severe } else { Slowness::Moderate };
-        self.stable_time += step;
+        self.stable_time = match self.ejection {
+            Some(ejection) if vote >= ejection => {
+                self.stable_time.saturating_sub(SLOW_VOTE_PENALTY_FACTOR * step)
+            }
+            _ => self.stable_time + step,
+        };
         if self.slow.confirm_condition(vote > Slowness::None, step) && may_eject(slowness) {
             if self.ejection.is_none() {
                 self.probation =
@@ -218,6 +225,19 @@ mod tests {
             serving_step_count += usize::from(impairment.is_none());
         }
         assert!((70..140).contains(&serving_step_count), "{serving_step_count} slow steps in an hour");
+    }
+
+    #[test]
+    fn stay_ejected_while_votes_alternate() {
+        let (mut assessor, slow) = (Assessor::default(), build_health(&[true; 3]));
+        run_steps(&mut assessor, &slow, 10);
+        for _ in 0..100 {
+            run_steps(&mut assessor, &slow, 1);
+            assert_eq!(
+                run_steps(&mut assessor, &build_health(&[false; 3]), 2),
+                Some(Impairment::Slow(Slowness::Severe))
+            );
+        }
     }
 
     #[test]

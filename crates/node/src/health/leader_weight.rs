@@ -22,7 +22,7 @@ const MAX_WINDOW_RATIO: f64 = 3.0;
 const RATIO_TIME_CONSTANT: Duration = Duration::from_millis(1600);
 const DELAY_TIME_CONSTANT: Duration = Duration::from_millis(400);
 /// Differences among shorter delays do not matter to a client.
-const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(4);
+const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(7);
 /// With fewer busy peers, moving leaderships would only move the bottleneck.
 const MIN_PEER_COUNT: usize = 3;
 /// The time for each increase of a node that has not been slow, as after a restart.
