@@ -125,14 +125,23 @@ impl RouteTable {
     }
 
     /// Returns whether the cluster can spare `own_node`. Unready nodes go first, and then those ejected
-    /// ones that are slower, or equally slow with lower IDs.
-    pub fn may_eject(&self, own_node: NodeId, own_slowness: Slowness, map: &ClusterMap) -> bool {
+    /// ones that are at least as slow. IDs break ties only among ejected nodes, because displacing an
+    /// equally slow one would gain nothing.
+    pub fn may_eject(
+        &self,
+        own_node: NodeId,
+        own_slowness: Slowness,
+        is_ejected: bool,
+        map: &ClusterMap,
+    ) -> bool {
         let iter_active_nodes =
             || map.iter_members().filter(|(_, member)| member.state == MemberState::Active);
         let ranks_first = |node| match self.endpoints.get(&node).map(|entry| entry.value.readiness) {
             Some(Readiness::Unready) => node != own_node,
             Some(Readiness::Ejected(slowness)) => {
-                node != own_node && (own_slowness, node) < (slowness, own_node)
+                node != own_node
+                    && (slowness > own_slowness
+                        || (slowness == own_slowness && (!is_ejected || node < own_node)))
             }
             Some(Readiness::Ready) | None => false,
         };
@@ -188,20 +197,21 @@ mod tests {
     fn eject_at_most_a_quarter_of_the_nodes_by_rank() {
         let member =
             Member { zone: String::new(), address: String::new(), state: MemberState::Active, version: 1 };
-        let list_ejectable_nodes = |table: &RouteTable, node_count| {
+        let list_ejectable_nodes = |table: &RouteTable, node_count, is_ejected| {
             let members = (1..=node_count).map(|id| (NodeId(id), member.clone())).collect();
             let map = ClusterMap { members, ..ClusterMap::default() };
             (1..=node_count)
-                .filter(|&id| table.may_eject(NodeId(id), Slowness::Moderate, &map))
+                .filter(|&id| table.may_eject(NodeId(id), Slowness::Moderate, is_ejected, &map))
                 .collect::<Vec<_>>()
         };
         let mut table = RouteTable::default();
         (1..=12).for_each(|id| set_readiness(&mut table, id, Readiness::Ejected(Slowness::Moderate)));
-        assert_eq!(list_ejectable_nodes(&table, 3), [1]);
-        assert_eq!(list_ejectable_nodes(&table, 12), [1, 2, 3]);
+        assert_eq!(list_ejectable_nodes(&table, 3, true), [1]);
+        assert_eq!(list_ejectable_nodes(&table, 12, false), [0; 0]);
+        assert_eq!(list_ejectable_nodes(&table, 12, true), [1, 2, 3]);
         set_readiness(&mut table, 12, Readiness::Unready);
-        assert_eq!(list_ejectable_nodes(&table, 12), [1, 2]);
+        assert_eq!(list_ejectable_nodes(&table, 12, true), [1, 2]);
         set_readiness(&mut table, 11, Readiness::Ejected(Slowness::Severe));
-        assert_eq!(list_ejectable_nodes(&table, 12), [1]);
+        assert_eq!(list_ejectable_nodes(&table, 12, true), [1]);
     }
 }

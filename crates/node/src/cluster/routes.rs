@@ -44,9 +44,9 @@ impl RoutePublisher {
         Self { node: joined.node.clone(), cluster: joined.cluster.clone(), state: Mutex::default() }
     }
 
-    pub(crate) fn may_eject_itself(&self, slowness: Slowness) -> bool {
+    pub(crate) fn may_eject_itself(&self, slowness: Slowness, is_ejected: bool) -> bool {
         let map = self.cluster.get_map();
-        self.state.lock().table.may_eject(self.node.config.node_id, slowness, &map)
+        self.state.lock().table.may_eject(self.node.config.node_id, slowness, is_ejected, &map)
     }
 
     /// Returns this node's endpoint and the version of its table, for a report.

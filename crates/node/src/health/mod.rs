@@ -119,7 +119,9 @@ impl HealthMonitor {
         let shards = self.node.workers.call_all(WorkerRequest::GetHealth).await;
         let leader_count = shards.iter().map(|shard| shard.leader_count).sum();
         let levels = [Slowness::Moderate, Slowness::Severe];
-        let ejectable_level = levels.into_iter().find(|&level| self.routes.may_eject_itself(level));
+        let is_ejected = matches!(self.get_impairment(), Some(Impairment::Slow(_)));
+        let ejectable_level =
+            levels.into_iter().find(|&level| self.routes.may_eject_itself(level, is_ejected));
         let permit = self.ownership.get_serving_permit();
         let now = Instant::now();
         let health = &mut *self.state.lock();
