@@ -15,13 +15,13 @@ function createScheduler(clock) {
   setInterval(() => {
     for (const endTime = Math.floor(clock.getTime()); currentTime < endTime; ) {
       const calls = callsByTime.get(++currentTime) ?? [];
-      while (calls.length > 0) calls.pop()(calls.pop());
+      for (let index = 0; index < calls.length; index += 2) calls[index](calls[index + 1]);
       callsByTime.delete(currentTime);
     }
   }, 1);
   return (time, callback, argument) => {
     if (time <= currentTime) callback(argument);
-    else if (!callsByTime.get(time)?.push(argument, callback)) callsByTime.set(time, [argument, callback]);
+    else if (!callsByTime.get(time)?.push(callback, argument)) callsByTime.set(time, [callback, argument]);
   };
 }
 
@@ -29,8 +29,10 @@ function createScheduler(clock) {
 class TokenSource {
   #tokenIndex = 0;
 
-  constructor(response, scheduleCallback) {
-    this.response = response;
+  constructor({ seed, startTime, tokenCount }, scheduleCallback) {
+    this.seed = seed;
+    this.startTime = startTime;
+    this.tokenCount = tokenCount;
     this.scheduleCallback = scheduleCallback;
   }
 
@@ -39,10 +41,9 @@ class TokenSource {
   }
 
   next() {
-    const { response } = this;
-    if (this.#tokenIndex === response.tokenCount) return Promise.resolve({ done: true, value: undefined });
-    const time = response.startTime + this.#tokenIndex * TOKEN_INTERVAL_MS;
-    const result = { done: false, value: getToken(response, this.#tokenIndex++) };
+    if (this.#tokenIndex === this.tokenCount) return Promise.resolve({ done: true, value: undefined });
+    const time = this.startTime + this.#tokenIndex * TOKEN_INTERVAL_MS;
+    const result = { done: false, value: getToken(this, this.#tokenIndex++) };
     return new Promise((resolve) => this.scheduleCallback(time, resolve, result));
   }
 }

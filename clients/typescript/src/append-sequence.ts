@@ -10,7 +10,7 @@
 import { Append, AppendSource, MAX_ITEM_BYTES, type ProducerIdentity } from "./append.js";
 import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
-import { type Content, countBytes, type Encoding } from "./encoding.js";
+import { type Content, countBytes, type Encoding, type EncodingState } from "./encoding.js";
 import { ResponseError, TailwaterError } from "./errors.js";
 import { MAX_APPEND_BYTES } from "./protocol.js";
 import { createDeferred } from "./signals.js";
@@ -25,7 +25,8 @@ export function isSequenceGap(error: unknown): error is ResponseError {
   );
 }
 
-export class AppendSequence<T> extends AppendSource {
+export class AppendSequence<T> extends AppendSource implements EncodingState {
+  highSurrogate = "";
   acknowledgedOffset: string | undefined;
   acknowledgedCount = 0;
   /** If set, the first append waits for its result. */
@@ -39,24 +40,25 @@ export class AppendSequence<T> extends AppendSource {
     connection: Connection,
     private readonly batcher: Batcher,
     private readonly encoding: Encoding<T>,
+    contentType: string,
     identity: ProducerIdentity,
     callerSignal: AbortSignal | undefined,
   ) {
-    super(connection, callerSignal, encoding.contentType, identity);
+    super(connection, callerSignal, contentType, identity);
   }
 
   addValue(value: T, mayBeIncomplete: boolean): void {
     this.throwIfAborted();
     if (this.#isClosing)
       throw new TailwaterError("producer_closed", "close has been called on this producer");
-    this.#addContent(this.encoding.encodeValue(value, mayBeIncomplete));
+    this.#addContent(this.encoding.encodeValue(value, mayBeIncomplete, this));
   }
 
-  /** Adds what the encoding has retained, and refuses further values. */
+  /** Adds U+FFFD for a retained high surrogate, and refuses further values. */
   endValues(): void {
     this.#isClosing = true;
     this.throwIfAborted();
-    this.#addContent(this.encoding.takeRemainder());
+    if (this.highSurrogate) this.#addContent("\ufffd");
   }
 
   /** Whether at most one append is unsent. */
@@ -76,7 +78,8 @@ export class AppendSequence<T> extends AppendSource {
     let first = this.#firstAppend;
     for (; first?.offset !== undefined; first = this.#firstAppend) {
       this.#firstAppend = first.next;
-      // A dead append in the old generation would keep all of its successors alive.
+      // A dead append in the old generation would keep its content and its successors alive.
+      first.content = "";
       first.next = undefined;
       this.acknowledgedOffset = first.offset;
       this.acknowledgedCount++;
@@ -112,14 +115,13 @@ export class AppendSequence<T> extends AppendSource {
     }
     if (byteCount === 0) return;
     const last = this.#lastAppend;
-    if (last && this.#firstUnsentAppend && last.maxByteCount + byteCount <= MAX_MERGED_BYTES) {
+    if (last && this.#firstUnsentAppend && last.byteCount + byteCount <= MAX_MERGED_BYTES) {
       if (last.mergedValues) last.mergedValues.push(content);
       else last.mergedValues = [last.content, content];
-      last.maxByteCount += byteCount;
+      last.byteCount += byteCount - this.encoding.overlapBytes;
     } else {
       const sequence = last?.sequence === undefined ? this.acknowledgedCount : last.sequence + 1;
-      // Joining adds at most one byte.
-      const append = new Append(this, sequence, content, byteCount + 1, undefined, this);
+      const append = new Append(this, sequence, content, byteCount, undefined, this);
       if (last) last.next = append;
       else this.#firstAppend = append;
       this.#firstUnsentAppend ??= append;
@@ -145,7 +147,7 @@ export class AppendSequence<T> extends AppendSource {
       append = this.#firstUnsentAppend
     ) {
       this.#firstUnsentAppend = append.next;
-      append.content = this.encoding.joinValues(append.mergedValues ?? [append.content]);
+      if (append.mergedValues) append.content = this.encoding.joinValues(append.mergedValues);
       append.mergedValues = undefined;
       append.mayOvertake = append !== this.#firstAppend;
       if (append.sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(append.content), append);
@@ -166,6 +168,6 @@ export class AppendSequence<T> extends AppendSource {
     if (this.acknowledgedCount === 0 || append.sequence === this.acknowledgedCount + MAX_IN_FLIGHT_COUNT)
       return false;
     // Beside other producers, small values merge until the acknowledgement, so a backlog needs fewer appends.
-    return append.maxByteCount > MAX_ITEM_BYTES || !this.batcher.hasOtherProducers(this);
+    return append.byteCount > MAX_ITEM_BYTES || !this.batcher.hasOtherProducers(this);
   }
 }

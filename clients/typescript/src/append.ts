@@ -1,7 +1,7 @@
 /** An append, and its two wire forms: a request of its own, and an item of `POST /v1/batch`. */
 
 import type { Connection } from "./connection.js";
-import { type Content, encodeContents } from "./encoding.js";
+import { type Content, countBytes, encodeContents } from "./encoding.js";
 import { buildResponseError, type Problem, type ResponseError } from "./errors.js";
 import { buildCloseHeaders, buildStreamPath, type CloseReason, type ResultHeaders } from "./protocol.js";
 import type { RetryState } from "./retry.js";
@@ -17,22 +17,13 @@ export const MAX_ITEM_BYTES = 256 * 1024;
 /** An upper bound of an item's line without its `linePrefix`. */
 const MAX_LINE_SUFFIX_BYTES = 128;
 
-const textEncoder = new TextEncoder();
-/** The length is known only after the content is encoded, so spaces reserve its digits. */
-const LENGTH_FIELD = [',"length":', " ".repeat(`${MAX_ITEM_BYTES}`.length), "}\n"].join("");
-const SUCCESS_PATTERN = /^\{"index":(\d+),"status":20[04],"stream-next-offset":"(\w+)"/;
-/** Reused for every batch, which is encoded without interruption. */
-let batchBuffer = new Uint8Array();
+const SUCCESS_PATTERN = /^\{"index":\d+,"status":20[04],"stream-next-offset":"\w+"/;
+const INDEX_START = '{"index":'.length;
+const OFFSET_DISTANCE = ',"status":200,"stream-next-offset":"'.length;
 
 export interface ProducerIdentity {
   id: string;
   epoch: number;
-}
-
-/** Returns JSON that consists of ASCII characters. */
-function quoteText(text: string): string {
-  const escapeCodeUnit = (unit: string) => `\\u${unit.charCodeAt(0).toString(16).padStart(4, "0")}`;
-  return JSON.stringify(text).replace(/[\u0080-\uffff]/g, escapeCodeUnit);
 }
 
 /** What the appends of one producer have in common. It is aborted when the producer fails. */
@@ -44,7 +35,7 @@ export class AppendSource extends Abortable implements RoutedStream {
   activityTime = 0;
   /** Called after each result. */
   onActivity: (() => void) | undefined;
-  /** The start of an item's line in ASCII, or `undefined` if a header would encode or trim a value differently. */
+  /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
   readonly linePrefix: string | undefined;
   readonly maxLineBytes: number;
   readonly name: string;
@@ -67,9 +58,9 @@ export class AppendSource extends Abortable implements RoutedStream {
     const entries = Object.entries(this.headers);
     if (entries.every(([, value]) => /^[!-~]([ -~]*[!-~])?$/.test(value))) {
       const fields = entries.map(([name, value]) => `"${name.toLowerCase()}":${JSON.stringify(value)}`);
-      this.linePrefix = [`{"stream":${quoteText(this.name)}`, ...fields, '"producer-seq":'].join();
+      this.linePrefix = [`{"stream":${JSON.stringify(this.name)}`, ...fields, '"producer-seq":'].join();
     }
-    this.maxLineBytes = (this.linePrefix?.length ?? 0) + MAX_LINE_SUFFIX_BYTES;
+    this.maxLineBytes = countBytes(this.linePrefix ?? "") + MAX_LINE_SUFFIX_BYTES;
   }
 }
 
@@ -93,8 +84,8 @@ export class Append {
     /** Absent in a renewal of the writer timeout, which has no content. */
     readonly sequence: number | undefined,
     public content: Content,
-    /** An upper bound of the size of `content`. */
-    public maxByteCount: number,
+    /** The size of `content`, or of `mergedValues` once they are joined. */
+    public byteCount: number,
     readonly closeReason: CloseReason | undefined,
     /** Called after `offset` or `failure` is set, with the headers of a success. */
     readonly listener: { handleResult(headers?: ResultHeaders): void },
@@ -102,56 +93,47 @@ export class Append {
 
   isBatchable(): boolean {
     const hasValidReason = this.closeReason === undefined || /^[a-z]{1,16}$/.test(this.closeReason);
-    return this.source.linePrefix !== undefined && this.maxByteCount <= MAX_ITEM_BYTES && hasValidReason;
+    return this.source.linePrefix !== undefined && this.byteCount <= MAX_ITEM_BYTES && hasValidReason;
   }
 
   getMaxItemBytes(): number {
-    return this.source.maxLineBytes + this.maxByteCount;
+    return this.source.maxLineBytes + this.byteCount;
   }
 }
 
-export function buildSingleRequest({ source, sequence, content, closeReason }: Append): HttpRequest {
+export function buildSingleRequest({
+  source,
+  sequence,
+  content,
+  byteCount,
+  closeReason,
+}: Append): HttpRequest {
   const closeHeaders = closeReason && buildCloseHeaders(closeReason);
   const headers: Record<string, string> =
     sequence === undefined
       ? { "Stream-Keep-Alive": "true" }
       : { ...source.headers, "Producer-Seq": `${sequence}`, ...closeHeaders };
-  return { method: "POST", path: buildStreamPath(source.name), headers, body: encodeContents([content]) };
-}
-
-/** Returns the position after `content` in `batchBuffer`. */
-function writeContent(position: number, content: Content): number {
-  if (typeof content === "string")
-    return position + textEncoder.encodeInto(content, batchBuffer.subarray(position)).written;
-  batchBuffer.set(content, position);
-  return position + content.length;
-}
-
-/** Like `writeContent`, without the cost of a call to the encoder. */
-function writeAscii(position: number, text: string): number {
-  const buffer = batchBuffer;
-  for (let index = 0; index < text.length; index++) buffer[position + index] = text.charCodeAt(index);
-  return position + text.length;
+  return {
+    method: "POST",
+    path: buildStreamPath(source.name),
+    headers,
+    body: encodeContents([content], byteCount),
+  };
 }
 
 export function buildBatchRequest(appends: Append[]): HttpRequest {
-  const maxByteCount = appends.reduce((byteCount, append) => byteCount + append.getMaxItemBytes(), 0);
-  if (batchBuffer.length < maxByteCount) batchBuffer = new Uint8Array(2 * maxByteCount);
-  let position = 0;
-  for (const { source, sequence, content, closeReason } of appends) {
-    if (sequence === undefined) {
-      position = writeContent(position, `{"stream":${JSON.stringify(source.name)},"stream-keep-alive":true`);
-    } else {
-      position = writeAscii(writeAscii(position, source.linePrefix ?? ""), `${sequence}`);
-    }
-    if (closeReason)
-      position = writeContent(position, `,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
-    const contentStart = writeAscii(position, LENGTH_FIELD);
-    const contentEnd = writeContent(contentStart, content);
-    writeAscii(position + ',"length":'.length, `${contentEnd - contentStart}`);
-    position = contentEnd;
+  const parts: Content[] = [];
+  let maxByteCount = 0;
+  for (const append of appends) {
+    const { source, sequence, content, byteCount, closeReason } = append;
+    maxByteCount += append.getMaxItemBytes();
+    if (sequence === undefined)
+      parts.push(`{"stream":${JSON.stringify(source.name)},"stream-keep-alive":true`);
+    else parts.push(source.linePrefix ?? "", `${sequence}`);
+    if (closeReason) parts.push(`,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
+    parts.push(',"length":', `${byteCount}`, "}\n", content);
   }
-  return { method: "POST", path: "/v1/batch", body: batchBuffer.slice(0, position) };
+  return { method: "POST", path: "/v1/batch", body: encodeContents(parts, maxByteCount) };
 }
 
 interface ResultLine {
@@ -169,10 +151,17 @@ export class BatchResult implements ResultHeaders {
   #line: ResultLine | undefined;
 
   constructor(private readonly text: string) {
-    const match = SUCCESS_PATTERN.exec(text);
-    this.index = match ? Number(match[1]) : this.#parseLine().index;
-    this.isSuccess = match !== null || this.#parseLine().status < 300;
-    this.#offset = match?.[2];
+    if (SUCCESS_PATTERN.test(text)) {
+      // Capture groups would allocate an array for each result.
+      const indexEnd = text.indexOf(",");
+      const offsetStart = indexEnd + OFFSET_DISTANCE;
+      this.index = Number(text.slice(INDEX_START, indexEnd));
+      this.isSuccess = true;
+      this.#offset = text.slice(offsetStart, text.indexOf('"', offsetStart));
+    } else {
+      this.index = this.#parseLine().index;
+      this.isSuccess = this.#parseLine().status < 300;
+    }
   }
 
   get(headerName: string): string | null {

@@ -195,9 +195,9 @@ export class Batcher {
   }
 
   async #sendSingle(append: Append, endpoint: Endpoint, token: string | undefined): Promise<void> {
-    const { retryState, maxByteCount, source } = append;
+    const { retryState, byteCount, source } = append;
     const startTime = performance.now();
-    const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, maxByteCount, source.signal);
+    const attempt = this.transport.startAttempt(retryState?.timeoutCount ?? 0, byteCount, source.signal);
     try {
       const response = await this.transport.fetchResponse(
         endpoint,

@@ -3,13 +3,18 @@
 /** Text stays a string until its request is sent, so that it is encoded directly into the body. */
 export type Content = string | Uint8Array;
 
+export interface EncodingState {
+  /** A high surrogate that ended the previous value, or the empty string. */
+  highSurrogate: string;
+}
+
+/** Has no state of its own, so that all producers share it. */
 export interface Encoding<T> {
-  contentType: string;
-  /** If `mayBeIncomplete`, the end of `value` may be retained until the next call. */
-  encodeValue(value: T, mayBeIncomplete: boolean): Content;
-  /** Returns the content of a retained end that no value has completed. */
-  takeRemainder(): string;
+  /** Returns a request body. If `mayBeIncomplete`, the end of `value` may stay in `state` until the next call. */
+  encodeValue(value: T, mayBeIncomplete: boolean, state: EncodingState): Content;
   joinValues(values: Content[]): Content;
+  /** The bytes that `joinValues` removes for each value after the first. */
+  readonly overlapBytes: number;
 }
 
 const textEncoder = new TextEncoder();
@@ -29,66 +34,53 @@ export function countBytes(content: Content): number {
   return byteCount;
 }
 
-function joinContents(contents: Content[]): string | Uint8Array<ArrayBuffer> {
-  if (contents.every((content) => typeof content === "string")) return contents.join("");
-  const bytes = new Uint8Array(contents.reduce((byteCount, content) => byteCount + countBytes(content), 0));
+function isText(content: Content): content is string {
+  return typeof content === "string";
+}
+
+export function encodeContents(
+  contents: Content[],
+  maxByteCount = contents.reduce((byteCount, content) => byteCount + countBytes(content), 0),
+): Uint8Array<ArrayBuffer> {
+  const bytes = new Uint8Array(maxByteCount);
   let position = 0;
-  for (const content of contents) {
-    if (typeof content === "string") {
+  for (const content of contents.every(isText) ? [contents.join("")] : contents) {
+    if (isText(content)) {
       position += textEncoder.encodeInto(content, bytes.subarray(position)).written;
     } else {
       bytes.set(content, position);
       position += content.length;
     }
   }
-  return bytes;
+  return bytes.subarray(0, position);
 }
 
-export function encodeContents(contents: Content[]): Uint8Array<ArrayBuffer> {
-  const content = joinContents(contents);
-  return typeof content === "string" ? textEncoder.encode(content) : content;
-}
-
-export class ByteEncoding implements Encoding<string | Uint8Array> {
-  /** A high surrogate that ended the previous value, or the empty string. */
-  #highSurrogate = "";
-
-  constructor(readonly contentType: string) {}
-
-  encodeValue(value: string | Uint8Array, mayBeIncomplete: boolean): Content {
+export const BYTE_ENCODING: Encoding<string | Uint8Array> = {
+  encodeValue(value, mayBeIncomplete, state) {
     if (value instanceof Uint8Array) {
-      if (this.#highSurrogate) throw new TypeError("the value before these bytes has an unpaired surrogate");
+      if (state.highSurrogate) throw new TypeError("the value before these bytes has an unpaired surrogate");
       // The copy lets the caller reuse its buffer.
       return new Uint8Array(value);
     }
     if (typeof value !== "string") throw new TypeError("value must be a string or a Uint8Array");
-    const text = this.#highSurrogate + value;
+    const text = state.highSurrogate + value;
     if (!/[\ud800-\udfff]/.test(text)) return text;
     const isIncomplete = mayBeIncomplete && /[\ud800-\udbff]/.test(text.slice(-1));
     const completeText = isIncomplete ? text.slice(0, -1) : text;
     if (/\p{Surrogate}/u.test(completeText)) throw new TypeError("value has an unpaired surrogate");
-    this.#highSurrogate = text.slice(completeText.length);
+    state.highSurrogate = text.slice(completeText.length);
     return completeText;
-  }
-
-  takeRemainder(): string {
-    const remainder = this.#highSurrogate && "\ufffd";
-    this.#highSurrogate = "";
-    return remainder;
-  }
-
-  joinValues(values: Content[]): Content {
-    return (values.length === 1 && values[0]) || joinContents(values);
-  }
-}
+  },
+  joinValues: (values) => (values.every(isText) ? values.join("") : encodeContents(values)),
+  overlapBytes: 0,
+};
 
 export const JSON_ENCODING: Encoding<unknown> = {
-  contentType: "application/json",
   encodeValue(value) {
     const text: string | undefined = JSON.stringify(value);
     if (text === undefined) throw new TypeError(`a message of type ${typeof value} has no JSON form`);
-    return `,${text}`;
+    return `[${text}]`;
   },
-  takeRemainder: () => "",
-  joinValues: (values) => `[${values.join("").slice(1)}]`,
+  joinValues: (values) => `[${values.map((value) => value.slice(1, -1)).join()}]`,
+  overlapBytes: 1,
 };

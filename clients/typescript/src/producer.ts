@@ -30,11 +30,12 @@ export class Producer<T> {
     connection: Connection,
     private readonly batcher: Batcher,
     encoding: Encoding<T>,
+    contentType: string,
     { identity, signal }: ProducerOptions,
   ) {
     // `randomUUID` is absent from pages that are served without TLS.
     const ownIdentity = identity ?? { id: crypto.getRandomValues(new Uint32Array(4)).join("-"), epoch: 0 };
-    this.#sequence = new AppendSequence(connection, batcher, encoding, ownIdentity, signal);
+    this.#sequence = new AppendSequence(connection, batcher, encoding, contentType, ownIdentity, signal);
     if (identity) this.#sequence.checkEpoch = (content) => this.#checkEpoch(content);
     this.#idleMonitor = new IdleMonitor(this.#sequence, batcher);
   }

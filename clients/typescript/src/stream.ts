@@ -1,6 +1,6 @@
 import type { Batcher } from "./batcher.js";
 import { Connection } from "./connection.js";
-import { ByteEncoding, JSON_ENCODING } from "./encoding.js";
+import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
 import { ResponseError } from "./errors.js";
 import { fetchMetadata, type StreamMetadata } from "./metadata.js";
 import { Producer, type ProducerOptions } from "./producer.js";
@@ -128,16 +128,16 @@ export class Stream {
 
   /** Returns a producer of text or bytes. `contentType` must be the stream's, by default `text/plain`. */
   createProducer(options: ProducerOptions & { contentType?: string } = {}): Producer<string | Uint8Array> {
-    const encoding = new ByteEncoding(options.contentType ?? DEFAULT_CONTENT_TYPE);
-    if (/^application\/json\s*(;|$)/i.test(encoding.contentType)) {
+    const contentType = options.contentType ?? DEFAULT_CONTENT_TYPE;
+    if (/^application\/json\s*(;|$)/i.test(contentType)) {
       throw new TypeError("contentType application/json requires createMessageProducer");
     }
-    return new Producer(this.connection, this.batcher, encoding, options);
+    return new Producer(this.connection, this.batcher, BYTE_ENCODING, contentType, options);
   }
 
   /** Returns a producer for an `application/json` stream. Each value, an array too, is one message. */
   createMessageProducer<T = unknown>(options: ProducerOptions = {}): Producer<T> {
-    return new Producer<T>(this.connection, this.batcher, JSON_ENCODING, options);
+    return new Producer<T>(this.connection, this.batcher, JSON_ENCODING, "application/json", options);
   }
 
   /** Not for `application/json` streams, whose chunks would each be a JSON array. */

@@ -15,7 +15,8 @@ export function createRandom(seed) {
   let state = seed;
   return (limit) => {
     state = (state * 48271) % 2147483647;
-    return state % limit;
+    // Without `| 0`, V8 stores the result as a heap-allocated float.
+    return (state % limit) | 0;
   };
 }
 
