@@ -2,14 +2,14 @@
 
 import { execFileSync, fork, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtemp, rm } from "node:fs/promises";
-import { loadavg, tmpdir } from "node:os";
+import { loadavg } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { parseArgs } from "node:util";
 import { DevCluster, PROGRAM } from "../../../tests/official-client/dev-cluster.js";
+import { generateKeys } from "../test/support.js";
 import { generateResponses, TOKEN_INTERVAL_MS, TOKENS, WARM_UP_MS } from "./workload.js";
 
 const { values: options } = parseArgs({
@@ -40,11 +40,8 @@ const durationMs = Number(options.seconds) * 1000;
 const cleanups = [];
 
 async function startSecuredCluster() {
-  const directory = await mkdtemp(join(tmpdir(), "tailwater-keys-"));
-  cleanups.push(() => rm(directory, { recursive: true }));
-  execFileSync(PROGRAM, ["keys", "generate", "--directory", directory, "--host", "127.0.0.1"], {
-    stdio: "ignore",
-  });
+  const context = { after: (cleanup) => cleanups.push(cleanup) };
+  const directory = await generateKeys(context);
   for (const name of ["TAILWATER_CA_FILE", "NODE_EXTRA_CA_CERTS", "SSL_CERT_FILE"])
     process.env[name] = join(directory, "ca.pem");
   const keysPath = join(directory, "token-keys.json");
@@ -54,10 +51,7 @@ async function startSecuredCluster() {
     `http.tls_certificate=${join(directory, "http.pem")}`,
     `http.tls_key=${join(directory, "http-key.pem")}`,
   ];
-  const cluster = await DevCluster.start(
-    { after: (cleanup) => cleanups.push(cleanup) },
-    { groupCount: 3072, settings },
-  );
+  const cluster = await DevCluster.start(context, { groupCount: 3072, settings });
   const operations = options.unrouted ? "read,write,close" : "read,write,close,routes";
   const token = `${execFileSync(PROGRAM, ["token", "--keys", keysPath, "--all", "--allow", operations, "--ttl", "1d"])}`;
   return { nodes: cluster.nodes, token: token.trim() };

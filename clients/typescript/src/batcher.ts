@@ -23,6 +23,8 @@ import type { Transport } from "./transport.js";
 const MAX_ITEM_COUNT = 1000;
 /** A node delays a larger batch as bulk work, so that a backlog would never end. */
 const MAX_BATCH_BYTES = 512 * 1024;
+/** The number of concurrent appends from which a worker thread sends the requests. */
+const WORKER_APPEND_COUNT = 256;
 /** The interval between a queue's batches, for each of its unfinished batches. */
 const BATCH_INTERVAL_MS = 3;
 /** A request costs as much CPU time as 100 items, so each item of a batch delays the next batch further. */
@@ -216,6 +218,7 @@ export class Batcher {
   /** Clears each element of `appends` whose result it has handled. If it throws, the others need a retry. */
   async #sendBatch(appends: Append[], endpoint: Endpoint, token: string | undefined): Promise<void> {
     this.transport.isBusy = true;
+    this.transport.prefersWorker ||= this.#pendingCount >= WORKER_APPEND_COUNT;
     this.transport.routes.refreshRoutes(token);
     const startTime = performance.now();
     const request = buildBatchRequest(appends);

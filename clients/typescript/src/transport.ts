@@ -36,6 +36,8 @@ export class Transport {
   connectionState: ConnectionState = "connecting";
   /** Set by the first batch or burst of requests. Until then, the cost of `fetch` does not matter. */
   isBusy = false;
+  /** Set by the first burst of hundreds of appends. Until then, a thread would not be worth its memory. */
+  prefersWorker = false;
   #requestCount = 0;
   readonly #retriedOperations = new Set<object>();
   #lastResponseTimeMs = 0;
@@ -104,7 +106,7 @@ export class Transport {
     const startTime = performance.now();
     const response = await attempt.waitFor(
       this.isBusy && !this.options.fetch && canUseNodeHttp()
-        ? sendWithNodeHttp(url, options, attempt)
+        ? sendWithNodeHttp(url, options, attempt, this.prefersWorker)
         : sendWithFetch(this.options.fetch ?? fetch, url, options, attempt.signal),
     );
     if (response.status < 200 || response.status >= 300) {

@@ -1,7 +1,5 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { mkdtemp, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Client, RetryTimeoutError } from "@tailwater/client";
@@ -10,6 +8,7 @@ import {
   collectChunks,
   collectText,
   createRandom,
+  generateKeys,
   PROGRAM,
   readNextData,
   startCluster,
@@ -108,10 +107,7 @@ test(
 );
 
 test("refreshes expired tokens", TEST_OPTIONS, async (context) => {
-  const directory = await mkdtemp(join(tmpdir(), "tailwater-keys-"));
-  context.after(() => rm(directory, { recursive: true }));
-  execFileSync(PROGRAM, ["keys", "generate", "--directory", directory], { stdio: "ignore" });
-  const keysPath = join(directory, "token-keys.json");
+  const keysPath = join(await generateKeys(context), "token-keys.json");
   const signToken = (name, operations) => {
     const options = ["--keys", keysPath, "--stream", name, "--allow", operations, "--ttl", "4s"];
     return execFileSync(PROGRAM, ["token", ...options], { encoding: "utf8" }).trim();

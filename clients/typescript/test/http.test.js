@@ -1,17 +1,10 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
 import { subscribe } from "node:diagnostics_channel";
-import { once } from "node:events";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
-import { connect } from "node:net";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { pipeline } from "node:stream";
 import { test } from "node:test";
-import tls from "node:tls";
 import { Client } from "@tailwater/client";
 import { FaultProxy } from "./fault-proxy.js";
-import { collectText, PROGRAM, startCluster, TEST_OPTIONS } from "./support.js";
+import { collectText, generateKeys, startCluster, TEST_OPTIONS } from "./support.js";
+import { startTlsProxy, trustKeys } from "./tls-proxy.js";
 
 test("HTTP modules of Node.js", { ...TEST_OPTIONS, skip: !process.getBuiltinModule }, async (context) => {
   const { endpoints } = await startCluster(context);
@@ -65,16 +58,8 @@ test("TLS with the modules of Node.js", {
   ...TEST_OPTIONS,
   skip: !process.getBuiltinModule,
 }, async (context) => {
-  const directory = await mkdtemp(join(tmpdir(), "tailwater-keys-"));
-  context.after(() => rm(directory, { recursive: true }));
-  execFileSync(PROGRAM, ["keys", "generate", "--directory", directory, "--host", "127.0.0.1"], {
-    stdio: "ignore",
-  });
-  const [ca, cert, key] = await Promise.all(
-    ["ca.pem", "http.pem", "http-key.pem"].map((name) => readFile(join(directory, name))),
-  );
-  const { createSecureContext } = tls;
-  context.mock.method(tls, "createSecureContext", (options) => createSecureContext({ ...options, ca }));
+  const keysDirectory = await generateKeys(context);
+  trustKeys(context, keysDirectory);
   const { endpoints } = await startCluster(context);
   const proxy = await FaultProxy.start(context, endpoints[0]);
 
@@ -82,16 +67,8 @@ test("TLS with the modules of Node.js", {
     await context.test(
       `survives cut and silent connections with the ALPN protocol ${protocol}`,
       async (subtest) => {
-        // A node accepts both versions in cleartext, so this server only terminates TLS.
-        const server = tls.createServer({ cert, key, ALPNProtocols: protocol && [protocol, "http/1.1"] });
-        let sessionCount = 0;
-        server.on("secureConnection", (socket) => {
-          if (socket.alpnProtocol === "h2") sessionCount++;
-          pipeline(socket, connect(new URL(proxy.url).port, "127.0.0.1"), socket, () => {});
-        });
-        await once(server.listen(0, "127.0.0.1"), "listening");
-        subtest.after(() => server.close());
-        const client = new Client({ endpoints: [`https://127.0.0.1:${server.address().port}`] });
+        const tlsProxy = await startTlsProxy(subtest, proxy.url, keysDirectory, protocol);
+        const client = new Client({ endpoints: [tlsProxy.url] });
         const streams = Array.from({ length: 10 }, (_, index) => client.getStream(`${protocol}/${index}`));
         for (const stream of streams) await stream.create();
         const producers = streams.map((stream) => stream.createProducer());
@@ -101,7 +78,7 @@ test("TLS with the modules of Node.js", {
           if (value === "c") proxy.silenceConnections();
           await Promise.all(producers.map((producer) => producer.append(value)));
         }
-        assert.equal(sessionCount >= 3, protocol === "h2");
+        assert.equal(tlsProxy.sessionCount >= 3, protocol === "h2");
         await streams[0].close("cancelled");
         await assert.rejects(producers[0].append("e"), { code: "stream_closed" });
         assert.equal((await streams[0].getMetadata()).closeReason, "cancelled");

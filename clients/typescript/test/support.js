@@ -1,4 +1,8 @@
-import { DevCluster } from "../../../tests/official-client/dev-cluster.js";
+import { execFileSync } from "node:child_process";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { DevCluster, PROGRAM } from "../../../tests/official-client/dev-cluster.js";
 
 export { PROGRAM, TEST_OPTIONS, waitUntil } from "../../../tests/official-client/dev-cluster.js";
 
@@ -8,6 +12,16 @@ export async function startCluster(context, settings = []) {
     settings: ["node.threads=2", ...settings],
   });
   return { cluster, endpoints: cluster.nodes.map(({ url }) => url) };
+}
+
+/** Returns a temporary directory with token keys, and certificates for 127.0.0.1. */
+export async function generateKeys(context) {
+  const directory = await mkdtemp(join(tmpdir(), "tailwater-keys-"));
+  context.after(() => rm(directory, { recursive: true }));
+  execFileSync(PROGRAM, ["keys", "generate", "--directory", directory, "--host", "127.0.0.1"], {
+    stdio: "ignore",
+  });
+  return directory;
 }
 
 /** Returns a seeded generator of integers below its argument. */

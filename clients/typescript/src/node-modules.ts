@@ -1,0 +1,52 @@
+/** The modules of Node.js that this package uses, without a dependency on their type definitions. */
+
+export type NodeHeaders = Record<string, string>;
+
+interface NodeEmitter {
+  on<T>(event: string, listener: (value: T) => void): this;
+}
+
+export interface NodeRequest extends NodeEmitter {
+  end(body: Uint8Array | undefined): void;
+  destroy(): void;
+}
+
+export interface NodeSession extends NodeEmitter {
+  readonly destroyed: boolean;
+  readonly alpnProtocol: string | false;
+  request(headers: NodeHeaders): NodeRequest;
+  setLocalWindowSize(byteCount: number): void;
+  close(): void;
+  destroy(): void;
+  unref(): void;
+}
+
+interface NodeWorker extends NodeEmitter {
+  postMessage(message: unknown, transferredBuffers: ArrayBuffer[]): void;
+  unref(): void;
+}
+
+export interface NodeModules {
+  http: { request(url: URL, options: { method: string; headers: NodeHeaders }): NodeRequest };
+  https: NodeModules["http"];
+  http2: { connect(origin: string, options: object): NodeSession };
+  worker_threads: { Worker: new (source: string, options: object) => NodeWorker };
+}
+
+interface NodeProcess {
+  env: Record<string, string>;
+  versions?: { undici?: string; deno?: string; bun?: string };
+  /** Unlike an import, this is invisible to bundlers. */
+  getBuiltinModule?<N extends keyof NodeModules>(name: N): NodeModules[N];
+}
+
+export const { process } = globalThis as { process?: NodeProcess };
+const { undici, deno, bun } = process?.versions ?? {};
+const getBuiltinModule = undici && !deno && !bun ? process?.getBuiltinModule : undefined;
+
+export const hasNodeModules = getBuiltinModule !== undefined;
+
+export function loadNodeModule<N extends keyof NodeModules>(name: N): NodeModules[N] {
+  if (!getBuiltinModule) throw new Error(`this runtime has no module ${name}`);
+  return getBuiltinModule(name);
+}
