@@ -64,6 +64,8 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Admission tick](admission-tick.md) | One batching tick for a node, and what limits the peak |
 | [Flow control](flow-control.md) | Credit from leaders in place of shedding |
 | [Node health](health.md) | Detecting and ejecting a slow node |
+| [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |
+| [Pacing catch-up](catch-up-pacing.md) | A returning node that does not saturate its peers |
 | [Peer compression](peer-compression.md) | Why traffic between nodes is not compressed by default |
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |

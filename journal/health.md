@@ -51,4 +51,4 @@ becomes slow itself. The lower threshold therefore needs healthy peers. These ar
 | The same | The whole peak. Three adjacent nodes were ejected, so some groups had no ready replica | 0.27 | 20.1 | 1,704 |
 | No peer is ejected either (`bd6e25e`) | The whole peak | 0.22 | 16.6 | 102 |
 
-Not tried: giving a slow node fewer leaderships instead of none.
+A moderately slow node now first gets [fewer leaderships](leader-weights.md).
