@@ -43,6 +43,8 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Serving permit](serving-permit.md) | Why a cluster checks the bucket after a power loss, before it answers |
 | [Bucket ownership](bucket-ownership.md) | Wrong buckets, and copies of a cluster on the original's bucket |
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |
+| [Mass expiry](mass-expiry.md) | How fast a backlog of expired streams is removed |
+| [Receipt lookups](receipt-lookups.md) | The cost of resending a stored batch |
 | [Cold reads](cold-reads.md) | Caches, shared fetches and hedged GETs |
 
 ## Requests

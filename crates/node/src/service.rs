@@ -110,6 +110,7 @@ fn create_tiering_context(
     let config = TieringConfig {
         flush_interval: node.config.flush_interval,
         upload_budget_bytes: budgets.upload_bytes,
+        max_concurrent_batches: node.config.worker_count.div_ceil(2),
         lifecycle: node.config.lifecycle,
         compaction_budget_bytes: budgets.compaction_bytes,
         footer_cache_bytes: budgets.footer_cache_bytes,

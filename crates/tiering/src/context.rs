@@ -34,6 +34,8 @@ pub struct TieringConfig {
     pub upload_budget_bytes: usize,
     /// Most uploads in flight.
     pub max_concurrent_uploads: usize,
+    /// Most batches of expiries or row purges in flight.
+    pub max_concurrent_batches: usize,
     /// When stored data is merged and removed.
     pub lifecycle: LifecycleConfig,
     /// Memory for merging and erasure. A merged object has at most three eighths of this size.
@@ -68,6 +70,7 @@ impl Default for TieringConfig {
             seal_bytes: 8 << 20,
             upload_budget_bytes: 128 << 20,
             max_concurrent_uploads: 128,
+            max_concurrent_batches: 1,
             lifecycle: LifecycleConfig::default(),
             compaction_budget_bytes: 64 << 20,
             max_merged_bytes: 32 << 20,

@@ -1,6 +1,7 @@
 //! Removes streams whose retention period, `Stream-TTL` or `Stream-Expires-At` has passed.
 //!
 //! The job only nominates streams. `Expire` compares the deadline with the entry's time at apply.
+//! It is bulk work: like a large append, each batch is charged for its latency. See journal/mass-expiry.md.
 
 use std::time::Duration;
 
@@ -9,15 +10,19 @@ use tailwater_streams::{
     Command, ExpiryIndex, MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME, list_expiry_candidates,
 };
 use tailwater_types::{StreamId, UnixMillis};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::{GroupTask, MaintenanceError, Result};
 use crate::host::propose_command;
 use crate::{ProposalResult, TieringHost};
 
-const STREAMS_PER_BATCH: usize = 64;
-/// The pause after a full batch. It limits a node to about 20,000 expiries per second.
-const BATCH_PAUSE: Duration = Duration::from_millis(10);
+const STREAMS_PER_BATCH: usize = 32;
+/// The batch of a group that has grown during the pass, whose backlog would otherwise grow without bound.
+const STREAMS_PER_CATCH_UP_BATCH: usize = 256;
+/// A batch keeps its slot for this multiple of its latency afterwards, as bulk work does beside appends.
+const PAUSE_FACTOR: u32 = 4;
+/// A batch is charged at most this for each stream. Any further latency is a queue that it did not cause.
+const MAX_STREAM_TIME: Duration = Duration::from_micros(500);
 /// A row can become visible after it was due, because a checkpoint follows its entry.
 const VISIBILITY_DELAY_MS: u64 = 60_000;
 /// One pass in this many starts at time zero, and so finds rows that were created behind the cursor.
@@ -78,9 +83,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     ) -> Result<UnixMillis> {
         let mut next_cursor = last_time.saturating_sub(VISIBILITY_DELAY_MS);
         let mut start = (first_time, StreamId(0));
+        let initial_stream_count = self.get_header().stream_count;
         loop {
+            let is_behind =
+                self.get_header().stream_count > initial_stream_count + STREAMS_PER_CATCH_UP_BATCH as u64;
+            let batch_length = if is_behind { STREAMS_PER_CATCH_UP_BATCH } else { STREAMS_PER_BATCH };
             let list_candidates = move |view: &_, _: &_| {
-                Ok(list_expiry_candidates(view, index, start, last_time, STREAMS_PER_BATCH)?)
+                Ok(list_expiry_candidates(view, index, start, last_time, batch_length)?)
             };
             let candidates = self.read_view(list_candidates).await?;
             let Some(&((time, stream_id), _)) = candidates.last() else { return Ok(next_cursor) };
@@ -89,18 +98,20 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             start = (time, StreamId(stream_id.0 + 1));
 
             let _permit = self.limits.batches.acquire_slot().await;
-            let retention_ms = Some(self.get_retention_ms());
+            let (start_time, retention_ms) = (Instant::now(), Some(self.get_retention_ms()));
             let commands = candidates.into_iter().map(|(_, name)| Command::Expire { name, retention_ms });
             let results =
                 join_all(commands.map(|command| propose_command(self.host, self.led_group, command))).await;
             let expired_count = results.iter().filter(|&&result| result == ProposalResult::Accepted).count();
             self.context.metrics.expired_streams.add(expired_count as u64);
+            if !is_behind {
+                sleep(start_time.elapsed().min(MAX_STREAM_TIME * results.len() as u32) * PAUSE_FACTOR).await;
+            }
             if results.contains(&ProposalResult::Unknown) {
                 return Err(MaintenanceError::Outdated);
-            } else if results.len() < STREAMS_PER_BATCH {
+            } else if results.len() < batch_length {
                 return Ok(next_cursor);
             }
-            sleep(BATCH_PAUSE).await;
         }
     }
 

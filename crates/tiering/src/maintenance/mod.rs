@@ -44,7 +44,6 @@ use crate::{CatalogError, LedGroup, ProposalResult, TieringContext, TieringHost,
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const MAX_CONCURRENT_REWRITES: usize = 16;
-const MAX_CONCURRENT_BATCHES: usize = 4;
 /// Each plan scans the tombstones of its round, so plans with few erasures are slow.
 const MIN_PLAN_BYTES: usize = 2 << 10;
 const MAX_REQUEST_ATTEMPTS: u32 = 6;
@@ -106,7 +105,7 @@ impl Maintenance {
         Self {
             requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
             rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),
-            batches: ConcurrencyLimit::new(MAX_CONCURRENT_BATCHES),
+            batches: ConcurrencyLimit::new(config.max_concurrent_batches),
             input_memory: Budget::new(rewrite_bytes / 2),
             output_memory: Budget::new(rewrite_bytes / 2),
             plan_memory: Budget::new(plan_bytes),

@@ -3,6 +3,7 @@
 mod backend;
 mod erasure_rounds;
 mod lifecycle;
+mod mass_expiry;
 mod node;
 mod read;
 mod upload;

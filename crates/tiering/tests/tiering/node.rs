@@ -33,6 +33,8 @@ pub struct Shard {
     pub lost_reply_count: RefCell<usize>,
     /// Commits and replacements of objects apply after this delay.
     pub commit_delay: Cell<Duration>,
+    /// Expiries apply after this delay.
+    pub expiry_delay: Cell<Duration>,
     pub ignores_checkpoint_requests: Cell<bool>,
     /// How far the upper time bound is ahead.
     pub clock_error_ms: Cell<u64>,
@@ -117,8 +119,13 @@ impl TieringHost for Host {
 
     async fn propose(&self, group: GroupId, term: Term, command: Command) -> ProposalResult {
         let is_commit = matches!(command, Command::CommitObject(_) | Command::ReplaceObjects(_));
-        if is_commit && !self.0.commit_delay.get().is_zero() {
-            tokio::time::sleep(self.0.commit_delay.get()).await;
+        let delay = match command {
+            Command::Expire { .. } => self.0.expiry_delay.get(),
+            _ if is_commit => self.0.commit_delay.get(),
+            _ => Duration::ZERO,
+        };
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
         }
         if term != self.0.term.get() {
             return ProposalResult::Rejected;
@@ -218,6 +225,7 @@ impl TestNode {
             term: Cell::new(Term(1)),
             lost_reply_count: RefCell::new(0),
             commit_delay: Cell::default(),
+            expiry_delay: Cell::default(),
             ignores_checkpoint_requests: Cell::new(false),
             clock_error_ms: Cell::new(0),
             write_access: Cell::new(WriteAccess::Delete),
