@@ -91,9 +91,8 @@ impl<'a> Layout<'a> {
                 .for_each(|node| self.add_replica(group, node));
         }
         groups.iter().for_each(|&group| self.repair_group(group));
-        for excess_limit in [0, -1] {
-            self.rebalance_replicas(excess_limit);
-        }
+        // A move can enable one that its pass has skipped. Each lowers the sum of the squared excesses, so this ends.
+        while self.rebalance_replicas(0) | self.rebalance_replicas(-1) {}
     }
 
     fn assign_shares(&mut self) {
@@ -158,20 +157,23 @@ impl<'a> Layout<'a> {
         }
     }
 
-    /// Moves replicas from nodes whose excess is above `excess_limit` to nodes below it.
-    fn rebalance_replicas(&mut self, excess_limit: isize) {
+    /// Moves replicas from nodes whose excess is above `excess_limit` to nodes below it. Returns whether any moved.
+    fn rebalance_replicas(&mut self, excess_limit: isize) -> bool {
         // Moving the metadata group interrupts the planner, so it never moves for balance.
         let groups = self.groups.iter().filter(|&&group| group != self.voters.len() - 1);
         let mut replicas: Vec<_> =
             groups.flat_map(|&group| self.voters[group].iter().map(move |&node| (group, node))).collect();
         // Each node gives its replicas away in another order, which mixes old and new nodes in the groups.
         replicas.sort_by_key(|&(group, node)| hash_replica(group, node));
+        let mut has_moved = false;
         for (group, node) in replicas {
             if self.find_holder(node).is_some_and(|holder| holder.is_up && holder.get_excess() > excess_limit)
             {
                 self.move_replica(group, Some(node), excess_limit);
+                has_moved |= !self.voters[group].contains(&node);
             }
         }
+        has_moved
     }
 
     /// Replaces `source`, or adds a replica, if there is a destination with an excess below `excess_limit`.

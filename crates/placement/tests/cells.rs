@@ -171,3 +171,27 @@ fn keep_the_ring_of_release_0_1() {
     }
     assert_eq!(apply_goal(&mut map, 1), 0);
 }
+
+/// The planner keeps its goal while the members stay the same, so a second goal would never be reached.
+#[test]
+fn compute_goal_that_needs_no_further_move() {
+    let mut map = create_map("abcdeabcdeab", BootstrapLayout::Cells);
+    [0, 3, 7, 8, 10].into_iter().for_each(|node| mark_dead(&mut map, node));
+    let voters = [
+        [9, 1, 2, 11, 4],
+        [9, 5, 2, 4, 1],
+        [1, 5, 9, 2, 11],
+        [5, 4, 1, 2, 11],
+        [2, 5, 9, 1, 11],
+        [11, 9, 5, 4, 1],
+        [4, 2, 5, 9, 11],
+        [5, 1, 2, 4, 11],
+    ];
+    let build_placement = |ids: [u32; 5]| GroupPlacement {
+        voters: ids.into_iter().map(NodeId).collect(),
+        ..map.groups[0].clone()
+    };
+    (map.replica_count, map.groups) = (5, voters.map(build_placement).into());
+    assert!(apply_goal(&mut map, 1) > 0);
+    assert_eq!(apply_goal(&mut map, 1), 0);
+}
