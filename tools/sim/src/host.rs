@@ -235,6 +235,7 @@ impl Host {
             let sync_count = wal.get_next_sync_count(&sample.stats);
             let stats = node.get_stats().await;
             if is_verified(&stats)
+                && !self.process.replaced.is_raised()
                 && !self.process.drive.has_corrupt_hot_file()
                 && stats.wal_sync_count >= sync_count
             {
