@@ -10,14 +10,12 @@ use std::time::Duration;
 use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot};
 use tailwater_replication::{CheckpointAction, GroupCapture};
 use tailwater_types::Priority;
-use tailwater_types::yielding::yield_core;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeError;
 use crate::local_node::LocalNode;
 use crate::service::Shared;
-use crate::time_slice::{SliceEnd, TimeSlice};
 use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
 
@@ -34,7 +32,7 @@ const CHECKPOINTS_PER_FLUSH_INTERVAL: u32 = 4;
 const BACKLOG_CHECKPOINTS_PER_INTERVAL: u32 = 5;
 /// While no group changes, the pause between such checkpoints is at most this multiple of their duration.
 const IDLE_BACKLOG_PAUSE_FACTOR: u32 = 3;
-/// The most groups that a worker captures in one time slice.
+/// Groups captured in one turn of a worker, which bounds the delay to its requests.
 const GROUPS_PER_CAPTURE: usize = 64;
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
@@ -144,7 +142,7 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
         .map_err(NodeError::wrap_io_error("write a checkpoint"))?;
     *shared.disk_health.checkpoint_start_time.lock() = None;
 
-    finish_groups(node).await;
+    node.workers.call_all(WorkerRequest::FinishCheckpoint).await;
     shared.wal.queue.release_before(wal_replay_from);
     shared.checkpoints.committed_count.fetch_add(1, Ordering::Relaxed);
     shared.checkpoints.committed.notify_one();
@@ -153,40 +151,27 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
 }
 
 async fn capture_groups(node: &LocalNode) -> Vec<Capture> {
-    let (mut captures, mut ends) = (Vec::new(), Vec::new());
+    let mut captures = Vec::new();
     loop {
-        let slice = TimeSlice::wait_for_next(&ends).await;
-        let results = node.workers.call_all(|sender| WorkerRequest::CaptureGroups(slice, sender)).await;
-        let batches: Vec<_>;
-        (batches, ends) = results.into_iter().unzip();
-        if batches.iter().all(Vec::is_empty) {
+        let previous_count = captures.len();
+        captures.extend(node.workers.call_all(WorkerRequest::CaptureGroups).await.into_iter().flatten());
+        if captures.len() == previous_count {
             return captures;
         }
-        captures.extend(batches.into_iter().flatten());
     }
 }
 
-pub(crate) fn capture_next_groups(context: &mut ShardContext, slice: TimeSlice) -> (Vec<Capture>, SliceEnd) {
-    let mut captures = Vec::new();
-    let end = slice.run_steps(|| {
-        let Some(capture) = context.shard.capture_next_group() else { return false };
-        let snapshot = context.staged_snapshots.remove(&capture.group);
-        captures.push((capture, snapshot));
-        captures.len() < GROUPS_PER_CAPTURE
-    });
-    (captures, end)
-}
-
-async fn finish_groups(node: &LocalNode) {
-    let mut ends = Vec::new();
-    while ends.is_empty() || ends.contains(&SliceEnd::Expired) {
-        let slice = TimeSlice::wait_for_next(&ends).await;
-        ends = node.workers.call_all(|sender| WorkerRequest::FinishCheckpoint(slice, sender)).await;
-    }
+pub(crate) fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
+    let captures = context.shard.capture_checkpoint(GROUPS_PER_CAPTURE).into_iter();
+    captures
+        .map(|capture| {
+            let snapshot = context.staged_snapshots.remove(&capture.group);
+            (capture, snapshot)
+        })
+        .collect()
 }
 
 fn encode_capture((capture, snapshot): Capture) -> GroupCheckpoint {
-    yield_core();
     let action = match capture.action {
         CheckpointAction::Update(changes) => GroupAction::Update(changes.map(|changes| changes.encode())),
         CheckpointAction::Install => GroupAction::Install(snapshot.expect("an accepted snapshot is staged")),

@@ -44,7 +44,6 @@ mod status;
 mod store_access;
 mod store_binding;
 mod tiering_host;
-mod time_slice;
 mod trust_disk;
 mod wal;
 mod worker;

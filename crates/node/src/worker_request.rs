@@ -17,7 +17,6 @@ use crate::jobs::JobResult;
 use crate::latency_stats::{ShardLatency, measure_shard_latency};
 use crate::status::count_backlog_segments;
 use crate::tiering_host::{LedGroupReport, report_led_groups};
-use crate::time_slice::{SliceEnd, TimeSlice};
 use crate::worker::ShardContext;
 use crate::{Event, GroupRecovery, Mailboxes};
 
@@ -28,8 +27,8 @@ pub enum WorkerRequest {
     Propose(GroupId, Term, Command, Sender<ProposalResult>),
 
     BeginCheckpoint(Sender<()>),
-    CaptureGroups(TimeSlice, Sender<(Vec<Capture>, SliceEnd)>),
-    FinishCheckpoint(TimeSlice, Sender<SliceEnd>),
+    CaptureGroups(Sender<Vec<Capture>>),
+    FinishCheckpoint(Sender<()>),
 
     RepairReplica(GroupId),
     FenceReplica { group: GroupId, epoch: u32 },
@@ -69,9 +68,10 @@ impl WorkerRequest {
                 shard.begin_checkpoint();
                 send_reply(sender, ());
             }
-            Self::CaptureGroups(slice, sender) => send_reply(sender, capture_next_groups(context, slice)),
-            Self::FinishCheckpoint(slice, sender) => {
-                send_reply(sender, slice.run_steps(|| shard.finish_next_capture()));
+            Self::CaptureGroups(sender) => send_reply(sender, capture_next_groups(context)),
+            Self::FinishCheckpoint(sender) => {
+                shard.finish_checkpoint();
+                send_reply(sender, ());
             }
 
             Self::RepairReplica(group) => shard.repair_replica(group),
@@ -162,7 +162,7 @@ impl Workers {
     }
 
     /// Calls every worker, and returns the results in the order of the workers.
-    pub async fn call_all<T>(&self, build_request: impl Fn(Sender<T>) -> WorkerRequest + Copy) -> Vec<T> {
+    pub async fn call_all<T>(&self, build_request: fn(Sender<T>) -> WorkerRequest) -> Vec<T> {
         let workers = 0..self.mailboxes.get_worker_count();
         let calls: Vec<_> = workers.map(|worker| self.call_worker(worker, build_request)).collect();
         futures::future::join_all(calls).await

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use tailwater_storage::RowStore;
 use tailwater_streams::{GroupChanges, GroupHeader};
-use tailwater_types::yielding::yield_core;
 use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId, UnixMillis, codec};
 
 use crate::confirmation::Confirmations;
@@ -90,7 +89,6 @@ impl Writer {
                 }
             };
             self.put_group(group, GroupRecord { raft_state, machine });
-            yield_core();
         }
         if !targets.is_empty() {
             let key = build_trim_key(self.metadata.trim_queue.end);

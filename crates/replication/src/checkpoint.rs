@@ -1,7 +1,5 @@
 //! A shard's part in checkpoints, which also install snapshots and remove replicas.
 
-use std::collections::VecDeque;
-
 use tailwater_raft::get_epoch;
 use tailwater_streams::{CapturedChanges, GroupHeader};
 use tailwater_types::{Bytes, GroupId, LogIndex};
@@ -68,7 +66,7 @@ struct CapturedGroup {
 #[derive(Debug, Default)]
 pub(crate) struct CheckpointProgress {
     remaining_groups: Vec<GroupId>,
-    captured_groups: VecDeque<CapturedGroup>,
+    captured_groups: Vec<CapturedGroup>,
 }
 
 impl CheckpointProgress {
@@ -140,9 +138,11 @@ impl Shard {
         self.checkpoint.remaining_groups = changed_groups.map(|group| group.id).collect();
     }
 
-    /// Captures one more group. `None` ends the capture.
-    pub fn capture_next_group(&mut self) -> Option<GroupCapture> {
-        self.checkpoint.remaining_groups.pop().map(|id| self.capture_group(id))
+    /// Captures up to `max_group_count` more groups. An empty result ends the capture.
+    pub fn capture_checkpoint(&mut self, max_group_count: usize) -> Vec<GroupCapture> {
+        let remaining_groups = &mut self.checkpoint.remaining_groups;
+        let ids = remaining_groups.split_off(remaining_groups.len().saturating_sub(max_group_count));
+        ids.into_iter().map(|id| self.capture_group(id)).collect()
     }
 
     fn capture_group(&mut self, id: GroupId) -> GroupCapture {
@@ -154,7 +154,7 @@ impl Shard {
             Some(Replacement::Snapshot(_)) => CheckpointAction::Install,
             Some(Replacement::Tombstone) => CheckpointAction::Remove,
         };
-        self.checkpoint.captured_groups.push_back(CapturedGroup {
+        self.checkpoint.captured_groups.push(CapturedGroup {
             group: id,
             applied_index: group.get_applied_index(),
             has_changes: matches!(action, CheckpointAction::Update(Some(_))),
@@ -167,10 +167,9 @@ impl Shard {
         GroupCapture { group: id, raft_state, applied_index: group.get_applied_index(), wal_sequence, action }
     }
 
-    /// Reports that everything captured is durable and visible to row loads and stored reads. Each call
-    /// handles one group. The checkpoint is finished when it returns false.
-    pub fn finish_next_capture(&mut self) -> bool {
-        if let Some(captured) = self.checkpoint.captured_groups.pop_front() {
+    /// Reports that everything captured is durable and visible to row loads and stored reads.
+    pub fn finish_checkpoint(&mut self) {
+        for captured in std::mem::take(&mut self.checkpoint.captured_groups) {
             let group = self.groups.get_mut(captured.group).expect("groups are never dropped");
             group.checkpoint.previous_index = group.checkpoint.index.min(captured.applied_index);
             group.checkpoint.index = captured.applied_index;
@@ -194,7 +193,6 @@ impl Shard {
                 self.groups.mark_ready(captured.group);
             }
         }
-        !self.checkpoint.captured_groups.is_empty()
     }
 
     /// Completes a [`crate::Job::FetchSnapshot`] with the snapshot, or `None`

@@ -7,9 +7,9 @@
 //! 2. Call [`Shard::flush_output`]. It submits at most one WAL batch and emits the messages of all groups.
 //! 3. Start the [`Job`]s from [`Shard::take_jobs`]. If [`Shard::has_pending_work`], do not sleep.
 //!
-//! A checkpoint is [`Shard::begin_checkpoint`], [`Shard::capture_next_group`] until it returns
-//! nothing, the owner's write, and [`Shard::finish_next_capture`] until it returns false. At startup,
-//! [`Recovery`] turns the last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
+//! A checkpoint is [`Shard::begin_checkpoint`], [`Shard::capture_checkpoint`] until it returns
+//! nothing, the owner's write, and [`Shard::finish_checkpoint`]. At startup, [`Recovery`] turns the
+//! last checkpoint and the WAL after it into the replicas that [`Shard::new`] takes.
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 

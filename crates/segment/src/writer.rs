@@ -4,7 +4,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tailwater_types::codec::compute_checksum;
-use tailwater_types::yielding::yield_core;
 use tailwater_types::{ReceiptRun, StreamId, StreamOffset, StreamRun, codec};
 
 use crate::block::{MAX_BLOCK_BYTES, compress_block};
@@ -219,6 +218,5 @@ impl SegmentWriter {
             ..self.entry
         });
         self.records.clear();
-        yield_core();
     }
 }

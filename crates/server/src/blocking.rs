@@ -5,7 +5,6 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex};
-use tailwater_types::yielding::run_with_yields;
 use tailwater_types::{BlockingExecutor, Priority};
 
 use crate::allocation_cache::enable_allocation_cache;
@@ -81,8 +80,7 @@ fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<Arc<
                 enable_allocation_cache();
             }
             loop {
-                let task = queue.wait_for_task();
-                if niceness > 0 { run_with_yields(task) } else { task() }
+                queue.wait_for_task()();
             }
         })?;
     }

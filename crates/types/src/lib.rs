@@ -8,7 +8,6 @@
 pub mod codec;
 pub mod cpu_cache;
 pub mod limits;
-pub mod yielding;
 
 mod blocking;
 mod consensus;

@@ -59,8 +59,8 @@ impl TestNode {
     /// Takes the shard through a checkpoint, and returns the Raft state in it. Its rows stay only in the cache.
     pub fn run_checkpoint(&mut self) -> Bytes {
         self.shard.begin_checkpoint();
-        let raft_state = self.shard.capture_next_group().unwrap().raft_state;
-        assert!(!self.shard.finish_next_capture());
+        let raft_state = self.shard.capture_checkpoint(1).remove(0).raft_state;
+        self.shard.finish_checkpoint();
         raft_state
     }
 

@@ -17,7 +17,6 @@ use super::resident_filter::{FilterBudget, ResidentFilter, TableOrigin};
 use crate::CorruptionError;
 
 const BLOOM_BITS_PER_KEY: f32 = 12.0;
-const ROWS_PER_YIELD: usize = 64;
 /// Resident filters get the cache budget divided by this.
 const RESIDENT_FILTER_DIVISOR: u64 = 8;
 const MAX_OPEN_TABLE_FILES: usize = 256;
@@ -126,10 +125,7 @@ impl TableDirectory {
                 .use_bloom_policy(BloomConstructionPolicy::BitsPerKey(BLOOM_BITS_PER_KEY))
                 .use_data_block_compression(CompressionType::Lz4);
             let mut key_hashes = Vec::new();
-            for (row_index, row) in rows.enumerate() {
-                if row_index % ROWS_PER_YIELD == 0 {
-                    tailwater_types::yielding::yield_core();
-                }
+            for row in rows {
                 let mut row = row?;
                 // The order of the runs decides which version of a row is the latest.
                 row.key.seqno = 0;
