@@ -5,8 +5,9 @@ use tailwater_types::{LogIndex, LogPosition, Payload};
 
 use crate::group::{Context, Group};
 
-/// A follower lets its log grow to this size before it applies the entries.
-pub(crate) const FOLLOWER_BATCH_BYTES: usize = 16 << 10;
+/// A follower lets its log grow to this size before it applies the entries. A checkpoint applies those of all
+/// groups, so a larger size delays requests. See `journal/follower-bursts.md`.
+const FOLLOWER_BATCH_BYTES: usize = 4 << 10;
 /// How many entries after a row miss have their rows loaded with it.
 const PREFETCH_ENTRY_COUNT: u64 = 256;
 /// Prefetching stops while the shard has this many row loads pending.

@@ -13,6 +13,8 @@ pub(crate) const NODE_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const NODE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Interval of a leader's empty append, which repairs lost messages and spreads the commit index.
 pub(crate) const GROUP_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+/// Groups send their heartbeats at this many different times of that interval. Each costs an idle node a packet.
+pub(crate) const HEARTBEAT_PHASE_COUNT: u64 = 10;
 /// A follower campaigns, and a leader steps down, after this long without contact in the group,
 /// even if the other nodes are up.
 pub(crate) const GROUP_TIMEOUT: Duration = Duration::from_millis(3000);

@@ -4,11 +4,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tailwater_raft::{get_members, has_quorum, is_member, is_voter};
-use tailwater_types::{Fitness, LogIndex, NodeId, RaftBody, RaftMessage, VotePhase};
+use tailwater_types::{Fitness, GroupId, LogIndex, NodeId, RaftBody, RaftMessage, VotePhase};
 
-use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT};
+use crate::config::{GROUP_HEARTBEAT_INTERVAL, GROUP_TIMEOUT, HEARTBEAT_PHASE_COUNT};
 use crate::group::{Context, Group};
 
 /// The live voters of a leaderless group campaign one after another, this far apart.
@@ -281,7 +282,7 @@ impl Group {
 
     fn run_leader_tasks(&mut self, context: &mut Context) {
         let (now, own_node) = (context.now, context.config.node_id);
-        self.timers.deadline = now + GROUP_HEARTBEAT_INTERVAL;
+        self.timers.deadline = get_next_heartbeat_time(self.id, now);
         // A connection that closed may be open again at once, so only silence counts here.
         let is_responsive =
             |node| node == own_node || context.health.get_silence(node, now) <= crate::config::NODE_TIMEOUT;
@@ -320,5 +321,41 @@ impl Group {
         };
         context.health.is_disk_hung()
             && has_quorum(self.replica.get_log().get_membership(), is_healthy_follower)
+    }
+}
+
+/// Returns the first time after `now` at the fixed phase of `group`.
+///
+/// With an interval that counts from `now`, every late tick merges phases for ever. All followers then apply
+/// their deferred entries at once. See `journal/follower-bursts.md`.
+fn get_next_heartbeat_time(group: GroupId, now: Duration) -> Duration {
+    // A worker's leaders have evenly spaced IDs, which a remainder or a multiplicative hash can map to few phases.
+    let phase_index = SmallRng::seed_from_u64(group.0.into()).random_range(0..HEARTBEAT_PHASE_COUNT);
+    let (now_ms, interval_ms) = (now.as_millis() as u64, GROUP_HEARTBEAT_INTERVAL.as_millis() as u64);
+    let elapsed_ms = (now_ms + phase_index * interval_ms / HEARTBEAT_PHASE_COUNT) % interval_ms;
+    Duration::from_millis(now_ms + interval_ms - elapsed_ms)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn spread_heartbeats_of_groups_that_ran_in_one_tick() {
+        let now = Duration::from_micros(7_654_321);
+        for id_distance in [1, 3, 6, 12, 36] {
+            let mut group_counts = BTreeMap::<Duration, u32>::new();
+            for index in 0..1000 {
+                let time = get_next_heartbeat_time(GroupId(index * id_distance), now);
+                assert!(now < time && time <= now + GROUP_HEARTBEAT_INTERVAL, "{time:?}");
+                let next_time =
+                    get_next_heartbeat_time(GroupId(index * id_distance), time + crate::TICK_INTERVAL);
+                assert_eq!(next_time, time + GROUP_HEARTBEAT_INTERVAL);
+                *group_counts.entry(time).or_default() += 1;
+            }
+            assert!(group_counts.values().all(|&count| count <= 150), "{id_distance}: {group_counts:?}");
+        }
     }
 }

@@ -6,9 +6,10 @@ use std::time::Duration;
 use tailwater_streams::RowLoad;
 use tailwater_types::Bytes;
 
-use crate::apply::FOLLOWER_BATCH_BYTES;
 use crate::{Job, Shard};
 
+/// A follower whose log has this size loads its rows at once.
+const MAX_DEFERRING_LOG_BYTES: usize = 32 << 10;
 /// A deferred load starts with the first flush after this long.
 const MAX_DELAY: Duration = Duration::from_millis(10);
 const MAX_DEFERRED_LOAD_COUNT: usize = 32;
@@ -75,7 +76,7 @@ impl Shard {
     fn can_defer_row_load(&self, load: &RowLoad) -> bool {
         self.groups.get(load.group).is_some_and(|group| {
             group.get_led_term().is_none()
-                && group.replica.get_log().get_byte_count() < 2 * FOLLOWER_BATCH_BYTES
+                && group.replica.get_log().get_byte_count() < MAX_DEFERRING_LOG_BYTES
         })
     }
 }
