@@ -61,7 +61,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Peer connections](peer-connections.md) | Shared connections and paced writes in a large cluster |
 | [CPU per append](cpu-per-append.md) | Cache misses, compression and allocation on the append path; one hot stream |
 | [Build settings](build-settings.md) | Profile-guided optimization, fat LTO, jemalloc and the allocation cache |
-| [Checkpoint latency](checkpoint-latency.md) | Why checkpoints set the p99 of a small cluster |
+| [Follower bursts](follower-bursts.md) | What set the p99 of a small cluster, and why it was not the checkpoints |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
 | [Admission tick](admission-tick.md) | One batching tick for a node, and what limits the peak |
 | [Flow control](flow-control.md) | Credit from leaders in place of shedding |

@@ -131,5 +131,25 @@ Without HTTP and readers, the roofline from microbenchmarks is about 8 µs: Raft
 checkpoints 2.7, WAL 1.2, and 1.3 for the rest. No function but `memmove` has more than 4% of the samples. An append is still
 copied about twenty times and sent in six messages, and a group has too few appends for entries to share a message.
 
-Not tried: slices of peer frames as log entries (one entry would hold a whole frame in memory), inline stream names, a
-hand-written codec for Raft messages, and profile-guided optimization. The change log for delta snapshots was about 0.2% of the samples.
+The change log for delta snapshots was about 0.2% of the samples.
+
+## After release 0.1
+
+The [method](build-settings.md#method) is that of the build settings, whose profile-guided optimization gained more than all of these. Each row
+is beside the build with all changes. The first run of the first two rows was disturbed, with a p99 of 42-67 ms.
+
+| Variant | With all changes (µs) | Variant (µs) | Result |
+|---|---|---|---|
+| Names and producer IDs on the heap, not inline (`a7e60e6`) | 39.2, 36.5, 36.1 | 37.2, 37.1, 37.0 | About 2% in the two calm runs |
+| No prefetching of subscriptions, readers and responses (`65259d9`) | 39.2, 36.5, 36.1 | 39.8, 37.5, 37.3 | 2.5% |
+| Only the first 1,024 of a group's 1,144 bytes prefetched (`ae35f18`) | 35.9, 34.9, 33.8 | 35.6, 35.0, 34.8 | Within the noise |
+| Added: no clone of the bytes for a tail event in a group without subscribers | 35.9, 34.9, 33.8 | 35.3, 35.8, 34.8 | **No gain** for the second time; not kept |
+
+Before these changes, a worker's time for single POSTs with readers was 30% HTTP and SSE, 15% applying entries, 13% system calls, 9% encoding
+and decoding for peers and the WAL, 7% the router's replies and pushes, and 3% checkpoints. Most of the rest was Raft and dispatch.
+Half of the requests change workers, because a route names only a node.
+
+The goal of 500 B between nodes for a 300 B append needs [compression](peer-compression.md): two followers need 600 B without any header.
+
+Not tried: slices of peer frames as log entries (one entry would hold a whole frame in memory), a hand-written codec or batch parser,
+acknowledgements as one vector, and shorter entry headers.
