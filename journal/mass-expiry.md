@@ -26,6 +26,20 @@ itself would not help, because it sees only the time to propose.
 That rate is below the highest rate of creation. A group that grows by 256 streams during a pass therefore sends batches of 256 without a
 pause, until it has made up for that.
 
+## Result
+
+`tailwater bench --streams 3000000 --initial-bytes 100` filled the cluster. Each run started a copy of it with `streams.retention=30s`, or
+with the default for the last row, and measured `tailwater bench --rate 20000` for 60 s. The rows alternated. The machine's load average was
+30 to 85, which raised the p99 without expiry from the 8 ms above.
+
+| | Expiries/s | Chat p99 (ms) | Refused requests |
+|---|---|---|---|
+| Before | 30,000-32,000 | 3,047, 5,931, 1,311 | 424-3,175 |
+| After | 3,400-6,500 | 31, 31, 61 | 0 |
+| No expiry | 0 | 20, 18, 48 | 0 |
+
+The first run of the second row lasted 420 s, and removed 2.35 million streams.
+
 ## What remains
 
 Due writer timeouts are checked through the router, 256 for each group and second, and were not measured in bulk.

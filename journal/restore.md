@@ -74,7 +74,8 @@ owner's progress, and the operator chooses. Catalog version 2, or any run record
 ## What remains
 
 If the original erased bytes after the snapshot that a cluster was rolled back to, that cluster lacks objects. Until its sweep, a restore
-uses the original's rewritten ones in their place. A snapshot with memory continues the original's branch.
+uses the original's rewritten ones in their place. A snapshot with memory continues the original's branch. A restore from a cluster
+whose own restore never finished does not notice the unfinished groups.
 
 A group that `cluster recover` started empty ignores its earlier objects after its first erasure round. They are not
 deleted, because they may be the only copy. The same reason keeps the sweep out of earlier epochs.

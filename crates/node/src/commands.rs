@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tailwater_placement::{ClusterDescriptor, MemberChange, MemberChangeError};
-use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss};
+use tailwater_tiering::{CatalogError, RestoreOptions, accept_restore_loss, load_source_branch};
 use tailwater_types::NodeId;
 use tokio::time::{sleep, timeout};
 
@@ -37,16 +37,19 @@ impl Node {
                 .restore_source
                 .is_some_and(|source| options.cluster_id.is_none_or(|id| id == source.cluster_id))
         };
+        let store = &*self.local.environment.object_store;
         let descriptor = match self.get_descriptor().filter(is_started) {
-            Some(descriptor) if options.accepts_loss && options.branch_id.is_none() => {
+            Some(descriptor)
+                if options.accepts_loss
+                    && (options.branch_id.is_none()
+                        || options.branch_id == load_source_branch(store, descriptor.cluster_id).await?) =>
+            {
                 Arc::unwrap_or_clone(descriptor)
             }
             _ => self.require_empty()?.start_restore(options, replica_count).await?,
         };
         if options.accepts_loss {
-            accept_restore_loss(&*self.local.environment.object_store, descriptor.cluster_id)
-                .await
-                .map_err(CatalogError::from)?;
+            accept_restore_loss(store, descriptor.cluster_id).await.map_err(CatalogError::from)?;
         }
         Ok(descriptor)
     }

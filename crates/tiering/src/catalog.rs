@@ -179,13 +179,16 @@ pub async fn find_restore_source(
     Ok(RestoreSelection { source, group_count, branch_id })
 }
 
-/// Returns the [`RestoreSelection::branch_id`] that the cluster of `bucket` was created with.
-pub(crate) async fn load_source_branch(bucket: &Bucket) -> Result<Option<BranchId>, CatalogError> {
-    let Some(text) = load_catalog(&bucket.store, bucket.cluster_id).await?.source_branch else {
+/// Returns the [`RestoreSelection::branch_id`] that `cluster_id` was created with.
+pub async fn load_source_branch(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+) -> Result<Option<BranchId>, CatalogError> {
+    let Some(text) = load_catalog(store, cluster_id).await?.source_branch else {
         return Ok(None);
     };
     text.parse().map(Some).map_err(|error| CatalogError::Invalid {
-        path: build_catalog_path(bucket.cluster_id),
+        path: build_catalog_path(cluster_id),
         cause: format!("source_branch {text:?}: {error}"),
     })
 }

@@ -34,7 +34,7 @@ pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
 pub use bucket::{RequestError, format_object_path, get_transfer_timeout, parse_object_path};
 pub use catalog::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, delete_catalog, find_catalog,
-    find_restore_source,
+    find_restore_source, load_source_branch,
 };
 pub use context::{TieringConfig, TieringContext};
 pub use history::{BranchId, UploadHistory};

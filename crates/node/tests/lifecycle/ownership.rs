@@ -111,18 +111,23 @@ fn keep_objects_of_stopped_cluster_until_it_claims_them() {
     });
 }
 
+pub async fn start_copy_during_pause(launcher: &mut Launcher, machines: &[Machine; 3]) -> Vec<Process> {
+    launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2, 3]));
+    let original_network = launcher.switch_to_new_network();
+    let copies = launcher.start_nodes(&copy_machines(machines));
+    wait_for_ownership(&copies, Ownership::Waiting).await;
+    launcher.network = original_network;
+    launcher.clear_faults();
+    copies
+}
+
 #[test]
 fn delete_nothing_while_two_copies_run() {
     run_test(async |mut launcher| {
         launcher.lifecycle.takeover_delay = Some(Duration::from_secs(20));
         let (machines, originals) = create_tiered_cluster(&mut launcher).await;
         let objects = copy_objects(&launcher, 0).await;
-        launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2, 3]));
-        let original_network = launcher.switch_to_new_network();
-        let copies = launcher.start_nodes(&copy_machines(&machines));
-        wait_for_ownership(&copies, Ownership::Waiting).await;
-        launcher.network = original_network;
-        launcher.clear_faults();
+        let copies = start_copy_during_pause(&mut launcher, &machines).await;
         for processes in [&originals, &copies] {
             wait_for_ownership(processes, Ownership::Contested).await;
             delete_streams(&processes[0]).await;

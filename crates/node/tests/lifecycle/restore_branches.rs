@@ -11,7 +11,9 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Process, run_test};
 use crate::failover::build_append;
-use crate::ownership::{STREAM_COUNT, copy_machines, create_tiered_cluster, wait_for_ownership};
+use crate::ownership::{
+    STREAM_COUNT, copy_machines, create_tiered_cluster, start_copy_during_pause, wait_for_ownership,
+};
 use crate::restore::{UPLOAD_DELAY, copy_objects, delete_objects};
 use crate::{build_name, create_streams};
 
@@ -172,12 +174,7 @@ fn ignore_later_uploads_of_original_after_rollback_to_snapshots() {
 fn restore_either_of_two_contested_copies_on_request() {
     run_test(async |mut launcher| {
         let (machines, originals) = create_tiered_cluster(&mut launcher).await;
-        launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2, 3]));
-        let original_network = launcher.switch_to_new_network();
-        let copies = launcher.start_nodes(&copy_machines(&machines));
-        wait_for_ownership(&copies, Ownership::Waiting).await;
-        launcher.network = original_network;
-        launcher.clear_faults();
+        let copies = start_copy_during_pause(&mut launcher, &machines).await;
         let mut cases = Vec::new();
         for (processes, indexes, suffix) in
             [(&originals, 0..STREAM_COUNT, "-original"), (&copies, 0..4, "-copy")]
@@ -194,6 +191,11 @@ fn restore_either_of_two_contested_copies_on_request() {
             let processes = run_restore(&mut launcher, options).await.unwrap();
             check_suffixes(&processes[0], indexes.end..STREAM_COUNT, "").await;
             check_suffixes(&processes[0], indexes, suffix).await;
+            // A started restore accepts a loss only for its own branch.
+            let options = RestoreOptions { accepts_loss: true, ..options };
+            processes[0].node.restore_cluster(options, None).await.unwrap();
+            let options = RestoreOptions { branch_id: Some(BranchId(1)), ..options };
+            processes[0].node.restore_cluster(options, None).await.unwrap_err();
         }
     });
 }

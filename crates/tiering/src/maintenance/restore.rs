@@ -170,7 +170,8 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     async fn load_attribution(&self, bucket: &Bucket) -> Result<&Attribution> {
         let load_attribution = async || {
-            let Some(branch_id) = load_source_branch(&self.context.bucket).await? else {
+            let Some(branch_id) = load_source_branch(&bucket.store, self.context.bucket.cluster_id).await?
+            else {
                 return Ok(Attribution::load(bucket, None).await?);
             };
             let branch = load_branch(bucket, branch_id).await?;
