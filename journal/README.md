@@ -64,6 +64,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Follower bursts](follower-bursts.md) | What set the p99 of a small cluster, and why it was not the checkpoints |
 | [Worker pacing](worker-pacing.md) | Batching in a worker's cycle, and the causes of slow requests |
 | [Admission tick](admission-tick.md) | One batching tick for a node, and what limits the peak |
+| [Write delay](write-delay.md) | One rule for when to write to a socket, short cycles, and polling |
 | [Flow control](flow-control.md) | Credit from leaders in place of shedding |
 | [Node health](health.md) | Detecting and ejecting a slow node |
 | [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |
