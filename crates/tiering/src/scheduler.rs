@@ -23,6 +23,9 @@ use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A checkpoint costs several fsyncs, so requests are limited even with a short `flush_interval`.
 const MIN_CHECKPOINT_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// Bounds the delay of an upload. It is below the interval of checkpoints, and a small part of `flush_interval`.
+const MAX_UPLOAD_DELAY: Duration = Duration::from_secs(4);
+const UPLOAD_DELAYS_PER_FLUSH_INTERVAL: u32 = 15;
 
 /// Tiers and maintains the stored data of every group that `host` leads. Never returns.
 ///
@@ -132,6 +135,8 @@ struct GroupState {
     seal_timer: SealTimer,
     seal: JobSlot,
     upload: JobSlot,
+    /// When the upload of the checkpointed segment starts.
+    upload_time: Option<Duration>,
     maintenance: JobSlot,
     last_poll_index: u64,
 }
@@ -141,6 +146,13 @@ type LeadershipKey = (GroupId, u32, Term);
 
 fn get_leadership_key(led_group: &LedGroup) -> LeadershipKey {
     (led_group.group, led_group.status.epoch, led_group.term)
+}
+
+/// Returns the delays of the uploads that one checkpoint has made possible. Together, they would fill the node's
+/// link and delay its commits. See `journal/catch-up-pacing.md`.
+fn iter_upload_delays(flush_interval: Duration) -> impl Iterator<Item = Duration> {
+    let max_delay = MAX_UPLOAD_DELAY.min(flush_interval / UPLOAD_DELAYS_PER_FLUSH_INTERVAL);
+    (0..).map(|index| POLL_INTERVAL * index).take_while(move |delay| *delay <= max_delay).cycle()
 }
 
 struct Scheduler<'a> {
@@ -172,6 +184,7 @@ impl<'a> Scheduler<'a> {
     fn plan_jobs(&mut self, led_groups: &[LedGroup], access: WriteAccess) -> Vec<Job> {
         let now = self.start_wall_time + self.start_instant.elapsed();
         let mut jobs = Vec::new();
+        let mut upload_delays = iter_upload_delays(self.context.config.flush_interval);
         self.poll_index += 1;
         self.needs_checkpoint = false;
         for &led_group in led_groups {
@@ -191,10 +204,17 @@ impl<'a> Scheduler<'a> {
                 && first_segment < status.open_segment
                 && state.upload.can_start(first_segment)
             {
-                if crate::flush::is_checkpointed(self.context, group, first_segment) {
-                    jobs.push(Job { kind: JobKind::Upload, led_group });
-                } else {
+                let has_backlog = first_segment.0 + 1 < status.open_segment.0;
+                if !crate::flush::is_checkpointed(self.context, group, first_segment) {
                     self.needs_checkpoint = true;
+                } else if has_backlog
+                    || now
+                        >= *state
+                            .upload_time
+                            .get_or_insert_with(|| now + upload_delays.next().expect("the delays never end"))
+                {
+                    state.upload_time = None;
+                    jobs.push(Job { kind: JobKind::Upload, led_group });
                 }
             }
         }

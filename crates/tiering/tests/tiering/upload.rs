@@ -114,3 +114,17 @@ async fn bound_memory_during_stall_and_merge_backlog_afterwards() {
     assert!(node.store.state.lock().puts.iter().all(|&(_, size)| size <= BUDGET_BYTES / 4));
     node.verify_streams().await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn spread_uploads_that_follow_one_checkpoint() {
+    let mut node =
+        TestNode::start(20, TieringConfig { flush_interval: Duration::from_secs(60), ..build_config() });
+    node.shard.ignores_checkpoint_requests.set(true);
+    node.append_bytes(100);
+    node.run_for(61_000).await;
+    node.shard.write_checkpoint();
+    node.run_for(1000).await;
+    assert!((9..=11).contains(&node.get_metrics().uploads.get_value()));
+    node.run_for(1500).await;
+    assert_eq!(node.get_metrics().uploads.get_value(), 20);
+}
