@@ -24,8 +24,8 @@ Only the last was built.
 | A window on the follower's acknowledgements | It fills the link, and protects the follower, which has no clients |
 | A rate that follows the sender's own commit delay | It needs no estimate of any capacity |
 
-The rate starts at 4 MiB/s for each worker, grows by 5% in each 100 ms, and falls by 40% when commits take 20% plus 1 ms longer than at
-the lowest rate. It limits log entries, and snapshot pages in both directions. New entries of a lagging group are not charged, so any rate
+The rate starts at 1.5 MiB/s for each worker, grows by 5% in each 100 ms, and falls by 40% when commits take 20% plus 1 ms longer than at
+the lowest rate, or the follower takes over 100 ms to acknowledge entries. It limits log entries, and snapshot pages in both directions. New entries of a lagging group are not charged, so any rate
 converges. A node without clients, or with a group whose quorum waits for the copy, uses the full rate.
 
 Two smaller changes were not measured by themselves. A leader summed up to 256 KiB of entry sizes in every flush for a follower that was down.
@@ -40,6 +40,8 @@ restarted after 25 s. The harness's proxies have no rate limit, which is probabl
 ## Result
 
 Three alternating runs each. The new version also has [leader weights](leader-weights.md), which act only after the catch-up.
+It started at 4 MiB/s and ignored the follower's delay. Both changed after an unpaced run on 12 machines, in which even nodes that shared no
+group with the follower doubled their traffic, probably as relays.
 
 | Version | Highest p99 of a second (ms) | Whole-run p99 (ms) | Ready after | Leads its share after |
 |---|---|---|---|---|

@@ -40,6 +40,10 @@ impl CatchUpBudget {
         is_allowed
     }
 
+    pub(crate) fn is_sending_to(&self, node: NodeId) -> bool {
+        self.sent_bytes.contains_key(&node)
+    }
+
     pub(crate) fn get_total_bytes(&self) -> u64 {
         self.total_bytes
     }

@@ -4,15 +4,19 @@
 
 use std::time::Duration;
 
+use tailwater_replication::ShardHealth;
+
 use super::commit_meter::CommitWindow;
 
 /// Bytes a second, for each worker.
-const RATE_RANGE: (f64, f64) = ((4 << 20) as f64, (100 << 20) as f64);
+const RATE_RANGE: (f64, f64) = ((1536 << 10) as f64, (100 << 20) as f64);
 const INCREASE_FACTOR: f64 = 1.05;
 const DECREASE_FACTOR: f64 = 0.6;
 /// The rate falls once the commit delay exceeds the baseline by this factor, and then by this time.
 const TOLERATED_FACTOR: f64 = 1.2;
 const TOLERATED_DELAY: Duration = Duration::from_millis(1);
+/// The rate also falls above this delay of the follower, which would soon miss heartbeats and drop entries.
+const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
 const BASELINE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -35,18 +39,20 @@ impl CatchUpController {
         self.bytes_per_second as u64
     }
 
-    /// `copied_bytes` is the mean total of a worker. `is_urgent` tells that a group's quorum waits for a copy.
-    pub fn update_rate(&mut self, window: CommitWindow, copied_bytes: u64, is_urgent: bool) {
+    /// `snapshot_bytes` is the size of all snapshots sent and received.
+    pub fn update_rate(&mut self, window: CommitWindow, shards: &[ShardHealth], snapshot_bytes: u64) {
+        let copied_bytes = snapshot_bytes + shards.iter().map(|shard| shard.catch_up_bytes).sum::<u64>();
         let window_bytes =
             copied_bytes.saturating_sub(std::mem::replace(&mut self.copied_bytes, copied_bytes));
-        let used_rate = window_bytes as f64 / window.duration.as_secs_f64();
+        let used_rate = window_bytes as f64 / shards.len().max(1) as f64 / window.duration.as_secs_f64();
         let rate = match window.delay.map(|delay| delay.mean.as_secs_f64()) {
-            _ if is_urgent => RATE_RANGE.1,
+            _ if shards.iter().any(|shard| shard.is_catch_up_urgent) => RATE_RANGE.1,
             // One window without commits may be a stall.
             None => 2.0 * self.bytes_per_second,
             Some(delay) => {
                 let baseline = self.baseline.get_or_insert(delay);
-                let is_delayed = delay > *baseline * TOLERATED_FACTOR + TOLERATED_DELAY.as_secs_f64();
+                let is_delayed = delay > *baseline * TOLERATED_FACTOR + TOLERATED_DELAY.as_secs_f64()
+                    || shards.iter().any(|shard| shard.catch_up_delay > MAX_FOLLOWER_DELAY);
                 if self.bytes_per_second <= RATE_RANGE.0 {
                     *baseline = window.update_average(
                         *baseline,
@@ -68,13 +74,13 @@ mod tests {
     use super::*;
 
     /// After commits of 8 ms, copies as fast as allowed for 30 s. `build_window` gets the rate. Rates are in MiB/s.
-    fn list_rates(is_urgent: bool, build_window: impl Fn(u64) -> CommitWindow) -> Vec<u64> {
+    fn list_rates(shard: ShardHealth, build_window: impl Fn(u64) -> CommitWindow) -> Vec<u64> {
         let (mut controller, mut copied_bytes) = (CatchUpController::default(), 0);
-        controller.update_rate(CommitWindow::create(8.0, 2), 0, false);
+        controller.update_rate(CommitWindow::create(8.0, 2), &[], 0);
         let run_window = |_| {
             let rate = controller.get_bytes_per_second();
             copied_bytes += rate / 10;
-            controller.update_rate(build_window(rate >> 20), copied_bytes, is_urgent);
+            controller.update_rate(build_window(rate >> 20), std::slice::from_ref(&shard), copied_bytes);
             rate >> 20
         };
         (0..300).map(run_window).collect()
@@ -82,22 +88,38 @@ mod tests {
 
     #[test]
     fn stay_below_rate_that_delays_commits() {
-        let rates = list_rates(false, |rate| CommitWindow::create(if rate >= 20 { 15.0 } else { 8.0 }, 2));
-        assert_eq!(rates[0], 4);
-        assert!(rates[50..].iter().all(|rate| (12..=21).contains(rate)), "{rates:?}");
+        let rates = list_rates(ShardHealth::default(), |rate| {
+            CommitWindow::create(if rate >= 20 { 15.0 } else { 8.0 }, 2)
+        });
+        assert_eq!(rates[0], 1);
+        assert!(rates[60..].iter().all(|rate| (12..=21).contains(rate)), "{rates:?}");
     }
 
     #[test]
     fn reach_full_rate_if_delay_has_another_cause() {
-        assert_eq!(list_rates(false, |_| CommitWindow::create(50.0, 2))[299], 100);
+        assert_eq!(list_rates(ShardHealth::default(), |_| CommitWindow::create(50.0, 2))[299], 100);
+    }
+
+    #[test]
+    fn keep_lowest_rate_for_congested_follower() {
+        let shard = ShardHealth { catch_up_delay: 2 * MAX_FOLLOWER_DELAY, ..Default::default() };
+        assert_eq!(list_rates(shard, |_| CommitWindow::create(8.0, 2)), [1; 300]);
     }
 
     #[test]
     fn use_full_rate_without_clients_or_for_quorum() {
         assert_eq!(
-            list_rates(false, |_| CommitWindow { delay: None, ..CommitWindow::create(0.0, 0) })[5],
+            list_rates(ShardHealth::default(), |_| CommitWindow {
+                delay: None,
+                ..CommitWindow::create(0.0, 0)
+            })[7],
             100
         );
-        assert_eq!(list_rates(true, |_| CommitWindow::create(500.0, 2))[1], 100);
+        assert_eq!(
+            list_rates(ShardHealth { is_catch_up_urgent: true, ..Default::default() }, |_| {
+                CommitWindow::create(500.0, 2)
+            })[1],
+            100
+        );
     }
 }

@@ -37,8 +37,6 @@ impl LoadController {
     ) {
         let Some(window) = self.meter.finish_window(shards, elapsed) else { return };
         self.weight.update_weight(window, shards, is_impaired);
-        let copied_bytes = snapshot_bytes + shards.iter().map(|shard| shard.catch_up_bytes).sum::<u64>();
-        let is_urgent = shards.iter().any(|shard| shard.is_catch_up_urgent);
-        self.catch_up.update_rate(window, copied_bytes / shards.len().max(1) as u64, is_urgent);
+        self.catch_up.update_rate(window, shards, snapshot_bytes);
     }
 }

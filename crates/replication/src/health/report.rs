@@ -19,6 +19,8 @@ pub struct ShardHealth {
     pub peer_commit_delays: Vec<(NodeId, CommitDelay)>,
     /// Size of the entries that the shard has sent to lagging followers since the start.
     pub catch_up_bytes: u64,
+    /// The longest acknowledgement delay among the followers that now receive such entries.
+    pub catch_up_delay: Duration,
     /// Whether a group cannot commit until a replica has caught up.
     pub is_catch_up_urgent: bool,
     /// The nodes that share a group with this shard.
@@ -62,6 +64,13 @@ impl Shard {
             commits: context.proposals.get_totals(),
             peer_commit_delays: context.health.list_commit_delays(),
             catch_up_bytes: context.catch_up_budget.get_total_bytes(),
+            catch_up_delay: context
+                .health
+                .iter_delays()
+                .filter(|(node, _)| context.catch_up_budget.is_sending_to(*node))
+                .map(|(_, delay)| delay)
+                .max()
+                .unwrap_or_default(),
             peer_count: peers.len(),
             impaired_peer_count: peers
                 .iter()
