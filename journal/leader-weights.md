@@ -23,15 +23,16 @@ The first two rows are single seconds during a return. They suggested that the m
 | Which groups move | A hash gives each group a rank of 0-31, and a node accepts the ranks below its weight. All nodes agree without a message for each group, in elections too | The planner. Its rounds take seconds, and need the metadata group |
 | Where to | A replica that accepts the group or has over twice the weight, and commits 1.25 times faster | Any fit replica, which may be saturated |
 
-The weight falls by a quarter whenever the moving average of the ratio exceeds 1.6, and rises by one while it is below 1.3. A step takes
+The weight falls by a quarter whenever the moving average of the ratio exceeds 1.4, and rises by one while it is below 1.2. A step takes
 0.3 s after a restart, 1 s after slowness, and 10 s above a ceiling that each slow episode lowers by a quarter. One window counts
-as a ratio of at most 3, so the share of stalled time matters and one long stall does not. Severe slowness still ejects at once.
+as a ratio of at most 2.5, so the share of stalled time matters and one long stall does not. Severe slowness still ejects at once.
 Moderate slowness ejects only at the lowest weight. The rejected options were not built.
 
 ## Result
 
 Nine nodes in the [emulated network](catch-up-pacing.md#method), 81,000 routed appends/s, with one node stopped for 11 ms of every 18.
-Three alternating runs each, with a reference delay of at least 4 ms, which later became 7 ms:
+Three alternating runs each, with thresholds of 1.6 and 1.3. They were lowered when a real machine with appends of 10-16 ms, against 6 ms
+elsewhere, kept all its groups and set the p99.
 
 | Version | Groups that the node kept of about 170 | Highest p99 of the first 6 s (ms) | Whole-run p99 (ms) |
 |---|---|---|---|

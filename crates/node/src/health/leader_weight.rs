@@ -14,15 +14,15 @@ use super::commit_meter::CommitWindow;
 /// A node keeps a few groups, because only they show how fast it is.
 const MIN_WEIGHT: u8 = 1;
 /// The weight falls above this ratio of the node's commit delay to that of its peers.
-const DECREASE_RATIO: f64 = 1.6;
+const DECREASE_RATIO: f64 = 1.4;
 /// The weight rises below this ratio.
-const INCREASE_RATIO: f64 = 1.3;
+const INCREASE_RATIO: f64 = 1.2;
 /// Bounds the effect of one window, so that what counts is the share of the time that a node stalls.
-const MAX_WINDOW_RATIO: f64 = 3.0;
+const MAX_WINDOW_RATIO: f64 = 2.5;
 const RATIO_TIME_CONSTANT: Duration = Duration::from_millis(1600);
 const DELAY_TIME_CONSTANT: Duration = Duration::from_millis(400);
 /// Differences among shorter delays do not matter to a client.
-const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(7);
+const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(6);
 /// With fewer busy peers, moving leaderships would only move the bottleneck.
 const MIN_PEER_COUNT: usize = 3;
 /// The time for each increase of a node that has not been slow, as after a restart.
