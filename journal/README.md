@@ -39,6 +39,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 |---|---|
 | [Tiering order](tiering-order.md) | The order of upload, commit, trim and deletion |
 | [Tiering model](tiering-model.md) | The exhaustive model of that order |
+| [Erasure plans](erasure-plans.md) | How erasure keeps up with little memory |
 | [Compaction policy](compaction-policy.md) | When to flush, merge and erase, and what it costs |
 | [Serving permit](serving-permit.md) | Why a cluster checks the bucket after a power loss, before it answers |
 | [Bucket ownership](bucket-ownership.md) | Wrong buckets, and copies of a cluster on the original's bucket |

@@ -1,7 +1,7 @@
 # Bugs found by simulation
 
 The simulator is described in [docs/simulator.md](../docs/simulator.md). Seeds are not listed, because a seed's run changes
-with every commit. None of these bugs lost data, and one (25) gave a wrong answer. The others were stalls or leaks. Most were found by the
+with every commit. One of these bugs (38) could lose data, and three (25, 35, 36) gave a wrong answer. The others were stalls or leaks. Most were found by the
 checks that faults must *end* in recovery, and that a majority must stay available while one fault *lasts*.
 
 | # | Symptom | Cause | Fix |
@@ -88,16 +88,29 @@ Found on `837f776`. These fixes have direct tests. For 32 to 34, the seeds were 
 | 32 | A soft-deleted fork outlived all deletes (seeds 8429453, 8465039). | A queued release removed one ancestor, whose own release waited for a checkpoint and a pass: 1.5 to 3 s for each level of a chain of over 40. | A pass follows the cascade for up to 32 ancestors. |
 | 33 | A node had not drained its hot files (seed 8446249). | Repeated snapshots had left 49 detached generations. The idle node purged 26 rows in about 10 ms, and then paused for 557 ms. | While no group changes, the pause is at most three times the checkpoint's duration. |
 | 34 | "A node leaks" unsaved bytes (seeds 8425695, 8462276, 8466344). | No leak: erasure was still running, as in bug 31. In 8462276 each round spent most of its 5 s waiting for periodic checkpoints. That log also showed unused groups counting a maintenance failure in every deletion pass. | A waiting pass requests a checkpoint, and an unused group publishes no gaps. 8462276 passes. The other two have compaction budgets of 481 and 103 bytes, and are the remainder of bug 31. |
-| 35 | A read got `Corrupt` although the bucket was intact (seeds 9441322 and 9442286 at `bd6e25e`). | In the first, a checkpoint recorded the fragment's object during the read, so the replica no longer counted as corrupt and did not redirect. In the second, two other nodes had disk faults; it is not diagnosed. | A corrupt fragment that needs no repair makes the read plan again. 9442286 still fails. |
+| 35 | A read got `Corrupt` although the bucket was intact (seeds 9441322 and 9442286 at `bd6e25e`). | In the first, a checkpoint recorded the fragment's object during the read, so the replica no longer counted as corrupt and did not redirect. The second is bug 36. | A corrupt fragment that needs no repair makes the read plan again. |
+
+## Runs from `f9a46ac` on
+
+Of 100,320 swarm seeds at `f9a46ac`, 12 failed (37 and 38). Bugs 39 to 42 appeared in later runs. Each fix has a direct test.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 36 | **A wrong answer:** a read got `Corrupt` beside an intact replica (seeds 9442286, 10448260, 10452594). | An upload had ended a peer's corruption, but only a snapshot withdrew its report, which lasts 3 s. By reading, a replica that was being replaced gave the same answer. | A report counts only if it arrives 1 s or more after the replica's own corruption began. Until then reads are redirected. Withdrawing reports would not cover a lost message. |
+| 37 | Erasure outlasted the check (10 seeds). | The remainder of bug 31. | See [erasure-plans.md](erasure-plans.md). |
+| 38 | Two reference lists stayed (seeds 20120313 and, probably, 20031862). | It looked like a leak, but **a copy of the cluster had deleted objects.** It was taken before the first heartbeat, and its coordinator had an empty disk, which counted as the original location. | See [bucket-ownership.md](bucket-ownership.md). |
+| 39 | A healthy node could not reach a healthy leader. | Each relay had one cut direction, and a probe was answered only through its own relay. | The answer also takes the direct path and the answering node's own relay or candidates. |
+| 40 | Two forks never finished. | At the hot budget, each retry began, was refused at its first page, and aborted. The deletion markers kept the budget exhausted. | The first step is refused, like a creation. |
+| 41 | A fork took over 30 s. | Inferred, since a node's messages to itself are not logged: a scan took all of the router's free page memory for each page, so other reads got 8 KiB. | A read takes three quarters of it. |
+| 42 | A replica stayed on an overloaded node. | One pass of rebalancing enabled a move that it had skipped, and the planner keeps its goal. | Passes repeat until nothing moves. |
 
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.
-- **Bug 31 has a remainder.** Three seeds have a compaction budget of 313 to 2,377 bytes, where a 256 MiB node has 10 MB. Rewrites are then
-  sequential, about 100 objects stay unmerged, and a round ends after about 43 deletions, so erasure outlasts the recovery check.
-  They pass with a `MIN_PLAN_BYTES` of 16 KiB, which was rejected because it would only override the simulator's limit.
+- **Bug 31 has a remainder** with a compaction budget below one object. See [erasure-plans.md](erasure-plans.md).
+- **A fork has no deadline,** but the simulator allows it 30 s. A large one on a slow store can exceed that, as in bug 41.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
 
@@ -109,14 +122,4 @@ Found on `837f776`. These fixes have direct tests. For 32 to 34, the seeds were 
 | `Corrupt` without a cause | The check knew only corrupt GETs, and not yet damaged hot files. |
 | Unavailable under a minority outage | Another node had undetected damage, so a majority was faulty. A damaged node is now the first victim. |
 | An orphan stayed | It was the cluster's catalog object. |
-
-## Open failures at `f9a46ac`
-
-Of 100,320 new swarm seeds, 12 fail the check that background work ends within 120 s of the last fault, and none fails another check.
-They are not diagnosed; most have the symptoms of bug 31.
-
-| Symptom | Seeds |
-|---|---|
-| A group has not converged, or a node has unsaved bytes or PUTs in flight | 20001184, 20003158, 20051728, 20112517, 20170660, 20180296, 20225562 |
-| Unreferenced objects remain | 20031862, 20114492, 20120313, 20130728, 20215981 |
-| From earlier ranges: a read gets `Corrupt` after repeated disk faults (bug 35) | 9442286, 10448260, 10452594 |
+| A node lost data without a disk fault | A process was replaced during a sample, and then marked its successor's empty disk as restored. |

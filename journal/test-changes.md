@@ -141,3 +141,13 @@ Not yet reviewed independently.
 | A node that alone cannot reach the store must trim, where it had to keep its bytes | The behavior changed, back to release 0.1's expectation |
 | The extracted archive of release 0.1 must be `unclaimed`, not `waiting` | Stricter: it never deletes |
 | The census and the soak allow one key for each node in `positions/` | A new kind of object |
+
+## With the simulator's bugs 36 to 42
+
+Not yet reviewed independently.
+
+| Change | Reason |
+|---|---|
+| `report_corruption_when_every_replica_has_it` keeps all replicas corrupt for 2 s | Its single, earlier reports were bug 36, and a new test requires a redirect for them |
+| A process that is replaced during a sample does not mark its machine as restored | The same condition already preceded the sample's await. The successor must now be verified itself |
+| The swarm has the faults `slow_down_node` and `slow_down_reads` | They change every seed's run, but no limit or check |
