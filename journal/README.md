@@ -67,6 +67,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Admission tick](admission-tick.md) | One batching tick for a node, and what limits the peak |
 | [Write delay](write-delay.md) | One rule for when to write to a socket, short cycles, and polling |
 | [Flow control](flow-control.md) | Credit from leaders in place of shedding |
+| [Fairness in an overload](overload-fairness.md) | A bounded backlog, a light client beside it, and large appends |
 | [Node health](health.md) | Detecting and ejecting a slow node |
 | [Leader weights](leader-weights.md) | Fewer leaderships for a moderately slow node |
 | [Pacing catch-up](catch-up-pacing.md) | A returning node that does not saturate its peers |

@@ -71,7 +71,7 @@ These are single runs before and after each fix.
 
 ## Open
 
-- An overload can still exceed the budget: 103% in one of three runs.
+- An overload exceeded the budget, with 103% in one of three runs. That was [fixed later](memory-budget.md#under-a-hard-limit).
 - An 8 MiB append is one log entry and one peer message, which small appends wait behind.
 - Fairness is by connection, so a client with many connections gets many shares.
 - A worker paces large writes only if it sees live traffic itself.

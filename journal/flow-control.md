@@ -8,6 +8,8 @@ fixed, and a quarter as large from 12 nodes on, so a longer round trip alone fil
 
 ## Design
 
+The refusals below were later [bounded by shedding](overload-fairness.md), and streams take turns instead of groups.
+
 | Option | Verdict |
 |---|---|
 | A larger fixed window | Not built. A saturated leader would queue client writes ahead of Raft messages |

@@ -91,6 +91,29 @@ pages in each thread's heap. Neither option was taken, because [both cost latenc
 With 1 GiB, a node that an overload had driven to 854 MiB was back at 691 MiB within 20 s. After two other overloads, nodes were still
 at 740-840 MiB after 40-60 s.
 
+## Under a hard limit
+
+An overload reached 103% of 512 MiB. A harder scenario, `after-chat-overload`, has 3,072 groups, full caches, 70,000 idle tails and
+immediate retries. Unless stated, the figures are the kernel's high-water mark on a busy 32-core machine.
+
+| Change | Peak | Afterwards | Runs |
+|---|---|---|---|
+| None, without the idle tails | 93% | 84% | 1 |
+| Only `MIMALLOC_ALLOW_THP=0`, likewise | 82% | 75% | 1 |
+| None | 96% | 85% | 1 |
+| `cf7b25c`: no huge pages after the first release, and refusals above 88% | 89-93% | 81-82% | 4 |
+| The same, four overloads of 40 s in a row | 90, 94, 94, 95% | 83, 83, 84, 85% | 1 |
+| The same with 1 GiB and twice the tails | 75% | 70% | 1 |
+| The same, `after-overload` | 85-88% | 68-70% | 3 |
+
+On 4-core virtual machines, each node then had a cgroup of 512 MiB without swap. No node was killed in one run each of
+`after-overload` (peak 95%), `after-chat-overload` (94%), `many-large-appends` (71%), `awaited-bodies` (62%), `stalled-resumes` (46%),
+`large-message-replay` (39%) and `large-message-live` (22%).
+
+**Open:** with 3,072 groups and 512 MiB, the size does not return, and `memory_low` stays set. About 135 MiB are live beside the row
+cache's array, but they pin 4,200 allocator pages. The guess that idle threads keep empty pages explains little: collecting on 16 threads
+from a debugger freed 23 MiB. The block cache cannot be emptied through its library.
+
 ## Single runs of release 0.1
 
 Three nodes with two cores and 1 GiB each, over loopback on an 8-core virtual machine.

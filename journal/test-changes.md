@@ -90,7 +90,7 @@ A model that wrote none of them read every changed or removed line of the tests,
 
 | Change | What was lost | Now |
 |---|---|---|
-| The router's overload test checked fairness for each group, not each stream (`2d8b5fc`) | A starved stream, or any delay of a stored write, passed | Each stream stores at least 150 of 820 writes, within 2.3 s. That is still below the old 330 to 490: queues are now fair among groups, and streams measure 164 to 820. The backlog is 20,021 writes, where the old bound was 2,512 |
+| The router's overload test checked fairness for each group, not each stream (`2d8b5fc`) | A starved stream, or any delay of a stored write, passed | The [product was fixed](overload-fairness.md) (`97d193c`), and both tests have every assertion of release 0.1 again: 330 to 490 of 820 writes for each stream, and a backlog under 2,512. They keep the later burst of 2 s and bounds on delay. That a refused write has waited 2 s is now tested only for admitted writes, and a gateway test of delayed refusals replaces the test of `RefusalPacer` |
 | The simulator marked a node with a second disk as corrupt for the rest of the seed | That excused its `Corrupt` exits and turned off its crash consistency check | It only counts toward the faulty minority. With three replicas, no other node loses data later in that seed |
 | The `restore` scenario drew no copy of the cluster if the sweep interval was long | That hid a restore [from a discarded copy](restore.md#copies-of-the-cluster) | It draws all faults. During a takeover delay, its operator names the branch |
 | The model's clean-stop bounds had one proposal, not two | The larger search had been stopped after 7 minutes | Two proposals, which hold in 120 million states |

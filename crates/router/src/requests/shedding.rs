@@ -2,7 +2,7 @@
 //!
 //! Each stream has a rank that depends only on its name and the time, and a longer queue refuses more ranks. All
 //! routers therefore refuse the same streams, and the streams take turns. Refusing writes at random would break
-//! every producer's pipeline instead. See `journal/overload.md`.
+//! every producer's pipeline instead. See `journal/overload-fairness.md`.
 
 use std::hash::BuildHasher;
 use std::ops::Range;
