@@ -35,6 +35,7 @@ impl fmt::Display for Violation {
 }
 
 pub(crate) struct RunState {
+    pub seed: u64,
     pub random: SmallRng,
     pub trace_hash: u64,
     pub coverage: Coverage,
@@ -53,6 +54,7 @@ pub(crate) fn begin_run(seed: u64) -> Rc<Flag> {
     PANIC_HOOK.call_once(install_panic_hook);
     let violated = Rc::<Flag>::default();
     STATE.set(Some(RunState {
+        seed,
         random: SmallRng::seed_from_u64(seed),
         trace_hash: 0,
         coverage: Coverage::new(),

@@ -13,7 +13,7 @@ use crate::cluster::Cluster;
 use crate::faults::{Resource, slow_down_resource};
 use crate::machine::Machine;
 use crate::random::{draw_duration, draw_option, draw_range};
-use crate::run_state::{count_path, verify};
+use crate::run_state::{count_path, verify, with_state};
 use crate::settings::Settings;
 use crate::signal::wait_until;
 use crate::workloads::run_appender;
@@ -56,9 +56,11 @@ pub(super) async fn run_slow_nodes() {
     (0..cluster.settings.stream_count).for_each(|_| drop(cluster.add_stream(Expiry::Retention, false)));
     (0..2 * node_count).for_each(|_| cluster.spawn_client(run_appender(Client::new(&cluster))));
     sleep(Duration::from_secs(3)).await;
-    match draw_range(0..6) {
+    // Any six consecutive seeds cover all cases.
+    match with_state(|state| state.seed) % 6 {
         0 => verify_slow_link(&cluster).await,
         1 | 2 => verify_only_slow_node(&cluster).await,
+        3 => verify_overloaded_node(&cluster).await,
         _ => verify_random_slow_nodes(&cluster).await,
     }
     cluster.verify_recovery().await;
@@ -103,6 +105,13 @@ async fn verify_only_slow_node(cluster: &Rc<Cluster>) {
     count_path("only slow node stayed ejected");
 }
 
+async fn verify_overloaded_node(cluster: &Rc<Cluster>) {
+    let machine = cluster.draw_machine();
+    let mut monitor = EjectionMonitor { slow_nodes: [machine.id].into(), ..EjectionMonitor::default() };
+    cluster.spawn_fault(apply_pattern(cluster.clone(), machine, Pattern::UnderLoad, draw_duration(100, 400)));
+    monitor.check_ejections(cluster, SLOW_DURATION).await;
+}
+
 async fn verify_random_slow_nodes(cluster: &Rc<Cluster>) {
     let (mut machines, mut monitor) = (cluster.list_machines(), EjectionMonitor::default());
     for _ in 0..draw_range(1..=machines.len()) {
@@ -114,13 +123,13 @@ async fn verify_random_slow_nodes(cluster: &Rc<Cluster>) {
         ]);
         tracing::info!(node = %machine.id, ?pattern);
         monitor.slow_nodes.insert(machine.id);
-        cluster.spawn_fault(apply_pattern(cluster.clone(), machine, pattern));
+        cluster.spawn_fault(apply_pattern(cluster.clone(), machine, pattern, draw_duration(10, 400)));
     }
     monitor.check_ejections(cluster, SLOW_DURATION).await;
 }
 
-async fn apply_pattern(cluster: Rc<Cluster>, machine: Rc<Machine>, pattern: Pattern) {
-    let (resource, delay, start_time) = (draw_option(&RESOURCES), draw_duration(10, 400), Instant::now());
+async fn apply_pattern(cluster: Rc<Cluster>, machine: Rc<Machine>, pattern: Pattern, delay: Duration) {
+    let (resource, start_time) = (draw_option(&RESOURCES), Instant::now());
     let mut slowness = None;
     while cluster.faults_ended.sleep_unless_raised(POLL_INTERVAL).await {
         let is_slow = match pattern {
