@@ -14,11 +14,14 @@ use tailwater_gateway::WriteDelay;
 const CONTROL_INTERVAL: Duration = Duration::from_millis(20);
 /// Each load level needs this many requests, appends and events a second.
 const OPERATION_RATE_PER_LEVEL: f64 = 5_000.0;
-/// The cycle and the interval between writes reach their limits at this level, and idle workers poll from it.
+/// The cycle and the interval between writes reach their limits at this level.
 const BUSY_LEVEL: u32 = 6;
+/// Idle workers poll from this many levels for each of them, or from [`BUSY_LEVEL`].
+const POLLING_LEVELS_PER_WORKER: u32 = 2;
 /// The cost of a packet stops growing at this level.
 const MAX_LEVEL: u32 = 18;
-/// The cost of a packet for each level, in units of `node.max_batch_delay`.
+/// The cost of a packet for each level, in units of `node.max_batch_delay`. It is twice this
+/// on a node with many peers, where it gains more in the network than it adds.
 const PACKET_COST_PER_LEVEL: u32 = 4;
 /// The longest interval between writes, in the same unit.
 const MAX_WRITE_INTERVAL: u32 = 5;
@@ -34,9 +37,16 @@ pub(crate) enum CycleEnd {
     PollUntil(Instant),
 }
 
+#[derive(Default)]
+pub(crate) struct BatchConfig {
+    pub max_batch_delay: Duration,
+    pub has_many_peers: bool,
+    /// The number of workers, if they may poll.
+    pub polling_worker_count: Option<u32>,
+}
+
 pub(crate) struct BatchClock {
-    max_batch_delay: Duration,
-    allows_polling: bool,
+    config: BatchConfig,
     origin: Instant,
     level: AtomicU32,
     /// The time and the operation count of the last measurement.
@@ -44,21 +54,19 @@ pub(crate) struct BatchClock {
 }
 
 impl BatchClock {
-    pub fn new(max_batch_delay: Duration, allows_polling: bool, now: Instant) -> Self {
-        Self {
-            max_batch_delay,
-            allows_polling,
-            origin: now,
-            level: AtomicU32::new(0),
-            measurement: Mutex::new((now, 0)),
-        }
+    pub fn new(config: BatchConfig, now: Instant) -> Self {
+        Self { config, origin: now, level: AtomicU32::new(0), measurement: Mutex::new((now, 0)) }
     }
 
     pub fn get_write_delay(&self) -> WriteDelay {
         let level = self.level.load(Ordering::Relaxed);
         WriteDelay {
-            packet_cost: self.max_batch_delay * PACKET_COST_PER_LEVEL * level,
-            max_interval: self.max_batch_delay * MAX_WRITE_INTERVAL * level.min(BUSY_LEVEL) / BUSY_LEVEL,
+            packet_cost: self.config.max_batch_delay
+                * PACKET_COST_PER_LEVEL
+                * level
+                * (1 + u32::from(self.config.has_many_peers)),
+            max_interval: self.config.max_batch_delay * MAX_WRITE_INTERVAL * level.min(BUSY_LEVEL)
+                / BUSY_LEVEL,
         }
     }
 
@@ -69,10 +77,11 @@ impl BatchClock {
             Some(start + length - Duration::from_nanos(phase))
         };
         let level = self.level.load(Ordering::Relaxed).min(BUSY_LEVEL);
-        let end = if self.allows_polling && level == BUSY_LEVEL {
-            align_end(self.max_batch_delay / POLLING_CYCLE_COUNT).map(CycleEnd::PollUntil)
+        let is_busy = |worker_count: u32| level >= BUSY_LEVEL.min(POLLING_LEVELS_PER_WORKER * worker_count);
+        let end = if self.config.polling_worker_count.is_some_and(is_busy) {
+            align_end(self.config.max_batch_delay / POLLING_CYCLE_COUNT).map(CycleEnd::PollUntil)
         } else {
-            align_end(self.max_batch_delay * level / BUSY_LEVEL / SLEEPING_CYCLE_COUNT)
+            align_end(self.config.max_batch_delay * level / BUSY_LEVEL / SLEEPING_CYCLE_COUNT)
                 .map(CycleEnd::SleepUntil)
         };
         end.unwrap_or(CycleEnd::AwaitEvent)
@@ -99,7 +108,12 @@ mod tests {
 
     fn create_clock(allows_polling: bool, rates: &[u64]) -> BatchClock {
         let (mut now, mut operation_count) = (Instant::now(), 0);
-        let clock = BatchClock::new(Duration::from_millis(2), allows_polling, now);
+        let config = BatchConfig {
+            max_batch_delay: Duration::from_millis(2),
+            has_many_peers: true,
+            polling_worker_count: allows_polling.then_some(4),
+        };
+        let clock = BatchClock::new(config, now);
         for rate in rates.iter().flat_map(|rate| [rate; 50]) {
             (now, operation_count) = (now + CONTROL_INTERVAL, operation_count + rate / 50);
             clock.update_level(now, || operation_count);

@@ -15,10 +15,9 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
-use crate::Settings;
 use crate::admin::handle_admin_request;
 use crate::allocation_cache::enable_allocation_cache;
-use crate::batch_clock::BatchClock;
+use crate::batch_clock::{BatchClock, BatchConfig};
 use crate::client_tls::accept_tls_client;
 use crate::pacing::{Pacing, TaskSets, run_cycles};
 use crate::process::{Phase, Server};
@@ -78,11 +77,16 @@ pub(crate) fn start_worker_threads(
     workers: Vec<WorkerParts>,
 ) -> io::Result<Vec<WorkerHandle>> {
     let peer_count = server.node.get_addresses().count_nodes().saturating_sub(1);
+    let has_many_peers = peer_count > workers.len();
     // One worker reads each connection, so with few peers some workers would read everything for the others.
-    let shares_connections = server.settings.shares_connections.unwrap_or(peer_count > workers.len());
+    let shares_connections = server.settings.shares_connections.unwrap_or(has_many_peers);
     tracing::debug!(peer_count, shares_connections, "starting the workers");
-    let Settings { max_batch_delay, allows_polling, .. } = server.settings;
-    let clock = Arc::new(BatchClock::new(max_batch_delay, allows_polling, std::time::Instant::now()));
+    let config = BatchConfig {
+        max_batch_delay: server.settings.max_batch_delay,
+        has_many_peers,
+        polling_worker_count: server.settings.allows_polling.then_some(workers.len() as u32),
+    };
+    let clock = Arc::new(BatchClock::new(config, std::time::Instant::now()));
     let shared_links =
         shares_connections.then(|| build_link_table(server, 0..workers.len() as WorkerIndex, &clock));
     workers

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::{LocalSet, spawn_local};
 
 use super::*;
-use crate::batch_clock::BatchClock;
+use crate::batch_clock::{BatchClock, BatchConfig};
 
 const CLUSTER: ClusterId = ClusterId(7);
 const SENDER: NodeId = NodeId(1);
@@ -65,7 +65,10 @@ fn create_link_table(
         workers: 0..worker_count,
         max_queued_bytes: 16 << 20,
         uses_compression: false,
-        clock: Arc::new(BatchClock::new(Duration::from_secs(3600), false, Instant::now())),
+        clock: Arc::new(BatchClock::new(
+            BatchConfig { max_batch_delay: Duration::from_secs(3600), ..BatchConfig::default() },
+            Instant::now(),
+        )),
         addresses,
         mailboxes: mailboxes.clone(),
         security: PeerSecurity::default(),
