@@ -42,7 +42,7 @@ struct StopRecord {
     store_address: (String, Option<String>),
 }
 
-/// The result of [`crate::JoinedNode::claim_clean_stop`].
+/// The result of [`crate::JoinedNode::run_startup_checks`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum StopClaim {
     /// The data directory records no clean stop.

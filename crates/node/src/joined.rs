@@ -59,18 +59,19 @@ impl JoinedNode {
         &self.cluster.descriptor
     }
 
-    /// Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
-    pub async fn wait_for_exclusive_id(&self) -> Result<(), NodeError> {
-        self.duplicate_detector.wait_for_exclusive_id().await
-    }
-
-    /// Waits while an object store that is new to this data directory lacks the catalog.
-    pub async fn wait_for_cluster_store(&self, url: &str, endpoint: Option<&str>) -> Result<(), NodeError> {
-        self.binding.wait_for_cluster_store(url, endpoint).await
-    }
-
-    /// Claims the clean stop that the data directory records, if any. Pass the result to [`crate::Node::recover`].
-    pub async fn claim_clean_stop(&self, url: &str, endpoint: Option<&str>) -> Result<StopClaim, NodeError> {
+    /// Runs every check that must precede [`crate::Node::recover`], which takes the result.
+    /// `url` and `endpoint` are the configured address of the object store.
+    ///
+    /// 1. Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
+    /// 2. Waits while an object store that is new to this data directory lacks the catalog.
+    /// 3. Claims the clean stop that the data directory records, if any.
+    pub async fn run_startup_checks(
+        &self,
+        url: &str,
+        endpoint: Option<&str>,
+    ) -> Result<StopClaim, NodeError> {
+        self.duplicate_detector.wait_for_exclusive_id().await?;
+        self.binding.wait_for_cluster_store(url, endpoint).await?;
         self.stop_claims.claim_clean_stop(url, endpoint).await
     }
 }

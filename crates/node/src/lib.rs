@@ -3,7 +3,7 @@
 //! This crate starts no thread and opens no socket, so a simulator runs it unchanged. A host:
 //!
 //! 1. calls [`Node::open`] and passes control requests to [`Node::handle_control_request`];
-//! 2. awaits [`Node::wait_for_cluster`] and the checks of the [`JoinedNode`], then calls [`Node::recover`];
+//! 2. awaits [`Node::wait_for_cluster`] and [`JoinedNode::run_startup_checks`], then calls [`Node::recover`];
 //! 3. awaits [`RunningNode::fence_outdated_replicas`], runs each [`Worker`] and [`Service`], drives the
 //!    [`WalCommitter`], and passes messages from other nodes to a [`Dispatcher`];
 //! 4. stops all of them as soon as one returns an error, or after [`Node::record_clean_stop`].

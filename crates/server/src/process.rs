@@ -208,9 +208,7 @@ async fn run_node(server: Arc<Server>) -> anyhow::Result<()> {
     let cluster_id = joined.get_descriptor().cluster_id;
     let store_settings = &server.settings.object_store;
     let (store_url, store_endpoint) = (&store_settings.url, store_settings.endpoint.as_deref());
-    joined.wait_for_exclusive_id().await?;
-    joined.wait_for_cluster_store(store_url, store_endpoint).await?;
-    let claim = joined.claim_clean_stop(store_url, store_endpoint).await?;
+    let claim = joined.run_startup_checks(store_url, store_endpoint).await?;
     let parts = tokio::task::spawn_blocking(move || node.recover(joined, claim)).await??;
     parts.node.fence_outdated_replicas().await;
 

@@ -127,8 +127,7 @@ impl Host {
             // The operator lets a refused directory start again.
             tailwater_storage::Disk::remove_file(&*process.drive.files, tailwater_node::DUPLICATE_PATH).ok();
         }
-        joined.wait_for_exclusive_id().await?;
-        let claim = joined.claim_clean_stop(STORE_URL, None).await?;
+        let claim = joined.run_startup_checks(STORE_URL, None).await?;
         self.inherit_trust(claim);
         machine.wait_for_disk().await;
         let parts = node.recover(joined, claim)?;
@@ -151,6 +150,9 @@ impl Host {
         self.spawn_fallible(wal.clone().commit_batches(machine.clone()));
         process.routers.get_or_init(|| routers);
         count_path("node recovered");
+        if cluster.bucket.lock_state().other_buckets.contains_key(&machine.id) {
+            count_path("node runs with another bucket");
+        }
         loop {
             self.sample_node(&node, &wal).await;
             sleep(cluster.settings.sample_interval).await;

@@ -31,6 +31,7 @@ const REQUIRED_PATHS: &[&str] = &[
     "message relayed",
     "merges",
     "messages lost",
+    "node runs with another bucket",
     "node stopped by an error",
     "old data directory started",
     "old sequence number retried",

@@ -262,9 +262,7 @@ async fn run_node(
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
     let joined = node.wait_for_cluster().await?;
-    joined.wait_for_exclusive_id().await?;
-    joined.wait_for_cluster_store(store_url, store_endpoint).await?;
-    let claim = joined.claim_clean_stop(store_url, store_endpoint).await?;
+    let claim = joined.run_startup_checks(store_url, store_endpoint).await?;
     let NodeParts { node: running, workers, services, mut wal_committer, .. } =
         node.recover(joined, claim)?;
     running.fence_outdated_replicas().await;
