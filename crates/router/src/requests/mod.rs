@@ -76,6 +76,7 @@ pub(crate) struct Attempt {
 enum State {
     Waiting,
     InFlight(Attempt),
+    /// Invariant: the reply is of the request's kind. [`Requests::receive_reply`] retries after any other.
     Finished(Result<Reply, RouteError>),
 }
 

@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use tailwater_router::{RouteError, RouterStats, UnavailableCause};
+use tailwater_router::{RouteError, RouterHandle, RouterStats, UnavailableCause};
 use tailwater_types::*;
 use tailwater_types::{LogIndex, StreamOffset, Term};
 
@@ -135,6 +135,45 @@ fn report_unknown_instead_of_not_stored_after_ambiguous_attempt() {
         harness.send_reply(&retry, reply);
         assert_eq!(write.poll_output(), Some(Err(RouteError::Unknown)));
     }
+}
+
+/// Answers the request of `submit` with each other kind of result, and then with `replies[expected_index]`.
+fn check_reply_kinds<T, F: Future<Output = Result<T, RouteError>> + Unpin>(
+    expected_index: usize,
+    submit: impl Fn(&RouterHandle) -> F,
+) {
+    let replies = [
+        build_applied(Outcome::Appended(build_acknowledgement(StreamOffset(3))), LogIndex(1)),
+        Reply::Read(Err(StreamError::NotFound)),
+        Reply::Answer(Box::new(Answer::Report(None))),
+    ];
+    for wrong_reply in replies.iter().filter(|reply| **reply != replies[expected_index]) {
+        let mut harness = Harness::new();
+        let mut task = Task::new(submit(&harness.router));
+        let first = harness.take_request();
+        harness.send_reply(&first, wrong_reply.clone());
+        assert!(task.poll_output().is_none(), "{first:?} finished with {wrong_reply:?}");
+        harness.answer_probes(NODES[1]);
+        let retry = harness.take_request();
+        assert_eq!(retry.request, first.request);
+        harness.send_reply(&retry, replies[expected_index].clone());
+        assert!(matches!(task.poll_output(), Some(Ok(_))), "{retry:?} did not succeed");
+    }
+}
+
+#[test]
+fn retry_request_after_reply_of_another_kind() {
+    let name = build_name("s");
+    let read = ReadRequest {
+        name: name.clone(),
+        start: ReadStart::Beginning,
+        max_bytes: 1,
+        renews_ttl: false,
+        subscribes: false,
+    };
+    check_reply_kinds(0, |router| router.submit_write(name.clone(), build_append("abc", None)));
+    check_reply_kinds(1, |router| router.submit_read(read.clone()));
+    check_reply_kinds(2, |router| router.submit_query(GROUP, Query::Inspect(name.clone())));
 }
 
 #[test]
