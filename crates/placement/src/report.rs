@@ -49,7 +49,7 @@ pub struct NodeUsage {
     pub replica_count: usize,
     /// Replicas whose disk may be outdated, as after a reboot.
     pub unverified_replica_count: usize,
-    /// Replicas whose disk is known to be empty, damaged or outdated.
+    /// Replicas whose disk is known to be empty, corrupt or outdated.
     pub lost_replica_count: usize,
     /// Committed objects of the led groups that the bucket is known to lack.
     pub missing_object_count: usize,

@@ -113,7 +113,7 @@ impl Cluster {
                 }
             })
             .await;
-        verify!("founding", matches!(result, Some(Ok(()))), "cluster initialization gave {result:?}");
+        verify!("bootstrap", matches!(result, Some(Ok(()))), "cluster initialization gave {result:?}");
         cluster.wait_for_processes("recover", Process::is_serving).await;
         cluster.is_bootstrapped.set(true);
         cluster

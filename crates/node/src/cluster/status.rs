@@ -142,7 +142,7 @@ pub struct NodeStatus {
     /// Replicas whose disk may be outdated, as after a reboot.
     #[serde(default)]
     pub unverified_replica_count: usize,
-    /// Replicas whose disk is known to be empty, damaged or outdated.
+    /// Replicas whose disk is known to be empty, corrupt or outdated.
     #[serde(default)]
     pub lost_replica_count: usize,
     /// Bytes that count against its hot budget.

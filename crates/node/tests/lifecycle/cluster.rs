@@ -1,4 +1,7 @@
 //! Runs whole nodes on one thread, over memory disks and a paused clock.
+//!
+//! Tests script each fault here, whereas `tools/sim` draws faults and delays from a seed.
+//! The fuzz target `peer_message` also compiles this file, so it must use no other test module.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -46,7 +49,7 @@ struct FaultyExecutor {
 
 impl BlockingExecutor for FaultyExecutor {
     fn spawn(&self, priority: Priority, task: Box<dyn FnOnce() + Send>) {
-        let mut faults = self.network.1.lock();
+        let mut faults = self.network.faults.lock();
         if priority == Priority::Checkpoint && faults.hung_checkpoint_nodes.contains(&self.node_id) {
             return faults.deferred_tasks.push(task);
         }
@@ -58,13 +61,16 @@ impl BlockingExecutor for FaultyExecutor {
     }
 }
 
-/// The running nodes, by address.
 #[derive(Clone, Default)]
-pub struct Network(Arc<Mutex<BTreeMap<String, Arc<Node>>>>, Arc<Mutex<Faults>>);
+pub struct Network {
+    /// The running nodes, by address.
+    nodes: Arc<Mutex<BTreeMap<String, Arc<Node>>>>,
+    faults: Arc<Mutex<Faults>>,
+}
 
 impl Network {
     fn find_node(&self, address: &str) -> Option<Arc<Node>> {
-        self.0.lock().get(address).cloned()
+        self.nodes.lock().get(address).cloned()
     }
 }
 
@@ -85,10 +91,17 @@ struct MemorySender {
 
 impl Outbox for MemorySender {
     fn send(&mut self, destination: NodeId, message: Message) {
-        if self.network.1.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0)) {
+        if self.network.faults.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0))
+        {
             return;
         }
-        if self.network.1.lock().cut_off_process.as_ref().is_some_and(|node| Arc::ptr_eq(node, &self.source))
+        if self
+            .network
+            .faults
+            .lock()
+            .cut_off_process
+            .as_ref()
+            .is_some_and(|node| Arc::ptr_eq(node, &self.source))
         {
             return;
         }
@@ -139,7 +152,7 @@ impl Process {
 
     /// Makes this process the one that its address leads to.
     pub fn claim_address(&self) {
-        self.network.0.lock().insert(self.node.get_config().address.clone(), self.node.clone());
+        self.network.nodes.lock().insert(self.node.get_config().address.clone(), self.node.clone());
     }
 
     pub async fn is_ready(&self) -> bool {
@@ -151,7 +164,7 @@ impl Process {
 impl Drop for Process {
     fn drop(&mut self) {
         self.task.abort();
-        self.network.0.lock().remove(&self.node.get_config().address);
+        self.network.nodes.lock().remove(&self.node.get_config().address);
     }
 }
 
@@ -214,7 +227,7 @@ impl Launcher {
             seed: self.run_count,
         };
         let node = Node::open(config, environment)?;
-        self.network.0.lock().insert(address.into(), node.clone());
+        self.network.nodes.lock().insert(address.into(), node.clone());
         let (router_sender, router) = oneshot::channel();
         let task = spawn_local(run_node(
             node.clone(),
@@ -232,11 +245,11 @@ impl Launcher {
     }
 
     pub fn add_faults(&self, change: impl FnOnce(&mut Faults)) {
-        change(&mut self.network.1.lock());
+        change(&mut self.network.faults.lock());
     }
 
     pub fn clear_faults(&self) {
-        let faults = std::mem::take(&mut *self.network.1.lock());
+        let faults = std::mem::take(&mut *self.network.faults.lock());
         faults.deferred_tasks.into_iter().for_each(|task| task());
     }
 
@@ -274,7 +287,7 @@ async fn run_node(
             worker.run(MemorySender { source: node.clone(), network: network.clone() }).map(Ok).boxed_local(),
         );
     }
-    let (node_id, faults) = (node.get_config().node_id.0, &network.1);
+    let (node_id, faults) = (node.get_config().node_id.0, &network.faults);
     let commit_batches = async move {
         loop {
             sleep(WAL_SYNC_DURATION).await;

@@ -35,11 +35,11 @@ pub struct SnapshotConfig {
     /// Most snapshots that this node receives at once. Further fetches wait.
     pub max_fetch_count: usize,
     /// Most snapshots that this node sends at once. A further one replaces a transfer that has made no
-    /// progress for half of `request_timeout`, or is refused as busy.
+    /// progress for half of `request_timeout`, or is refused.
     pub max_session_count: usize,
     /// Most bytes that this node receives each second, over all snapshots.
     pub max_bytes_per_second: u64,
-    /// How long a fetch waits for one page, and for a busy source.
+    /// How long a fetch waits for one page, and for a source that is at `max_session_count`.
     pub request_timeout: Duration,
     /// How long a source keeps the view of a transfer that requests nothing.
     pub session_timeout: Duration,

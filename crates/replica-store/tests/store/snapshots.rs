@@ -154,7 +154,7 @@ async fn refuse_snapshot_on_a_nearly_full_disk() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn transfer_many_groups_from_a_busy_source_with_one_commit() {
+async fn transfer_many_groups_beyond_session_limit_with_one_commit() {
     let config = StoreConfig { min_available_bytes: 0, ..StoreConfig::default() };
     let receiver_storage = Storage::default();
     let (source, receiver) = (Storage::default().open(config.clone()), receiver_storage.open(config));
@@ -175,7 +175,7 @@ async fn transfer_many_groups_from_a_busy_source_with_one_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn replace_abandoned_transfer_on_a_busy_source() {
+async fn replace_abandoned_transfer_at_session_limit() {
     let scenario = Scenario::new();
     let config = SnapshotConfig { max_session_count: 1, ..build_snapshot_config() };
     let mut message_count = 0;

@@ -354,7 +354,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     fn corrupt_disk(&mut self, node: usize) -> anyhow::Result<()> {
-        ensure!(self.cluster.corrupt_node.replace(node).is_none(), "another node is still damaged");
+        ensure!(self.cluster.corrupt_node.replace(node).is_none(), "another node is still corrupt");
         self.cluster.kill_node(node);
         self.history.write_note(corrupt_random_file(&self.cluster.get_data_directory(node), &mut self.rng)?);
         self.restart_node(node)?;

@@ -16,7 +16,7 @@ pub(crate) const HOT_DIRECTORY: &str = "hot";
 pub(crate) struct Drive {
     pub files: Arc<MemoryDisk>,
     rows: MemoryRowStore,
-    /// Every file that a fault has corrupt.
+    /// Every file that a fault has corrupted.
     pub corrupt_paths: Mutex<Vec<String>>,
     /// The process crashes when the files' count of injected errors reaches this. Zero: never.
     crash_error_count: AtomicU64,

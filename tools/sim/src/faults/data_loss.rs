@@ -108,7 +108,7 @@ fn corrupt_file(drive: &Drive, directories: &[&str], may_truncate: bool) {
     // Most of a block is padding.
     let block_offset = draw_range(0..=last_offset) & !4095;
     let offset = last_offset.min(block_offset + draw_magnitude(0, 4095));
-    tracing::info!(path, offset, "damaging");
+    tracing::info!(path, offset, "corrupting a file");
     count_path("file corrupted");
     let result = if may_truncate && draw_chance(0.2) {
         file.set_length(offset).and_then(|()| file.sync())

@@ -26,7 +26,7 @@ impl OwnershipService {
         let mut history = lineage.history;
         let records = OwnerRecords::new(&self.tiering);
         for &listed in discarded.into_iter().rev().filter(|_| is_first_in_epoch) {
-            // The second GET tells a damaged response from a damaged object.
+            // The second GET tells a corrupt response from a corrupt object.
             match records.load_heartbeat(listed).or_else(|_| records.load_heartbeat(listed)).await {
                 Ok((later, _)) => history.recover_branches(later.history),
                 Err(error @ CatalogError::Invalid { .. }) => tracing::warn!(%error, "ignoring a heartbeat"),
