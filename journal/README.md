@@ -100,4 +100,5 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, and what was fixed |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
 | [Phases of a node](node-phases.md) | Why `Node` became three phases and twenty services, and how its behaviour was compared |
+| [Review of the structure](structure-review.md) | The path from the README to an append, one structural fault, and the duplicates that stay |
 | [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |
