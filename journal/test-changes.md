@@ -151,3 +151,11 @@ Not yet reviewed independently.
 | `report_corruption_when_every_replica_has_it` keeps all replicas corrupt for 2 s | Its single, earlier reports were bug 36, and a new test requires a redirect for them |
 | A process that is replaced during a sample does not mark its machine as restored | The same condition already preceded the sample's await. The successor must now be verified itself |
 | The swarm has the faults `slow_down_node` and `slow_down_reads` | They change every seed's run, but no limit or check |
+
+## With the review of the structure
+
+Not yet reviewed independently.
+
+| Change | Reason |
+|---|---|
+| A simulated node checks its bucket at startup, as the server does | It changes every seed's run, but no limit or check. An empty node on a wrong bucket now waits, so the swarm must reach `node runs with another bucket` |
