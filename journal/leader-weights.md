@@ -55,3 +55,4 @@ TCP's retransmission counters would be the direct signal.
 |---|---|---|
 | The `slow-nodes` scenario | A node with a CPU quota returned while still slow, because only confirmed slowness restarted its probation | Slow time cancels eight times as much fast time |
 | The same | A node with a lower ID displaced an equally slow one at each of its own ejections | IDs break ties only among ejected nodes |
+| The same | When a node returned, all waiting nodes left, and most of them returned 0.2-0.5 s later | Waiting nodes announce themselves, and leave in the order of their IDs |

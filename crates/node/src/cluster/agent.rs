@@ -129,8 +129,11 @@ impl ClusterAgent {
                 let voters = map.get_group(map.get_metadata_group()).list_nodes();
                 self.cluster.hint.lock().take_untried_node().unwrap_or(voters[attempt % voters.len()])
             });
-            let (endpoint, route_version) =
-                self.routes.update_own_endpoint(report.usage.is_ready, self.health.get_impairment());
+            let (endpoint, route_version) = self.routes.update_own_endpoint(
+                report.usage.is_ready,
+                self.health.get_impairment(),
+                self.health.is_severely_slow(),
+            );
             self.cluster.send_cluster_message(
                 destination,
                 &ClusterMessage::Report { report, map_checksum: cached.checksum, endpoint, route_version },

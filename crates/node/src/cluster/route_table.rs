@@ -22,6 +22,8 @@ pub(super) struct RouteVersion {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Readiness {
     Ready,
+    /// Severely slow, but ready until the cluster can spare it.
+    AwaitingEjection,
     /// Not ready because it is slow.
     Ejected(Slowness),
     Unready,
@@ -143,6 +145,10 @@ impl RouteTable {
                     && (slowness > own_slowness
                         || (slowness == own_slowness && (!is_ejected || node < own_node)))
             }
+            // Waiting nodes would otherwise all leave when one node returns.
+            Some(Readiness::AwaitingEjection) => {
+                !is_ejected && (own_slowness < Slowness::Severe || node < own_node)
+            }
             Some(Readiness::Ready) | None => false,
         };
         let rank = iter_active_nodes().filter(|(node, _)| ranks_first(*node)).count();
@@ -155,7 +161,14 @@ impl RouteTable {
             let Endpoint { url, readiness } =
                 if node == own_node { own_endpoint } else { &self.endpoints.get(&node)?.value };
             let zone = member.zone.as_str().into();
-            Some((node, NodeRoute { url: url.clone(), zone, is_ready: *readiness == Readiness::Ready }))
+            Some((
+                node,
+                NodeRoute {
+                    url: url.clone(),
+                    zone,
+                    is_ready: matches!(readiness, Readiness::Ready | Readiness::AwaitingEjection),
+                },
+            ))
         });
         let leaders = map.iter_groups().take(map.groups.len() - 1).map(|(group, placement)| {
             self.leaders.get(&group).map_or(placement.voters[0], |entry| entry.value.1)
@@ -197,9 +210,12 @@ mod tests {
     fn eject_at_most_a_quarter_of_the_nodes_by_rank() {
         let member =
             Member { zone: String::new(), address: String::new(), state: MemberState::Active, version: 1 };
-        let list_ejectable_nodes = |table: &RouteTable, node_count, is_ejected| {
+        let build_map = |node_count| {
             let members = (1..=node_count).map(|id| (NodeId(id), member.clone())).collect();
-            let map = ClusterMap { members, ..ClusterMap::default() };
+            ClusterMap { members, ..ClusterMap::default() }
+        };
+        let list_ejectable_nodes = |table: &RouteTable, node_count, is_ejected| {
+            let map = build_map(node_count);
             (1..=node_count)
                 .filter(|&id| table.may_eject(NodeId(id), Slowness::Moderate, is_ejected, &map))
                 .collect::<Vec<_>>()
@@ -213,5 +229,9 @@ mod tests {
         assert_eq!(list_ejectable_nodes(&table, 12, true), [1, 2]);
         set_readiness(&mut table, 11, Readiness::Ejected(Slowness::Severe));
         assert_eq!(list_ejectable_nodes(&table, 12, true), [1]);
+
+        (1..=3).for_each(|id| set_readiness(&mut table, id, Readiness::AwaitingEjection));
+        let may_eject = |id| table.may_eject(NodeId(id), Slowness::Severe, false, &build_map(3));
+        assert_eq!([1, 2, 3].map(may_eject), [true, false, false]);
     }
 }

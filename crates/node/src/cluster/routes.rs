@@ -54,8 +54,10 @@ impl RoutePublisher {
         &self,
         is_ready: bool,
         impairment: Option<Impairment>,
+        is_severely_slow: bool,
     ) -> (Endpoint, RouteVersion) {
         let readiness = match impairment {
+            _ if is_ready && is_severely_slow => Readiness::AwaitingEjection,
             _ if is_ready => Readiness::Ready,
             Some(Impairment::Slow(slowness)) => Readiness::Ejected(slowness),
             _ => Readiness::Unready,

@@ -136,6 +136,10 @@ impl Assessor {
         self.catch_up_time.map(|_| Impairment::CatchingUp).or(self.ejection.map(Impairment::Slow))
     }
 
+    pub fn is_severely_slow(&self) -> bool {
+        self.severely_slow.0 == CONFIRMATION_TIME
+    }
+
     fn update_ejection(&mut self, vote: Slowness, may_eject: impl Fn(Slowness) -> bool, step: Duration) {
         let is_severe = self.severely_slow.confirm_condition(vote == Slowness::Severe, step);
         let slowness = if is_severe { Slowness::Severe } else { Slowness::Moderate };

@@ -78,6 +78,11 @@ impl HealthMonitor {
         self.state.lock().impairment
     }
 
+    /// It is also true while the cluster cannot spare the node.
+    pub(crate) fn is_severely_slow(&self) -> bool {
+        self.state.lock().assessor.is_severely_slow()
+    }
+
     pub(crate) fn get_fitness(&self) -> Fitness {
         let shared = &self.shared;
         let faults = [
