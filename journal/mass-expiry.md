@@ -38,7 +38,8 @@ with the default for the last row, and measured `tailwater bench --rate 20000` f
 | After | 3,400-6,500 | 31, 31, 61 | 0 |
 | No expiry | 0 | 20, 18, 48 | 0 |
 
-The first run of the second row lasted 420 s, and removed 2.35 million streams.
+The first run of the second row lasted 420 s, and removed 2.35 million streams. A fourth run removed all 3 million in about 12 minutes,
+with a p99 of 34 ms. No run was on an idle machine, and none lasted until every group had erased the bytes.
 
 ## What remains
 

@@ -113,6 +113,21 @@ Alternating runs on a shared machine, with the filters first in each pair and a 
 The CPU time includes refusals, so it overstates the saving. The filters soften the overload, but 30,000/s is still at the limit of
 six cores. They were not measured with 20 million streams.
 
+### A full node
+
+One node with two cores, one replica and `node.memory_budget=512MiB` held 43 million streams in 5.3 GB of rows. While `tailwater bench
+--streams` filled it, its resident size grew from 347 MB at 5 million streams to 376 MB at 35 million. Three runs of `tailwater bench --rate
+20000 --turns 1 --duration 25s` then alternated with an empty node. A merge of the full store ran during each.
+
+| | Full | Empty |
+|---|---|---|
+| Chat p99 (ms) | 6.7, 5.4, 6.5 | 7.6, 4.6, 4.2 |
+| Create p99 (ms) | 8.6, 6.8, 7.1 | 7.4, 4.2, 5.4 |
+| Ready after a clean stop (s) | 1.2-1.5 | 0.4-0.6 |
+| Resident size (MB) | 321-347 | 244-258 |
+
+The data was on tmpfs. Lookups made 400 to 1,000 file reads a second, which a node without page cache would wait for.
+
 ### What remains
 
 - If the cores stay saturated, small merges can starve the full one. Erasure is then late, and no metric reports that.
