@@ -68,12 +68,13 @@ def print_sample(label: str, cluster: dict[str, Any]) -> None:
     print("|", " | ".join([label, *cells, str(stats["object_count"])]), "|", flush=True)
 
 
-def list_excess_keys(cluster: dict[str, Any]) -> list[str]:
-    """Returns all keys but the catalog, a probe, one heartbeat, and one record for each node and group."""
+def list_excess_keys(cluster: dict[str, Any], run_count: int) -> list[str]:
+    """Returns all keys but the catalog, a probe, a heartbeat, and a record for each run, node and group."""
     keys: list[str] = json.loads(send_request(cluster["object_store"]["url"] + "/_keys"))
     pattern = re.compile(r"/(cluster\.json$|probe$|owners/|positions/\d+/|references/\d+/)")
     expected_keys = {match[1]: key for key in keys if (match := pattern.search(key))}
-    return sorted(set(keys) - set(expected_keys.values()))
+    run_keys = [key for key in keys if "/runs/" in key][:run_count]
+    return sorted(set(keys) - {*expected_keys.values(), *run_keys})
 
 
 def run_load(
@@ -97,7 +98,8 @@ def run_load(
         print_sample(f"{(index + 1) * SAMPLE_SECONDS} s", cluster)
     report, _ = bench.communicate()
     end_time = time.monotonic()
-    while (excess_keys := list_excess_keys(cluster)) and time.monotonic() < end_time + 180:
+    run_count = len(cluster["nodes"]) + arguments.duration // SAMPLE_SECONDS
+    while (excess_keys := list_excess_keys(cluster, run_count)) and time.monotonic() < end_time + 180:
         time.sleep(SAMPLE_SECONDS)
         print_sample(f"{time.monotonic() - end_time:.0f} s after the load", cluster)
     print(report, send_request(cluster["object_store"]["url"] + "/_stats").decode())
