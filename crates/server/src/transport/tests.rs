@@ -274,6 +274,9 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
             send_message(index, group);
         }
         assert!(table.write_due_links() && get_write_count() == 1);
+        let delay = clock.get_write_delay();
+        let is_due = table.open_link(RECEIVER).is_due(delay, now + delay.max_interval);
+        assert!(is_due, "a lasting load delays the write beyond max_interval");
         clock.update_level(now + Duration::from_secs(2000), || 7_000_000);
         assert!(!table.write_due_links() && get_write_count() == 2);
         assert_eq!(
