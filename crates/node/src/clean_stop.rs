@@ -129,11 +129,8 @@ impl StopClaims {
         Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
     }
 
+    /// A sole voter verifies itself, but it inherits its serving permit only if it wins the claim.
     pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) {
-        // A sole voter verifies itself.
-        if !self.cluster.has_other_replicas() {
-            return;
-        }
         if let Err(cause) = self.create_claim("probe", "", STOP_TIMEOUT).await {
             return tracing::warn!(
                 %cause,

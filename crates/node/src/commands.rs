@@ -76,10 +76,11 @@ impl Node {
         self.get_joined().is_some_and(|joined| joined.ownership.claim_bucket())
     }
 
-    /// Lets this node serve, and through it all others. Returns false if the node is empty, or its cluster is
-    /// known to be superseded.
-    pub fn grant_permit(&self) -> bool {
-        self.get_joined().is_some_and(|joined| joined.ownership.grant_permit())
+    /// Lets this node serve, and through it all others. Returns false if the node has not recovered, or the bucket
+    /// shows another copy of its cluster.
+    pub async fn resume_serving(&self) -> bool {
+        let Some(running) = self.get_running() else { return false };
+        running.ownership_service.resume_serving().await
     }
 
     /// Lets the unverified replicas of `node` count toward quorums until it restarts. Returns their number.

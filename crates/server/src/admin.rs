@@ -71,7 +71,7 @@ pub(crate) async fn handle_admin_request(
             crate::recover::export_unconfirmed(&server.node, suffix).await?
         }
         "/v1/cluster/claim-bucket" if request.method == Method::POST => claim_bucket(&server),
-        "/v1/cluster/resume" if request.method == Method::POST => resume_cluster(&server),
+        "/v1/cluster/resume" if request.method == Method::POST => resume_cluster(&server).await,
         "/v1/cluster/trust-disk" if request.method == Method::POST => {
             crate::trust_disk::trust_disk(&server.node, &request.body).await
         }
@@ -174,10 +174,10 @@ fn claim_bucket(server: &Server) -> AdminResponse {
     }
 }
 
-fn resume_cluster(server: &Server) -> AdminResponse {
+async fn resume_cluster(server: &Server) -> AdminResponse {
     if matches!(*server.phase.borrow(), Phase::Starting) {
         build_problem(503, "not_ready", describe_startup(server))
-    } else if server.node.grant_permit() {
+    } else if server.node.resume_serving().await {
         tracing::warn!("an operator has stated that the cluster is not an outdated copy");
         build_json(&json!({}))
     } else {

@@ -286,6 +286,17 @@ impl Bucket {
         Ok(self.parse_entries(group, epoch, &self.list_prefix(&self.build_group_prefix(group, epoch)).await?))
     }
 
+    /// Returns whether an object of `group` in `epoch` satisfies `predicate`. Keeps no listing in memory.
+    pub async fn contains_object_matching(
+        &self,
+        group: GroupId,
+        epoch: u32,
+        predicate: impl Fn(&ObjectMeta) -> bool,
+    ) -> Result<bool, RequestError> {
+        let listing = self.store.list(Some(&self.build_group_prefix(group, epoch)));
+        send_request(LIST_TIMEOUT, listing.try_any(|object| std::future::ready(predicate(&object)))).await
+    }
+
     fn build_group_prefix(&self, group: GroupId, epoch: u32) -> Path {
         Path::from(format!("{}/{epoch}/{group}", self.cluster_id))
     }

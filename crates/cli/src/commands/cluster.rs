@@ -128,7 +128,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         Operation::ClaimBucket => format_status(&client.claim_bucket()?),
         Operation::Resume => {
             client.post_operation("resume", json!({}))?;
-            "The cluster now serves without a check of its bucket.".into()
+            "The cluster now serves, even if its bucket could not be checked.".into()
         }
         Operation::Drain(args) => {
             format_status(&client.change_members("drain", &args, |state| state == NodeState::Drained)?)

@@ -56,7 +56,8 @@ pub enum RecoveryError {
     ObjectStore(String),
     /// The missing voters, or the cluster that these disks were copied from, still run. Nothing was done.
     #[error(
-        "the bucket is in use by the unreachable nodes or by another copy of this cluster; stop them, or give this copy its own bucket"
+        "the bucket is in use by the unreachable nodes or by another copy of this cluster; stop them, or give \
+         this copy its own bucket (release 0.1 counts as running for 10 flush intervals after an upload)"
     )]
     BucketInUse,
     /// Some groups were not recovered. Retry.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use tailwater_node::RecoveryError;
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_storage::Disk;
 use tailwater_testkit::FaultyStore;
@@ -168,6 +170,10 @@ fn stay_owner_while_nodes_move_one_at_a_time() {
         let (machines, mut processes) = create_tiered_cluster(&mut launcher).await;
         move_nodes_in_turn(&mut launcher, &machines, &mut processes).await;
         erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+        let prefix = format!("{}/runs", processes[0].node.get_descriptor().unwrap().cluster_id);
+        let run_records: Vec<_> =
+            launcher.object_store.list(Some(&prefix.into())).try_collect().await.unwrap();
+        assert_eq!(run_records.len(), 6);
     });
 }
 
@@ -194,15 +200,18 @@ async fn assert_no_answer(process: &Process) {
 #[test]
 fn answer_nothing_on_old_machines_after_move() {
     // The remaining combination equals a crash of all processes during an outage.
-    for (stops_cleanly, reboots, has_store) in [
-        (false, false, true),
-        (false, true, true),
-        (false, true, false),
-        (true, false, true),
-        (true, false, false),
+    for (replica_count, stops_cleanly, reboots, has_store) in [
+        (3, false, false, true),
+        (3, false, true, true),
+        (3, false, true, false),
+        (3, true, false, true),
+        (3, true, false, false),
+        (1, true, false, false),
     ] {
         run_test(async |mut launcher| {
-            let (machines, processes) = launcher.create_cluster().await;
+            let machines = Default::default();
+            let processes = launcher.start_nodes(&machines);
+            processes[0].node.initialize_cluster(8, Some(replica_count)).await.unwrap();
             create_streams(&processes[0], 0..STREAM_COUNT).await;
             for process in processes.into_iter().filter(|_| stops_cleanly) {
                 process.node.record_clean_stop(launcher.store_url, None).await;
@@ -220,7 +229,7 @@ fn answer_nothing_on_old_machines_after_move() {
             assert_no_answer(&processes[0]).await;
             store.state.lock().is_down = false;
             wait_for_ownership(&processes, Ownership::Superseded).await;
-            assert!(!processes[0].node.grant_permit());
+            assert!(!processes[0].node.resume_serving().await);
         });
     }
 }
@@ -255,10 +264,31 @@ fn wait_for_store_or_operator_after_power_loss_during_outage() {
             assert!(processes[0].node.find_unready_cause().await.unwrap().contains("outdated copy"));
 
             store.state.lock().is_down = !store_returns;
-            assert!(store_returns || processes[1].node.grant_permit());
+            assert!(store_returns || processes[1].node.resume_serving().await);
             create_streams(&processes[0], 0..STREAM_COUNT).await;
         });
     }
+}
+
+#[test]
+fn resume_only_if_reachable_bucket_shows_no_other_copy() {
+    run_test(async |mut launcher| {
+        let (machines, _) = launcher.create_cluster().await;
+        let moved = launcher.start_nodes(&copy_machines(&machines));
+        moved[0].wait_for_router().await;
+        assert!(moved[0].node.resume_serving().await);
+
+        // A single node has no coordinator, so only its challenge finds the running copy.
+        launcher.switch_to_new_network();
+        let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        old_process.wait_for_router().await;
+        assert!(!old_process.node.resume_serving().await);
+
+        drop((moved, old_process));
+        let old_processes = launcher.start_nodes(&copy_machines(&machines));
+        old_processes[0].wait_for_router().await;
+        assert!(!old_processes[0].node.resume_serving().await);
+    });
 }
 
 #[test]
@@ -342,15 +372,59 @@ fn own_bucket_after_upgrade_in_place() {
     });
 }
 
+/// Writes an object with a key of release 0.1, and returns its path.
+async fn put_legacy_object(launcher: &Launcher, process: &Process) -> Path {
+    let key = ObjectKey { epoch: 0, term: Term(9), attempt: 1 };
+    let path = format_object_path(process.node.get_descriptor().unwrap().cluster_id, GroupId(5), key);
+    launcher.object_store.put(&path, "".into()).await.unwrap();
+    path
+}
+
+#[test]
+fn stay_unclaimed_after_claim_while_release_0_1_uploads() {
+    run_test(async |mut launcher| {
+        // The store's modification times are not simulated.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let machines = create_cluster_without_heartbeats(&mut launcher).await;
+        // The second copy finds the heartbeat of the first.
+        for initial_ownership in [Ownership::Unclaimed, Ownership::Superseded] {
+            let copies = launcher.start_nodes(&copy_machines(&machines));
+            wait_for_ownership(&copies, initial_ownership).await;
+            let path = put_legacy_object(&launcher, &copies[0]).await;
+            assert!(copies[0].node.claim_bucket());
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed));
+
+            launcher.object_store.delete(&path).await.unwrap();
+            assert!(copies[0].node.claim_bucket());
+            wait_for_ownership(&copies, Ownership::Owner).await;
+        }
+    });
+}
+
+#[test]
+fn refuse_recovery_of_copy_while_release_0_1_uploads() {
+    run_test(async |mut launcher| {
+        launcher.flush_interval = Duration::from_secs(3600);
+        let snapshots = copy_machines(&create_cluster_without_heartbeats(&mut launcher).await);
+        let copy = launcher.start_node(3, &snapshots[2]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
+        let path = put_legacy_object(&launcher, &copy).await;
+        let result = copy.node.force_recovery(&plan_id, false).await;
+        assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+
+        launcher.object_store.delete(&path).await.unwrap();
+        copy.node.force_recovery(&plan_id, false).await.unwrap();
+    });
+}
+
 #[test]
 fn wait_for_claim_after_upgrade_in_place_if_release_0_1_has_run_elsewhere() {
     run_test(async |mut launcher| {
         let machines = create_cluster_without_heartbeats(&mut launcher).await;
         let processes = launcher.start_nodes(&machines);
-        let key = ObjectKey { epoch: 0, term: Term(9), attempt: 1 };
-        let path =
-            format_object_path(processes[0].node.get_descriptor().unwrap().cluster_id, GroupId(5), key);
-        launcher.object_store.put(&path, "".into()).await.unwrap();
+        put_legacy_object(&launcher, &processes[0]).await;
         wait_for_ownership(&processes, Ownership::Unclaimed).await;
     });
 }

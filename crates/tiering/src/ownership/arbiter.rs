@@ -34,6 +34,11 @@ impl Lineage {
         self.sessions.last().copied().unwrap_or_default()
     }
 
+    /// Returns whether the cluster may be a copy of one that still runs release 0.1.
+    pub fn is_unclaimed(&self) -> bool {
+        self.sessions.is_empty() || self.remaining_delay == UNLIMITED_DELAY
+    }
+
     /// Iterates over the heartbeats of `listing` that may be deleted once the last one is in the bucket.
     pub fn iter_replaced_heartbeats(&self, listing: &OwnerListing) -> impl Iterator<Item = Heartbeat> {
         let heartbeats = listing.heartbeats.iter().copied();
@@ -112,6 +117,7 @@ pub struct Arbiter {
     heartbeat_age: Duration,
     /// During an operator's claim, the heartbeats that it discards.
     claimed_heartbeats: Option<Vec<Heartbeat>>,
+    has_legacy_writer: bool,
 }
 
 impl Arbiter {
@@ -127,6 +133,7 @@ impl Arbiter {
             challenge_age: None,
             heartbeat_age: Duration::ZERO,
             claimed_heartbeats: None,
+            has_legacy_writer: false,
         }
     }
 
@@ -158,6 +165,11 @@ impl Arbiter {
         if self.claimed_heartbeats.is_none() {
             (self.claimed_heartbeats, self.challenge_age) = (Some(listing.heartbeats.clone()), None);
         }
+    }
+
+    /// While release 0.1 may be running, a claim discards other heartbeats but leaves the cluster unclaimed.
+    pub fn set_legacy_writer(&mut self, has_legacy_writer: bool) {
+        self.has_legacy_writer = has_legacy_writer;
     }
 
     /// `listing` must have started after `lineage` was read. `has_new_progress` asks for a heartbeat.
@@ -193,7 +205,7 @@ impl Arbiter {
 
         let remaining_delay = if is_claimed {
             discarded.extend(conflicting);
-            Duration::ZERO
+            if self.has_legacy_writer { UNLIMITED_DELAY } else { Duration::ZERO }
         } else if lineage.remaining_delay == UNLIMITED_DELAY
             || (continuity == Continuity::Unknown
                 && lineage.sessions.is_empty()

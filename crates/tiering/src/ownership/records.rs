@@ -1,6 +1,7 @@
 //! The objects in `<cluster ID>/owners/`. Ownership depends only on their names.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore};
@@ -100,6 +101,19 @@ impl<'a> OwnerRecords<'a> {
     /// Asks a running cluster to write a heartbeat.
     pub async fn put_challenge(&self, session_id: OwnerSessionId) -> Result<(), RequestError> {
         self.0.put_metadata(&self.build_challenge_path(session_id), Vec::new()).await
+    }
+
+    /// Writes a challenge, and returns whether a heartbeat that `earlier` lacks appears within `duration`.
+    pub async fn run_challenge(
+        &self,
+        session_id: OwnerSessionId,
+        earlier: &OwnerListing,
+        duration: Duration,
+    ) -> Result<bool, RequestError> {
+        self.put_challenge(session_id).await?;
+        tokio::time::sleep(duration).await;
+        let later = self.list_records().await?;
+        Ok(later.heartbeats.iter().any(|heartbeat| !earlier.heartbeats.contains(heartbeat)))
     }
 
     /// Writes the last heartbeat of `lineage`, which must be committed.

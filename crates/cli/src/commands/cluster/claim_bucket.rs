@@ -31,8 +31,8 @@ impl ClusterClient {
             std::thread::sleep(POLL_INTERVAL);
         }
         bail!(
-            "the bucket was not claimed: another copy of the cluster is running, the object store is \
-             unreachable, or there is no coordinator"
+            "the bucket was not claimed: another copy of the cluster is running, release 0.1 has uploaded \
+             in the last 10 flush intervals, the object store is unreachable, or there is no coordinator"
         )
     }
 }

@@ -166,10 +166,7 @@ impl Arbitration<'_> {
         }
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
-        let claim_time = service.ownership.knowledge.lock().claim_time.take();
-        if claim_time.is_some_and(|time| time.elapsed() < MAX_CLAIM_AGE) {
-            self.arbiter.start_claim(&listing);
-        }
+        self.start_requested_claim(&lineage, &listing).await?;
         let has_new_progress = self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2
             && service.update_upload_progress(&mut lineage.history);
         match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
@@ -210,6 +207,27 @@ impl Arbitration<'_> {
                 self.records.delete_outdated_records(&lineage, &listing).await?;
             }
         }
+        Ok(())
+    }
+
+    /// After an error, the next check handles the request.
+    async fn start_requested_claim(
+        &mut self,
+        lineage: &Lineage,
+        listing: &OwnerListing,
+    ) -> Result<(), RequestError> {
+        let OwnershipService { node, cluster, ownership, tiering, .. } = self.service;
+        if ownership.knowledge.lock().claim_time.is_none_or(|time| time.elapsed() >= MAX_CLAIM_AGE) {
+            return Ok(());
+        }
+        let has_legacy_writer = lineage.is_unclaimed() && {
+            let session_id = OwnerSessionId(node.generate_random_number());
+            let group_count = cluster.descriptor.group_count;
+            tiering.find_recent_legacy_upload(group_count, node.config.flush_interval, session_id).await?
+        };
+        ownership.knowledge.lock().claim_time = None;
+        self.arbiter.set_legacy_writer(has_legacy_writer);
+        self.arbiter.start_claim(listing);
         Ok(())
     }
 

@@ -2,14 +2,15 @@
 //!
 //! | Source of the permit | Condition | Needs the bucket |
 //! |---|---|---|
-//! | `cluster init`, `cluster resume` | | No |
+//! | `cluster init` | | No |
+//! | `cluster resume` | The bucket shows no other copy, or does not answer | No |
 //! | A running peer | It has a permit | No |
 //! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session | No |
 //! | The coordinator | A listing after its own heartbeat shows no foreign one, so of two copies at most one succeeds | Yes |
 
 use std::time::Duration;
 
-use tailwater_tiering::{Arbiter, OwnerRecords};
+use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId};
 use tailwater_types::NodeId;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +20,8 @@ use crate::Impairment;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// A restart in place waits this long for a listing of the bucket, and then serves without one.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// If the bucket answers, `cluster resume` gives the own coordinator and that of another copy this long.
+const RESUME_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) const PENDING_PERMIT_REMEDY: &str = "The nodes cannot prove that they are not an outdated copy of the \
     cluster, as after a power loss, so they answer no request until the coordinator has checked the bucket. If the \
@@ -42,7 +45,7 @@ impl BucketOwnership {
     }
 
     /// Lets this node serve, and through it all others. Returns false if the cluster is known to be superseded.
-    pub(crate) fn grant_permit(&self) -> bool {
+    pub(super) fn grant_permit(&self) -> bool {
         self.change_permit(|permit| (permit != ServingPermit::Denied).then_some(ServingPermit::Granted))
     }
 
@@ -75,6 +78,24 @@ impl BucketOwnership {
 }
 
 impl OwnershipService {
+    /// Grants the permit for `cluster resume`. Returns false if the bucket shows another copy of the cluster.
+    pub(crate) async fn resume_serving(&self) -> bool {
+        let records = OwnerRecords::new(&self.tiering);
+        let run_challenge = async {
+            let earlier = timeout(LISTING_TIMEOUT, records.list_records()).await.ok()?.ok()?;
+            let session_id = OwnerSessionId(self.node.generate_random_number());
+            records.run_challenge(session_id, &earlier, RESUME_CHALLENGE_DURATION).await.ok()
+        };
+        if self.ownership.get_serving_permit() == ServingPermit::Pending
+            && timeout(2 * RESUME_CHALLENGE_DURATION, run_challenge).await == Ok(Some(true))
+        {
+            // If the own coordinator wrote the heartbeat, its next listing grants the permit.
+            sleep(LISTING_TIMEOUT).await;
+            return self.ownership.get_serving_permit() == ServingPermit::Granted;
+        }
+        self.ownership.grant_permit()
+    }
+
     /// The random member carries a permit between nodes that share no group.
     pub(super) async fn request_permits(&self) {
         loop {
