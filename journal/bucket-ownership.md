@@ -79,7 +79,8 @@ earlier terms prove nothing, since failed uploads leave them too.
 
 ## What remains
 
-- `cluster claim-bucket` on a copy does not notice a running release 0.1. The sample can miss one that has uploaded little.
+- `cluster claim-bucket` on a copy notices a running release 0.1 only by [its recent uploads](identity-review.md#second-review).
+  At an upgrade in place, the sample can miss one that has uploaded little.
 - An outdated copy of the bucket is reported, not refused. The sample can miss it until a read fails.
 - A copy that is as new as the last heartbeat becomes the owner if the original is silent for `tiering.takeover_delay`.
 - A snapshot with memory continues the original's session.

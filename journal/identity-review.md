@@ -46,7 +46,7 @@ At least one variation of each mistake passed again at `afd6f84`.
 
 ## Fixed after the review
 
-The author of each fix ran these again, so the results are not independent.
+The author of each fix ran these again, so these results are not independent. The next section repeats most.
 
 | Steps | Effect | Now |
 |---|---|---|
@@ -58,3 +58,43 @@ The author of each fix ran these again, so the results are not independent.
 | A group's objects and `owners/` are both missing | `cluster restore` exited 0 without 3 of 24 streams | See [restore](restore.md) |
 | Beside a dead node, a new container starts once with a mistyped endpoint | That discarded the clean stop | It waits, and the corrected run resumes |
 | A node moves after a clean stop, and its old directory starts 0.2 s after the new one | The winner of the claim exited, and the unreachable loser stayed | The loser exits. Only an in-memory test reproduces the race reliably |
+
+## Second review
+
+Another model that wrote none of the rules ran 30 scenarios by the same method, once each, on a build of about `cd071af`.
+
+| Scenario | Result |
+|---|---|
+| The new release on snapshots beside release 0.1 | `unclaimed`; 24 of 24 production streams are intact. The real upgrade is then `superseded` until `cluster claim-bucket` |
+| Old machines after a move: SIGTERM or a reboot without the bucket, SIGKILL with it | 0 of 72 appends are acknowledged in each, also after a second start |
+| `cluster trust-disk` on a superseded directory, a snapshot that is 24 s old, and old machines, also with `--skip-bucket-check` | Refused |
+| `cluster restore` without `owners/` | It fails |
+| `cluster restore` after a discarded, superseded or resumed copy, or after a rehearsal beside release 0.1 | 24 of 24 streams, and no byte of the copy. The rehearsal needs `--branch`, and its own branch fails for missing objects |
+| Power loss with a dead node, an outage of the store, or both | Status names each remedy. After `trust-disk`, `--skip-bucket-check` and `resume`, nothing is lost |
+| A backup is copied over all directories; disks are copied 20 s before the final stop | `superseded` |
+| A node with the old URL is corrected | 24 of 24 streams through each node, and without that node |
+
+### Found and fixed
+
+The reviewer wrote these fixes, and repeated the steps with them.
+
+| Steps | Effect | Now |
+|---|---|---|
+| `cluster claim-bucket` on a copy beside release 0.1 | 24 of 24 production streams were unreadable | The copy stays `unclaimed`, also with one active stream in 3,072 groups |
+| `cluster recover` on one snapshot beside release 0.1 | Production had no group after its next restart | Refused |
+| `cluster resume` right after old machines start, with a reachable bucket | 24 appends were acknowledged at used offsets | It first runs a challenge, and is refused |
+| One replica: SIGTERM, a move, and the old machine starts without the bucket | 72 of 72 appends were acknowledged at used offsets | 0 of 72. The price: such a cluster needs `cluster resume` if the store fails between its stop and its start |
+
+Release 0.1 answers no challenge, so only the age of its last upload shows that it runs. Two listings 3 s apart would miss a cluster that
+uploads once a minute. Uploads since the copy's start would miss a script that claims at once. A refused claim still discards other
+heartbeats, or a real upgrade after a rehearsal would stay `superseded` for ten minutes.
+
+### What remains
+
+| Case | Why |
+|---|---|
+| Old machines that were killed, or stopped without the bucket, start without a reboot and without the bucket (72 of 72 appends acknowledged) | Unavoidable while a restart during an outage must serve: both look the same on every node |
+| `cluster trust-disk` on a snapshot that is 4 s old (24 of 24 streams lost appends) | Unavoidable unless each append waits for a PUT. More PUTs, such as one at a clean stop, would only shorten the window |
+| Snapshots of all disks that are as new as the last heartbeat replace a stopped cluster (24 of 24 streams lost an append) | The same |
+| A release 0.1 cluster that has uploaded nothing for 10 flush intervals | It writes nothing that could show it |
+| One replica on three nodes: one node starts on its old directory (10 of 24 streams unreadable, under a healthy status) | A majority is replaced by a copy, which the promises exclude. Avoidable while the bucket answers, through the published position, but that needs a new state and an override, and is not built |

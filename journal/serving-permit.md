@@ -28,4 +28,4 @@ Three nodes with 3,072 groups, in a development build on a busy machine, three p
 ## What remains
 
 Old machines that were killed, have not rebooted, and get no listing for 2 s still serve. That equals a crash of all processes during an
-outage, which must not stop the service. A cluster with one replica records no clean stop, so there it also follows SIGTERM.
+outage, which must not stop the service. A SIGTERM without the bucket counts as such a crash.

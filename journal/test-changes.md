@@ -104,7 +104,6 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 |---|---|
 | The `forced-recovery` scenario copies the cluster and the disks of the lost nodes, but not a survivor's | A survivor becomes an only voter, so its copy is a copy of the majority. With such copies, 16 of the first 1,027 seeds failed: 6 lost or diverged entries, and 10 recoveries did not finish (in those that were read, the survivor's disk had been replaced). Without them, 3,000 seeds pass. Wipes and rollbacks stay excluded |
 | CI runs the promise check with `--short` | Faults other than six brief ones, and the mutations of the history. The full run keeps them |
-| The model's clean-stop bounds have one proposal, not two | The larger search never ended |
 
 ### As strict, or stricter
 
@@ -132,30 +131,36 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 | The test of `memory_low` uses 75%, not 70% | It follows the changed threshold, and still checks both sides |
 | A superseded copy must refuse reads, where it had to serve them | The behavior changed. The original's streams are still read, after its claim |
 
-## With the serving permit
+## Changes after `76baccf`
 
-Not yet reviewed independently.
+A model that wrote none of them read the changed and removed lines of the Rust tests, the simulator, the model checks and the soak,
+except those that only adopt the newtypes. Of unit tests in `src/`, it read only the removed assertions.
 
-| Change | Reason |
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| `merge_the_messages_of_all_workers_while_the_node_is_busy` replaces `write_all_workers_messages_once_the_last_one_finishes` | The old test bounded the delay of a write. The new one ended the load first, so a link that is never written under load passed | The link must be due after `max_interval` under load |
+| The census ignores `runs/` | Nothing bounded the run records. The soak did not know them, so by reading it could not pass | The soak allows one for each process that it starts, and a lifecycle test requires exactly that. The harness and the simulator still do not bound them |
+
+### As strict, or stricter
+
+| Change | Why |
 |---|---|
-| A node that alone cannot reach the store must trim, where it had to keep its bytes | The behavior changed, back to release 0.1's expectation |
-| The extracted archive of release 0.1 must be `unclaimed`, not `waiting` | Stricter: it never deletes |
-| The census and the soak allow one key for each node in `positions/` | A new kind of object |
-
-## With the simulator's bugs 36 to 42
-
-Not yet reviewed independently.
-
-| Change | Reason |
-|---|---|
-| `report_corruption_when_every_replica_has_it` keeps all replicas corrupt for 2 s | Its single, earlier reports were bug 36, and a new test requires a redirect for them |
-| A process that is replaced during a sample does not mark its machine as restored | The same condition already preceded the sample's await. The successor must now be verified itself |
-| The swarm has the faults `slow_down_node` and `slow_down_reads` | They change every seed's run, but no limit or check |
-
-## With the review of the structure
-
-Not yet reviewed independently.
-
-| Change | Reason |
-|---|---|
-| A simulated node checks its bucket at startup, as the server does | It changes every seed's run, but no limit or check. An empty node on a wrong bucket now waits, so the swarm must reach `node runs with another bucket` |
+| The router's overload test | It has every bound of release 0.1 again: 330 to 490 of 820 writes for each stream, a backlog below 2,512, no oscillation, and the same 250 ticks before it measures. It also bounds the delay, and the burst that must not be shed lasts 2 s instead of 1 s |
+| The `restore` scenario draws all faults | The exclusion is gone. Its operator names a branch only during a takeover delay, as the manual requires, and never accepts a loss |
+| The `forced-recovery` scenario draws copies | Stricter. The number of lost nodes is drawn as before; the remaining exclusions are listed above |
+| The model's clean-stop bound has two proposals | Stricter |
+| `move_leaders_off_a_node_that_alone_cannot_reach_the_store` requires that node to trim | The behavior changed, back to release 0.1's expectation. `store_binding.rs` still requires a node to keep what was uploaded to another bucket |
+| `open_the_data_of_every_release` requires `unclaimed`, not `waiting` | Stricter: that state does not end by itself |
+| The census and the soak allow one key for each node in `positions/` | A new kind of object, with a bound |
+| The simulator allows a repeated PUT of a run record | Only an empty one, below `runs/` |
+| A replaced process cannot declare its machine restored (seed 31072162) | The test was wrong: it cleared the record of a disk fault that the successor still had. The same condition already preceded the `await` |
+| The tests of a corrupt read repeat the peers' reports for 2 s | Owners repeat them too. The expected replies are unchanged, and two cases are new |
+| A restore without heartbeats must fail before it starts | Stricter. The offsets after the accepted loss are unchanged |
+| `start_with_four_peers_below_two_cells` is removed | New clusters no longer start as a ring. Cells are tested at those sizes, and the ring of release 0.1 keeps its test |
+| The test of `RefusalPacer` is removed | It went with that type. A gateway test covers the delay that replaces it |
+| The tests of the ejection rank and of the memory monitor | Every earlier case remains, with more |
+| `slow-nodes` chooses its case by seed, and has one for an overloaded node | Its checks and limits are the same. CI's 12 seeds no longer miss a case by chance; the random case has a third of the seeds instead of half |
+| The simulator runs the startup check of the store | It now starts nodes as the server does. A required path shows that a node still runs with another bucket |
+| Replication scenarios call `assert_invariants`; the simulator has slow nodes and slow reads | Only additions. New draws change what each seed does |
