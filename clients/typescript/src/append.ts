@@ -157,7 +157,8 @@ export class BatchResult implements ResultHeaders {
       const offsetStart = indexEnd + OFFSET_DISTANCE;
       this.index = Number(text.slice(INDEX_START, indexEnd));
       this.isSuccess = true;
-      this.#offset = text.slice(offsetStart, text.indexOf('"', offsetStart));
+      // A slice would keep the whole response alive for as long as the application keeps the offset.
+      this.#offset = JSON.parse(text.slice(offsetStart - 1, text.indexOf('"', offsetStart) + 1));
     } else {
       this.index = this.#parseLine().index;
       this.isSuccess = this.#parseLine().status < 300;

@@ -27,9 +27,6 @@ const MAX_BATCH_BYTES = 512 * 1024;
 const WORKER_APPEND_COUNT = 256;
 /** The interval between a queue's batches, for each of its unfinished batches. */
 const BATCH_INTERVAL_MS = 3;
-/** A request costs as much CPU time as 100 items, so each item of a batch delays the next batch further. */
-const ITEM_INTERVAL_MS = 0.1;
-const MAX_ITEMS_INTERVAL_MS = 10;
 const DELAYED_BATCH_INTERVAL_MS = 20;
 /** Time for which appends are sent singly after a refusal of `/v1/batch`, for example by a proxy. */
 const BATCH_SUSPENSION_MS = 60_000;
@@ -161,10 +158,8 @@ export class Batcher {
   async #drainQueue(queue: Queue): Promise<void> {
     queue.isDraining = true;
     while (queue.appends.length > 0) {
-      const itemsIntervalMs = Math.min(queue.appends.length * ITEM_INTERVAL_MS, MAX_ITEMS_INTERVAL_MS);
       const isBatchFull = await new Promise<boolean>((onStart) => this.#sendQueuedAppends(queue, onStart));
-      if (!isBatchFull)
-        await sleep(Math.floor(queue.intervalMs * (queue.requestCount + 1) + itemsIntervalMs), undefined);
+      if (!isBatchFull) await sleep(queue.intervalMs * (queue.requestCount + 1), undefined);
     }
     queue.isDraining = false;
     removeIdleQueue(queue);

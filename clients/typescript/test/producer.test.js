@@ -2,6 +2,8 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Client } from "@tailwater/client";
 import { createGate, TEST_OPTIONS, waitUntil } from "./support.js";
 
@@ -65,4 +67,26 @@ test("the caller's signal ends every wait with its reason", TEST_OPTIONS, async 
     requests.map(({ signal }) => signal.aborted),
     [true],
   );
+});
+
+test("a retained offset does not retain the response to its batch", TEST_OPTIONS, async () => {
+  setFlagsFromString("--expose-gc");
+  const measureHeapBytes = () => runInNewContext("gc()") ?? process.memoryUsage().heapUsed;
+  const offset = "0000000000000001_0000000000000001";
+  const padding = " ".repeat(100_000);
+  const fetch = async (_, { body }) => {
+    const itemCount = body?.filter((byte) => byte === 10).length ?? 0;
+    const buildLine = (_, index) =>
+      `{"index":${index},"status":200,"stream-next-offset":"${offset}"${padding}}\n`;
+    const text = Array.from({ length: itemCount }, buildLine).join("");
+    return new Response(text, { headers: { "Stream-Next-Offset": offset } });
+  };
+  const stream = new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a");
+  const producers = Array.from({ length: 6 }, () => stream.createProducer());
+  const [initialBytes, offsets] = [measureHeapBytes(), []];
+  while (offsets.length < 600)
+    offsets.push(...(await Promise.all(producers.map((producer) => producer.append("a")))));
+  const addedBytes = measureHeapBytes() - initialBytes;
+  assert.ok(addedBytes < (offsets.length * padding.length) / 3, `the heap grew by ${addedBytes} bytes`);
+  assert.deepEqual(new Set(offsets), new Set([offset]));
 });
