@@ -61,6 +61,9 @@ Three alternating runs. This build (`cd071af`) had time slices in its checkpoint
 | `overload-chat-240000`, alone on the machine | `cd071af` | 170, 184, 192 | 0.49, 0.42, 0.43 | 0 |
 | | 0.1 | 224, 221, 232 | 2.7, 6.0, 3.0 | 16-32 |
 
+Without those slices, on a machine with other work, 240,000/s stored 162,000, 227,000 and 255,000/s (the last with a backlog from its
+warm-up), and the light p99 was 0.39, 1.5 and 0.11 s. At a load average of 55 on 32 cores, it was 5-8 s.
+
 Both targets are missed: twice the load stores 81% of the saturated rate, or 72% with immediate retries, and the light p99 is far above
 25 ms. It was under 20 ms from the third second after the load, or the fifth in the last scenario. The profile of an overload is flat.
 Refusals are a fifth of the appends, and most are for parked appends whose predecessor was shed. Producers with one append in flight get
