@@ -1,9 +1,8 @@
 # Python client under chat load
 
 **Problem.** Release 0.1's Python client sent one httpx request for each append, and kept up with about ten conversations
-of 20 tokens/s. The goal is 2,000 at p99 <= 250 ms, which leaves 25 µs of one core for each token. All figures are from
-Python 3.11 on a shared 32-core machine at load averages of 20-58. The [README](../clients/python/README.md) has the results,
-which miss that goal.
+of 20 tokens/s. The goal is 2,000 at p99 <= 250 ms, which leaves 25 µs of one core for each token. The first figures are from
+Python 3.11 on a shared 32-core machine at load averages of 20-58. The [README](../clients/python/README.md) has the results.
 
 ## HTTP library
 
@@ -37,6 +36,11 @@ producer that does nothing, that generator takes 0.57-0.81 cores. Timers shared 
 
 **What remains.** The process spends all spare CPU time on more, smaller appends: about 26,000 a second. A request spans three
 loop iterations of 10 ms, and a full garbage collection takes 70 ms every 2.4 s. p99 therefore follows the share of a core that the process gets.
+
+**On an idle machine,** the same code had a p99 of 138, 99 and 113 ms (15 s each), against 274-1,545 ms on the shared one. That benchmark
+created no streams while it measured, so the producers moved to the TypeScript benchmark's workload. It showed that each `with` block
+had a task, and sent a needless renewal after 250 ms. With a timer instead, p99 fell from 177 to 122 ms, and the longest garbage
+collection from 104 to 69 ms (one run of 11 s each).
 
 ## Other decisions
 

@@ -28,7 +28,7 @@ runs of 6-30 s, so they show only large effects. The [package's README](../clien
 
 ## What failed
 
-- The goal. With a whole core, 5,000 conversations had a p99 of 5.4 s. At 4,000 with `pipeFrom`, the profile gives about 30% to the client,
+- The goal, at first. With a whole core, 5,000 conversations had a p99 of 5.4 s. At 4,000 with `pipeFrom`, the profile gives about 30% to the client,
   20% to the benchmark's token source and 25% to garbage collection and microtasks. Trivial functions cost up to 1 µs, which suggests
   cache misses; that was not verified. A 64 MiB semi-space without pretenuring cut p99 from 1.9 s to 0.45 s, but a library cannot set it.
 - Sharing one empty array among the producers' lists halved one function in the profile, but no gain was visible in the noise. Nor was one
@@ -38,3 +38,31 @@ runs of 6-30 s, so they show only large effects. The [package's README](../clien
 - The benchmark's readers first used this client, and took four cores at 2,000 conversations. They now share HTTP/2 sessions.
 - `nice -n -10` did not shield the benchmark: its main thread still waited for a CPU for up to 60% of the time.
 - The `signal` option of `http.request` raised an uncaught `AbortError` when a reader ended together with its response.
+
+## From 2,000 to 5,000 conversations
+
+On an otherwise idle machine, 5,000 conversations still had a p99 of 648, 601 and 467 ms (15 s each). `perf` put most samples on each
+function's first access to an object, which suggests cache misses; the machine has no hardware counters. A token touched about 15
+objects, 50 ms after their last use. Each response also costs a `PUT`, about 300 µs in `node:http2`.
+
+These are single runs of 11 s at 5,000 conversations, on two idle virtual machines. Each row adds to the one above.
+
+| Change | Machine A: p50 / p99, ms | Machine B: p50 / p99, ms | Share of the thread |
+|---|---|---|---|
+| The benchmark's token source is one object. With a client that does nothing, it takes 23% | 115 / 351 | 132 / 376 | 99% |
+| One object holds a producer's state, and its appends form a linked list | 89 / 252 | | 98% |
+| `pipeFrom` uses `then` instead of `for await` | 147 / 541 | | 99% |
+| Requests create `AbortSignal` and `Headers` on demand | 124 / 343 | | 99% |
+| Up to 10 ms more between large batches (in `485bb21`) | 86 / 220 | | 97% |
+| One `join` encodes a batch, and producers share their encoding | | 25 / 247 | 89% |
+| A worker thread runs HTTP/2 and TLS | | 19 / 35 | 73% |
+| Without the further 10 ms | | 12 / 27 | 76% |
+
+- While the thread is saturated, noise exceeds the gain of any step. The only evidence for `then` is 138 scavenges in 10 s instead of 163.
+- Merging begins only when an acknowledgement takes longer than the 50 ms between tokens, which already means a p99 above 100 ms.
+  The goal therefore needs 100,000 unmerged appends a second, and latency drops abruptly once they fit.
+- The worker evaluates the source text of one function, because `import.meta.url` is unavailable after many bundlers. It works after
+  `esbuild --minify`. After `--keep-names` it fails to start, and the requests stay in the application's thread.
+- The first five-minute runs had a p99 of 136 ms, and 199 ms with a node's death. The Python benchmark ran beside them, and together they
+  used 25-27 of 32 cores. The process also grew to 2.6 GB: the benchmark kept each closure's offset, which was a slice of a batch's whole
+  response. Offsets are now copied. No short run had shown this.

@@ -6,7 +6,7 @@ async function* iterateAsynchronously<T>(source: Iterable<T>): AsyncGenerator<T>
 
 /**
  * Adds each value of `source` when `sequence` has capacity. It behaves like a `for await` loop, which would
- * allocate twice as much for each value. See journal/typescript-batching.md.
+ * allocate more for each value. See journal/typescript-batching.md.
  */
 export function submitValues<T>(
   source: AsyncIterable<T> | Iterable<T>,
