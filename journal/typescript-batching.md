@@ -65,4 +65,6 @@ These are single runs of 11 s at 5,000 conversations, on two idle virtual machin
   `esbuild --minify`. After `--keep-names` it fails to start, and the requests stay in the application's thread.
 - The first five-minute runs had a p99 of 136 ms, and 199 ms with a node's death. The Python benchmark ran beside them, and together they
   used 25-27 of 32 cores. The process also grew to 2.6 GB: the benchmark kept each closure's offset, which was a slice of a batch's whole
-  response. Offsets are now copied. No short run had shown this.
+  response. No short run had shown this. With copied offsets, five minutes end at 489 MiB; that run, beside builds and tests, had a p99 of 943 ms.
+- Those two runs, and the README's runs with `--method append`, `--timer-per-token` and `--one-endpoint`, still had the slices and the further
+  10 ms. During the last three, the virtual CPUs waited 125 s in all for their host.
