@@ -88,7 +88,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [The peak with release 0.1](peak-of-release-0.1.md) | Thirty minutes on 12 machines with faults, and other cluster sizes |
 | [The peak with routed clients](peak-with-routing.md) | Five minutes on the same machines, beside release 0.1 |
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |
-| [Comparison with peers](comparison-with-peers.md) | Release 0.1, Ursula and NATS JetStream on the same machine |
+| [Comparison with peers](comparison-with-peers.md) | Tailwater, Ursula and NATS JetStream on the same machine |
 | [Capacity and cost](cost-model.md) | Unit costs, 20 million streams, heavy clients, and the price of a large service |
 | [Latency benchmark](latency-benchmark.md) | A slow node on one machine, and how clients leave a silent one |
 | [Load generator](load-generator.md) | An HTTP client that costs less than the server |

@@ -1,6 +1,22 @@
 # Tailwater beside its peers
 
-These figures are for release 0.1. The goal is twice the fastest peer. Tailwater meets it against Ursula 0.11.5, and **misses it against NATS JetStream 2.15.1**.
+## Latest runs
+
+The profile-guided build of `3e9727c`, alternating with the peers on the [small cluster's](small-cluster-runs.md#method) machine. The peers are plain
+release builds, configured as below. Runs lasted 6 s after 4 s of warm-up, and Tailwater's batches 10 s after 6 s. All requests went to leaders.
+NATS had 4,000 messages in flight for each stream in a closed loop, and batches of 100. Rates are acknowledged thousands/s without readers.
+
+| Saturated | Tailwater | Peer | Ratio |
+|---|---|---|---|
+| Batches | 268, 316, 327 of 350 offered | NATS: 157, 164, 161 | 1.7, 1.9, 2.0, which **misses** the target of 2.5 |
+| One append for each request | 304, 284, 275 of 330 offered | NATS: 154, 175, 175 | 2.0, 1.6, 1.6 |
+| | | Ursula: 34, 39, 40 of 55 offered | 9.0, 7.2, 6.9 |
+
+In one run of chat at 7,000/s, Ursula had a delivery p50 of 12.5 ms and a p99 of 2.9 s.
+
+## Release 0.1
+
+The rest of this page is for release 0.1. Its goal was twice the fastest peer. Tailwater meets it against Ursula 0.11.5, and **misses it against NATS JetStream 2.15.1**.
 
 | Measure | Tailwater | Peer | Ratio | Result |
 |---|---|---|---|---|

@@ -52,5 +52,6 @@ but each next one was due 500 ms after the tick that sent the last. Groups that 
 ## Decision
 
 Each group has one of ten fixed phases, and a follower defers 4 KiB. The smaller size also bounds what a checkpoint applies before its capture.
+The phases were not measured by themselves; [the result](small-cluster-runs.md#latest-runs) has both changes.
 
 The time series should have come first. The slow cycles were counted, but their period was never looked at.

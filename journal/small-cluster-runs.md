@@ -1,8 +1,30 @@
 # Three small nodes beside release 0.1
 
-Three nodes with two cores each deliver 150,000 routed chat appends/s at a p50 of 5-6 ms and a p99 of 25-30 ms, which misses
-the target of 15 ms. At 30,000-150,000/s, p50 is 35-63% lower than in release 0.1, but p99 is not consistently lower.
+Three nodes with two cores each deliver 150,000 routed chat appends/s at a p99 of 11-14 ms, in runs of 10 s. Batches miss their target.
 [Peers](comparison-with-peers.md) compares other systems, and [the whole peak](peak-with-routing.md) covers separate machines and [cluster size](peak-with-routing.md#cluster-size).
+
+## Latest runs
+
+Commit `3e9727c` from `scripts/build-optimized.sh`, by the method below. It includes the fix of [followers' bursts](follower-bursts.md) and the
+[write delay](write-delay.md). The three builds alternated. Each round lost 0.3-2.3 CPU-seconds to the host. No run had a violation.
+
+| Scenario | Build | p50 (ms) | p99 (ms) | p99.9 (ms) | Result |
+|---|---|---|---|---|---|
+| `routed-150000` | Profile-guided | 4.9, 4.9, 5.3 | 13.5, 11.1, 11.4 | 25, 15, 15 | Meets 15 ms |
+| | Plain release | 5.8, 5.4, 5.4 | 29.3, 13.9, 13.0 | 67, 22, 17 | **Missed** in run 1 |
+| | Release 0.1 | 9.5, 10.2, 13.3 | 18.0, 27.8, 37.6 | 23, 55, 62 | Missed |
+| `chat-2000` | Profile-guided, as below | 1.2 | 3.1 | 4.6 | **Misses** 3 ms; not repeated, and the cause is unknown |
+| `chat-100000` | | 6.0 | 10.0 | 13 | Meets 25 ms |
+| `http1-30000` | | 4.3 | 7.3 | 11 | Meets 25 ms |
+| `viral-20000` | | 11.9 | 26.8 | 38 | Meets 75 ms |
+| The chat beside it | | 9.7 | 16.9 | 20 | Meets 25 ms, but its p50 has tripled |
+| `kill-30000` | | 5.2 | 9.5 | 31 | Writes paused for 69 ms |
+| `routed-batches-350000` | | 1,942, 53, 16 | 11,076, 7,045, 4,293 | | **Missed**: 268,000, 316,000 and 327,000/s. Run 1 left 485,000 appends unacknowledged |
+| `routed-batches-280000`, 6 s | | 7.0 | 18.7 | 27 | 17.2 µs for each append |
+| `routed-280000`, 6 s | | 11.5 | 107 | 330 | 20.4 µs for each append **misses** 16 µs |
+| `overload-chat-240000`: the light client | | | 152 | | 222,000/s stored; 603 MiB; at most 12 ms from the third second afterwards |
+
+An idle node used 0.034 cores and 85-95 MiB. The remaining sections are from the earlier commit, which they call current.
 
 ## Method
 
