@@ -92,7 +92,8 @@ Found on `837f776`. These fixes have direct tests. For 32 to 34, the seeds were 
 
 ## Runs from `f9a46ac` on
 
-Of 100,320 swarm seeds at `f9a46ac`, 12 failed (37 and 38). Bugs 39 to 42 appeared in later runs. Each fix has a direct test.
+Of 100,320 swarm seeds at `f9a46ac`, 12 failed (37 and 38). Bugs 39 to 41 appeared in shorter runs. Shortly before `4cb06ac`,
+94,340 new swarm seeds had one failure, which was the simulator's own, and about 1,750 `membership` seeds found bug 42. Each fix has a direct test.
 
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
