@@ -61,14 +61,16 @@ The author of each fix ran these again, so these results are not independent. Th
 
 ## Second review
 
-Another model that wrote none of the rules ran 30 scenarios by the same method, once each, on a build of about `cd071af`.
+Another model that wrote none of the rules ran 30 scenarios by the same method, once each, on a build of about `cd071af`, and
+six more restores at `35dab6b`.
 
 | Scenario | Result |
 |---|---|
 | The new release on snapshots beside release 0.1 | `unclaimed`; 24 of 24 production streams are intact. The real upgrade is then `superseded` until `cluster claim-bucket` |
 | Old machines after a move: SIGTERM or a reboot without the bucket, SIGKILL with it | 0 of 72 appends are acknowledged in each, also after a second start |
 | `cluster trust-disk` on a superseded directory, a snapshot that is 24 s old, and old machines, also with `--skip-bucket-check` | Refused |
-| `cluster restore` without `owners/` | It fails |
+| `cluster restore` without a group's middle, last or every object, without those and `owners/`, or without `runs/` | It fails |
+| `cluster restore` after two contested copies | It needs `--branch`. The original's branch has 24 of 24 streams, and no byte of the copy |
 | `cluster restore` after a discarded, superseded or resumed copy, or after a rehearsal beside release 0.1 | 24 of 24 streams, and no byte of the copy. The rehearsal needs `--branch`, and its own branch fails for missing objects |
 | Power loss with a dead node, an outage of the store, or both | Status names each remedy. After `trust-disk`, `--skip-bucket-check` and `resume`, nothing is lost |
 | A backup is copied over all directories; disks are copied 20 s before the final stop | `superseded` |
@@ -76,7 +78,8 @@ Another model that wrote none of the rules ran 30 scenarios by the same method, 
 
 ### Found and fixed
 
-The reviewer wrote these fixes, and repeated the steps with them.
+The reviewer wrote these fixes, and repeated the steps with them. Each has a test in `lifecycle/ownership.rs` that fails without it.
+Nobody else has reviewed them.
 
 | Steps | Effect | Now |
 |---|---|---|

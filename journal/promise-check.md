@@ -49,6 +49,17 @@ Four runs on commit `f2d223f` had 757,695 operations and no violation. They ran 
 | Erasure of trimmed and expired bytes, and of names | The tests of `tiering` and `storage` |
 | Latency, throughput and the fairness of shedding | The benchmarks |
 
+## After the identity and ownership fixes
+
+Three full runs of a release build had 964,768 operations and no violation, and each detected all 16 falsified operations. No run was
+repeated. The server's code is the same in both commits. The last two ran at the same time, on the same shared machine.
+
+| Seed | Commit | Options | Operations | Load average at the end |
+|---|---|---|---|---|
+| 21 | `35dab6b` | None | 281,608 | 35 |
+| 22 | `0839d74` | None | 362,020 | 7 |
+| 23 | `0839d74` | As for seed 9 | 321,140 | 7 |
+
 ## Can the checks fail?
 
 Each run falsifies one recorded operation for each of the 16 checks of the history, and fails unless the check notices.

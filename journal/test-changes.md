@@ -131,17 +131,17 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 | The test of `memory_low` uses 75%, not 70% | It follows the changed threshold, and still checks both sides |
 | A superseded copy must refuse reads, where it had to serve them | The behavior changed. The original's streams are still read, after its claim |
 
-## Changes after `76baccf`
+## Changes from `76baccf` to `0839d74`
 
 A model that wrote none of them read the changed and removed lines of the Rust tests, the simulator, the model checks and the soak,
-except those that only adopt the newtypes. Of unit tests in `src/`, it read only the removed assertions.
+except those that only adopt the newtypes. Of unit tests in `src/`, and of most client tests, it read only the removed assertions.
 
 ### Weaker, and restored
 
 | Change | What was lost | Now |
 |---|---|---|
 | `merge_the_messages_of_all_workers_while_the_node_is_busy` replaces `write_all_workers_messages_once_the_last_one_finishes` | The old test bounded the delay of a write. The new one ended the load first, so a link that is never written under load passed | The link must be due after `max_interval` under load |
-| The census ignores `runs/` | Nothing bounded the run records. The soak did not know them, so by reading it could not pass | The soak allows one for each process that it starts, and a lifecycle test requires exactly that. The harness and the simulator still do not bound them |
+| The census ignores `runs/` | Nothing bounded the run records. The soak did not know them, so by reading it could not pass | The soak allows one for each process that it starts, and passes a run of 120 s. A lifecycle test requires exactly that. The harness and the simulator still do not bound them |
 
 ### As strict, or stricter
 
