@@ -20,11 +20,12 @@ const BUSY_LEVEL: u32 = 6;
 const POLLING_LEVELS_PER_WORKER: u32 = 2;
 /// The cost of a packet stops growing at this level.
 const MAX_LEVEL: u32 = 18;
-/// The cost of a packet for each level, in units of `node.max_batch_delay`. It is twice this
-/// on a node with many peers, where it gains more in the network than it adds.
-const PACKET_COST_PER_LEVEL: u32 = 4;
-/// The longest interval between writes, in the same unit.
-const MAX_WRITE_INTERVAL: u32 = 5;
+/// Writes wait only from this level, which the bursts of a light load do not reach.
+const MIN_WRITE_DELAY_LEVEL: u32 = 2;
+/// The cost of a packet for each level, and the longest interval between writes, in units of `node.max_batch_delay`.
+/// A node with many peers gains more in the network than the longer waits add.
+const FEW_PEERS_WRITE_DELAY: (u32, u32) = (4, 2);
+const MANY_PEERS_WRITE_DELAY: (u32, u32) = (8, 5);
 /// Cycles in one such unit, for workers that sleep and for those that poll.
 const SLEEPING_CYCLE_COUNT: u32 = 2;
 const POLLING_CYCLE_COUNT: u32 = 10;
@@ -59,14 +60,15 @@ impl BatchClock {
     }
 
     pub fn get_write_delay(&self) -> WriteDelay {
-        let level = self.level.load(Ordering::Relaxed);
+        let (level, unit) = (self.level.load(Ordering::Relaxed), self.config.max_batch_delay);
+        if level < MIN_WRITE_DELAY_LEVEL {
+            return WriteDelay::default();
+        }
+        let (cost_per_level, max_interval) =
+            if self.config.has_many_peers { MANY_PEERS_WRITE_DELAY } else { FEW_PEERS_WRITE_DELAY };
         WriteDelay {
-            packet_cost: self.config.max_batch_delay
-                * PACKET_COST_PER_LEVEL
-                * level
-                * (1 + u32::from(self.config.has_many_peers)),
-            max_interval: self.config.max_batch_delay * MAX_WRITE_INTERVAL * level.min(BUSY_LEVEL)
-                / BUSY_LEVEL,
+            packet_cost: unit * cost_per_level * level,
+            max_interval: unit * max_interval * level.min(BUSY_LEVEL) / BUSY_LEVEL,
         }
     }
 
@@ -128,6 +130,7 @@ mod tests {
             assert_eq!(clock.get_cycle_end(clock.origin), CycleEnd::AwaitEvent);
             assert_eq!(clock.get_write_delay(), WriteDelay::default());
         }
+        assert_eq!(create_clock(true, &[9_000]).get_write_delay(), WriteDelay::default());
     }
 
     #[test]
