@@ -68,3 +68,5 @@ These are single runs of 11 s at 5,000 conversations, on two idle virtual machin
   response. No short run had shown this. With copied offsets, five minutes end at 489 MiB; that run, beside builds and tests, had a p99 of 943 ms.
 - Those two runs, and the README's runs with `--method append`, `--timer-per-token` and `--one-endpoint`, still had the slices and the further
   10 ms. During the last three, the virtual CPUs waited 125 s in all for their host.
+- Alone on an idle machine, five minutes with a node's death then had a p99 of 103 ms, against the goal of 100. Most seconds had 25-50 ms.
+  Spikes of 60-395 ms recur every few seconds, also before the death. Whether the client or the nodes cause them is unknown.
