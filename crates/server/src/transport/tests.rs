@@ -269,7 +269,7 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
         wait_for_events(&mailboxes, 0, 1).await;
 
         let (clock, now) = (&table.config.clock, Instant::now());
-        clock.update_level(now + Duration::from_secs(1000), || 7_000_000);
+        clock.update_level(now + Duration::from_secs(1000), || 12_000_000);
         for (index, group) in [(0, 2), (1, 4), (0, 6)] {
             send_message(index, group);
         }
@@ -277,7 +277,7 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
         let delay = clock.get_write_delay();
         let is_due = table.open_link(RECEIVER).is_due(delay, now + delay.max_interval);
         assert!(is_due, "a lasting load delays the write beyond max_interval");
-        clock.update_level(now + Duration::from_secs(2000), || 7_000_000);
+        clock.update_level(now + Duration::from_secs(2000), || 12_000_000);
         assert!(!table.write_due_links() && get_write_count() == 2);
         assert_eq!(
             wait_for_events(&mailboxes, 0, 3).await,
