@@ -72,3 +72,10 @@ add to a link's batch while another one writes it.
 
 Polling uses a core that would be idle, and any other thread takes it at the next yield. `node.busy_polling=false` is for machines
 that are billed or scaled by CPU use.
+
+## Later changes
+
+| Commit | Change | Result |
+|---|---|---|
+| `3e9727c` | Nodes with many peers double the cost of a packet, and polling follows each worker's load | [The peak](peak-with-routing.md) |
+| `2ecd7c3` | No write waits at the lowest load level, and a small cluster's writes wait at most 2 ms | In two local runs, the p99 of 2,000 appends/s fell from 2.6-3.1 to 1.1 ms, and the p50 of chat beside 50,000 readers from 9.3 to 6.3 ms |
