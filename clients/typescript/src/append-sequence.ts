@@ -3,17 +3,19 @@
  * final body when the batcher receives it, and every retry repeats that. Results are applied in sequence order,
  * and the first failure is permanent.
  *
- * With thousands of producers, each object that a value touches costs a cache miss. This one therefore holds all
- * state that a value needs, and its appends form a linked list. See journal/typescript-batching.md.
+ * With thousands of producers, each object that a value touches costs a cache miss, and each pointer to a new
+ * object costs a write barrier. This one therefore holds all state that a value needs, and only counts the appends
+ * in flight. See journal/typescript-batching.md.
  */
 
 import { Append, AppendSource, MAX_ITEM_BYTES, type ProducerIdentity } from "./append.js";
+import { BatchResult } from "./batch.js";
 import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, type Encoding, type EncodingState } from "./encoding.js";
 import { ResponseError, TailwaterError } from "./errors.js";
-import { MAX_APPEND_BYTES } from "./protocol.js";
-import { createDeferred } from "./signals.js";
+import { formatOffset, MAX_APPEND_BYTES, parseOffset, type ResultHeaders } from "./protocol.js";
+import { createDeferred, type Deferred } from "./signals.js";
 
 /** Browsers open six HTTP/1.1 connections to a host, and readers need some. */
 const MAX_IN_FLIGHT_COUNT = 4;
@@ -25,16 +27,40 @@ export function isSequenceGap(error: unknown): error is ResponseError {
   );
 }
 
+/** The values of an append that cannot be sent yet. */
+interface UnsentValues {
+  readonly values: Content[];
+  /** The size of `values` once they are joined. */
+  byteCount: number;
+  next: UnsentValues | undefined;
+}
+
+/** Waits until `appendCount` appends are acknowledged. */
+interface Waiter {
+  readonly appendCount: number;
+  readonly acknowledgement: Deferred<string | undefined>;
+  next: Waiter | undefined;
+}
+
 export class AppendSequence<T> extends AppendSource implements EncodingState {
   highSurrogate = "";
-  acknowledgedOffset: string | undefined;
+  /** Invariant: `acknowledgedCount <= #sentCount <= #appendCount`. */
   acknowledgedCount = 0;
+  #sentCount = 0;
+  #appendCount = 0;
+  #isClosing = false;
+  /** The acknowledged offset is either these two parts, or `#offsetToken` while `#position` is -1. */
+  #incarnation = 0;
+  #position = -1;
+  #offsetToken: string | undefined;
+  #firstUnsent: UnsentValues | undefined;
+  #lastUnsent: UnsentValues | undefined;
+  /** A list in ascending order of `appendCount`. */
+  #firstWaiter: Waiter | undefined;
+  /** The appends that have finished before a predecessor, by sequence number. */
+  #earlyAppends: Map<number | undefined, Append> | undefined;
   /** If set, the first append waits for its result. */
   checkEpoch: ((content: Content) => Promise<void>) | undefined;
-  #firstAppend: Append | undefined;
-  #firstUnsentAppend: Append | undefined;
-  #lastAppend: Append | undefined;
-  #isClosing = false;
 
   constructor(
     connection: Connection,
@@ -61,51 +87,66 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     if (this.highSurrogate) this.#addContent("\ufffd");
   }
 
+  getAcknowledgedOffset(): string | undefined {
+    return this.#position < 0 ? this.#offsetToken : formatOffset(this.#incarnation, this.#position);
+  }
+
   /** Whether at most one append is unsent. */
   hasCapacity(): boolean {
-    return this.#firstUnsentAppend?.next === undefined;
+    return this.#appendCount - this.#sentCount <= 1;
   }
 
   async waitForCapacity(): Promise<void> {
-    while (!this.hasCapacity()) await this.#waitForAppend(this.#firstAppend);
+    while (!this.hasCapacity()) await this.#waitForAppends(this.acknowledgedCount + 1);
   }
 
   waitForAcknowledgements(): Promise<string | undefined> {
-    return this.#waitForAppend(this.#lastAppend);
+    return this.#waitForAppends(this.#appendCount);
   }
 
-  handleResult(): void {
-    let first = this.#firstAppend;
-    for (; first?.offset !== undefined; first = this.#firstAppend) {
-      this.#firstAppend = first.next;
-      // A dead append in the old generation would keep its content and its successors alive.
-      first.content = "";
-      first.next = undefined;
-      this.acknowledgedOffset = first.offset;
-      this.acknowledgedCount++;
-      first.acknowledgement?.resolve(first.offset);
+  handleResult(finishedAppend: Append): void {
+    let append: Append | undefined = finishedAppend;
+    if (append.sequence !== this.acknowledgedCount) {
+      this.#earlyAppends ??= new Map();
+      this.#earlyAppends.set(append.sequence, append);
+      append = undefined;
     }
-    if (!first) {
-      this.#lastAppend = undefined;
-      return;
+    while (append?.result) {
+      this.#applyAcknowledgement(append.result);
+      append = this.#earlyAppends?.get(this.acknowledgedCount);
+      this.#earlyAppends?.delete(this.acknowledgedCount);
     }
-    if (first.failure) {
+    if (append?.failure) {
       // A gap after acknowledged predecessors means that the stream was deleted and created again.
-      if (first.mayOvertake && isSequenceGap(first.failure.error)) {
-        first.mayOvertake = false;
-        first.failure = undefined;
-        this.batcher.submitAppend(first);
+      if (append.mayOvertake && isSequenceGap(append.failure.error)) {
+        append.mayOvertake = false;
+        append.failure = undefined;
+        this.batcher.submitAppend(append);
       } else {
-        this.abort(first.failure.error);
+        this.abort(append.failure.error);
       }
     }
-    if (!this.isAborted()) this.#sendAppends();
+    if (this.#firstUnsent && !this.isAborted()) this.#sendUnsentValues();
   }
 
   override abort(reason: unknown): void {
     super.abort(reason);
-    for (let append = this.#firstAppend; append; append = append.next)
-      append.acknowledgement?.reject(this.signal.reason);
+    for (let waiter = this.#firstWaiter; waiter; waiter = waiter.next)
+      waiter.acknowledgement.reject(this.signal.reason);
+  }
+
+  #applyAcknowledgement(result: ResultHeaders): void {
+    if (result instanceof BatchResult && result.hasOffsetParts()) {
+      this.#incarnation = result.incarnation;
+      this.#position = result.position;
+    } else {
+      this.#position = -1;
+      this.#offsetToken = parseOffset(result);
+    }
+    const waiter = this.#firstWaiter;
+    if (++this.acknowledgedCount !== waiter?.appendCount) return;
+    this.#firstWaiter = waiter.next;
+    waiter.acknowledgement.resolve(this.getAcknowledgedOffset());
   }
 
   #addContent(content: Content): void {
@@ -114,45 +155,61 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
       throw new RangeError(`value has ${byteCount} bytes, but must have fewer than ${MAX_APPEND_BYTES}`);
     }
     if (byteCount === 0) return;
-    const last = this.#lastAppend;
-    if (last && this.#firstUnsentAppend && last.byteCount + byteCount <= MAX_MERGED_BYTES) {
-      if (last.mergedValues) last.mergedValues.push(content);
-      else last.mergedValues = [last.content, content];
+    const last = this.#lastUnsent;
+    if (last && last.byteCount + byteCount <= MAX_MERGED_BYTES) {
+      last.values.push(content);
       last.byteCount += byteCount - this.encoding.overlapBytes;
     } else {
-      const sequence = last?.sequence === undefined ? this.acknowledgedCount : last.sequence + 1;
-      const append = new Append(this, sequence, content, byteCount, undefined, this);
-      if (last) last.next = append;
-      else this.#firstAppend = append;
-      this.#firstUnsentAppend ??= append;
-      this.#lastAppend = append;
+      this.#appendCount++;
+      if (!last && this.#canSend(byteCount)) {
+        this.#sendAppend(content, byteCount);
+        return;
+      }
+      this.#lastUnsent = { values: [content], byteCount, next: undefined };
+      if (last) last.next = this.#lastUnsent;
+      else this.#firstUnsent = this.#lastUnsent;
     }
-    this.#sendAppends();
+    this.#sendUnsentValues();
   }
 
-  #waitForAppend(append: Append | undefined): Promise<string | undefined> {
-    if (!append) return Promise.resolve(this.acknowledgedOffset);
+  #waitForAppends(appendCount: number): Promise<string | undefined> {
+    if (appendCount === this.acknowledgedCount) return Promise.resolve(this.getAcknowledgedOffset());
     if (this.isAborted()) return Promise.reject(this.signal.reason);
-    append.acknowledgement ??= createDeferred();
+    let previous: Waiter | undefined;
+    let waiter = this.#firstWaiter;
+    for (; waiter && waiter.appendCount < appendCount; waiter = waiter.next) previous = waiter;
+    if (waiter?.appendCount !== appendCount) {
+      waiter = { appendCount, acknowledgement: createDeferred(), next: waiter };
+      if (previous) previous.next = waiter;
+      else this.#firstWaiter = waiter;
+    }
+    const { promise } = waiter.acknowledgement;
     // The caller's signal does not abort a batch, which other producers share.
-    return this.callerSignal
-      ? this.raceWithAbort(append.acknowledgement.promise)
-      : append.acknowledgement.promise;
+    return this.callerSignal ? this.raceWithAbort(promise) : promise;
   }
 
-  #sendAppends(): void {
+  #sendUnsentValues(): void {
     for (
-      let append = this.#firstUnsentAppend;
-      append && this.#canSend(append);
-      append = this.#firstUnsentAppend
+      let unsent = this.#firstUnsent;
+      unsent && this.#canSend(unsent.byteCount);
+      unsent = this.#firstUnsent
     ) {
-      this.#firstUnsentAppend = append.next;
-      if (append.mergedValues) append.content = this.encoding.joinValues(append.mergedValues);
-      append.mergedValues = undefined;
-      append.mayOvertake = append !== this.#firstAppend;
-      if (append.sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(append.content), append);
-      else this.batcher.submitAppend(append);
+      const { values, byteCount, next } = unsent;
+      this.#firstUnsent = next;
+      if (!next) this.#lastUnsent = undefined;
+      this.#sendAppend(
+        values.length === 1 ? (values[0] as Content) : this.encoding.joinValues(values),
+        byteCount,
+      );
     }
+  }
+
+  #sendAppend(content: Content, byteCount: number): void {
+    const sequence = this.#sentCount++;
+    const append = new Append(this, sequence, content, byteCount, undefined, this);
+    append.mayOvertake = sequence > this.acknowledgedCount;
+    if (sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(content), append);
+    else this.batcher.submitAppend(append);
   }
 
   #sendAfter(precondition: Promise<void>, append: Append): void {
@@ -162,12 +219,13 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     );
   }
 
-  #canSend(append: Append): boolean {
-    if (append === this.#firstAppend) return true;
+  /** Whether the next append can be sent now, if it has `byteCount` bytes. */
+  #canSend(byteCount: number): boolean {
+    const inFlightCount = this.#sentCount - this.acknowledgedCount;
+    if (inFlightCount === 0) return true;
     // Sequence number 0 establishes the epoch, so it is sent alone.
-    if (this.acknowledgedCount === 0 || append.sequence === this.acknowledgedCount + MAX_IN_FLIGHT_COUNT)
-      return false;
+    if (this.acknowledgedCount === 0 || inFlightCount === MAX_IN_FLIGHT_COUNT) return false;
     // Beside other producers, small values merge until the acknowledgement, so a backlog needs fewer appends.
-    return append.byteCount > MAX_ITEM_BYTES || !this.batcher.hasOtherProducers(this);
+    return byteCount > MAX_ITEM_BYTES || !this.batcher.hasOtherProducers(this);
   }
 }

@@ -43,6 +43,13 @@ export class Attempt extends Abortable {
     }
   }
 
+  /** Returns the next bytes of the body, or `undefined` at its end. */
+  async readBytes(response: HttpResponse): Promise<Uint8Array | undefined> {
+    const bytes = await this.waitFor(response.readBytes());
+    this.#isComplete = bytes === undefined;
+    return bytes;
+  }
+
   async readText(response: HttpResponse): Promise<string> {
     const parts: string[] = [];
     const readPart = this.#createTextReader(response);
@@ -76,8 +83,7 @@ export class Attempt extends Abortable {
   #createTextReader(response: HttpResponse): () => Promise<string | undefined> {
     const decoder = new TextDecoder();
     return async () => {
-      const bytes = await this.waitFor(response.readBytes());
-      this.#isComplete = bytes === undefined;
+      const bytes = await this.readBytes(response);
       return bytes && decoder.decode(bytes, { stream: true });
     };
   }

@@ -3,14 +3,8 @@
  * one producer is active, each append is a request of its own. Otherwise they are batched by leader and token.
  */
 
-import {
-  Append,
-  type AppendSource,
-  BatchResult,
-  buildBatchRequest,
-  buildSingleRequest,
-  UNREACHABLE_SEQUENCE,
-} from "./append.js";
+import { Append, type AppendSource, buildSingleRequest, UNREACHABLE_SEQUENCE } from "./append.js";
+import { Batch, type BatchResult, BatchResultParser } from "./batch.js";
 import { type Content, countBytes } from "./encoding.js";
 import type { Endpoint } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
@@ -19,10 +13,6 @@ import { isRetryable, RetryState } from "./retry.js";
 import { sleep } from "./signals.js";
 import type { Transport } from "./transport.js";
 
-/** The server's limit. */
-const MAX_ITEM_COUNT = 1000;
-/** A node delays a larger batch as bulk work, so that a backlog would never end. */
-const MAX_BATCH_BYTES = 512 * 1024;
 /** The number of concurrent appends from which a worker thread sends the requests. */
 const WORKER_APPEND_COUNT = 256;
 /** The interval between a queue's batches, for each of its unfinished batches. */
@@ -36,7 +26,8 @@ interface Queue {
   readonly endpoint: Endpoint;
   readonly token: string | undefined;
   readonly intervalMs: number;
-  readonly appends: Append[];
+  /** All but the last are full. */
+  readonly batches: Batch[];
   /** The map that contains this queue until it is idle. */
   readonly owner: QueuesByToken;
   requestCount: number;
@@ -44,16 +35,6 @@ interface Queue {
 }
 
 type QueuesByToken = Map<string | undefined, Queue>;
-
-function takeBatch({ appends }: Queue): Append[] {
-  let itemCount = 0;
-  let batchByteCount = 0;
-  for (const append of appends) {
-    batchByteCount += append.getMaxItemBytes();
-    if ((batchByteCount > MAX_BATCH_BYTES && itemCount > 0) || ++itemCount === MAX_ITEM_COUNT) break;
-  }
-  return appends.splice(0, itemCount);
-}
 
 function removeIdleQueue(queue: Queue): void {
   if (!queue.isDraining && queue.requestCount === 0) queue.owner.delete(queue.token);
@@ -87,8 +68,8 @@ export class Batcher {
     closeReason: Append["closeReason"],
   ): Promise<ResultHeaders> {
     return new Promise((resolve, reject) => {
-      const handleResult = (headers?: ResultHeaders) =>
-        headers ? resolve(headers) : reject(append.failure?.error);
+      const handleResult = ({ result, failure }: Append) =>
+        result ? resolve(result) : reject(failure?.error);
       const append = new Append(source, sequence, content, countBytes(content), closeReason, {
         handleResult,
       });
@@ -147,17 +128,21 @@ export class Batcher {
     let queue = owner.get(token);
     if (!queue) {
       const intervalMs = queues === this.#queues ? BATCH_INTERVAL_MS : DELAYED_BATCH_INTERVAL_MS;
-      queue = { endpoint, token, intervalMs, appends: [], owner, requestCount: 0, isDraining: false };
+      queue = { endpoint, token, intervalMs, batches: [], owner, requestCount: 0, isDraining: false };
       owner.set(token, queue);
     }
-    queue.appends.push(append);
+    if (!queue.batches.at(-1)?.addAppend(append)) {
+      const batch = new Batch();
+      batch.addAppend(append);
+      queue.batches.push(batch);
+    }
     if (!queue.isDraining) void this.#drainQueue(queue);
   }
 
   /** The interval grows with the unfinished batches, so a slow node or process gets fewer, larger ones. */
   async #drainQueue(queue: Queue): Promise<void> {
     queue.isDraining = true;
-    while (queue.appends.length > 0) {
+    while (queue.batches.length > 0) {
       const isBatchFull = await new Promise<boolean>((onStart) => this.#sendQueuedAppends(queue, onStart));
       if (!isBatchFull) await sleep(queue.intervalMs * (queue.requestCount + 1), undefined);
     }
@@ -173,16 +158,16 @@ export class Batcher {
     queue.requestCount++;
     try {
       await this.transport.runWithPermit(endpoint, endpoint.appendPermits, undefined, () => {
-        const appends = takeBatch(queue);
-        unanswered = appends;
-        onStart(queue.appends.length > 0);
-        const [first, second] = appends;
+        const batch = queue.batches.shift() as Batch;
+        unanswered = batch.appends;
+        onStart(queue.batches.length > 0);
+        const [first, second] = batch.appends;
         return first && !second
           ? this.#sendSingle(first, endpoint, token)
-          : this.#sendBatch(appends, endpoint, token);
+          : this.#sendBatch(batch, endpoint, token);
       });
     } catch (error) {
-      for (const append of unanswered ?? queue.appends.splice(0)) {
+      for (const append of unanswered ?? queue.batches.splice(0).flatMap(({ appends }) => appends)) {
         if (append) this.#retryAppend(append, error, endpoint, startTime);
       }
       onStart(false);
@@ -204,30 +189,29 @@ export class Batcher {
       );
       // Reading the empty body lets the connection be reused.
       await attempt.readText(response);
+      parseOffset(response.headers);
       this.#acknowledgeAppend(append, response.headers, startTime);
     } finally {
       attempt.release();
     }
   }
 
-  /** Clears each element of `appends` whose result it has handled. If it throws, the others need a retry. */
-  async #sendBatch(appends: Append[], endpoint: Endpoint, token: string | undefined): Promise<void> {
+  /** Clears each element of `batch.appends` whose result it has handled. If it throws, the others need a retry. */
+  async #sendBatch(batch: Batch, endpoint: Endpoint, token: string | undefined): Promise<void> {
     this.transport.isBusy = true;
     this.transport.prefersWorker ||= this.#pendingCount >= WORKER_APPEND_COUNT;
     this.transport.routes.refreshRoutes(token);
     const startTime = performance.now();
-    const request = buildBatchRequest(appends);
-    const timeoutCount = appends.reduce(
-      (count, { retryState }) => Math.max(count, retryState?.timeoutCount ?? 0),
-      0,
-    );
+    const { appends, timeoutCount } = batch;
+    const request = batch.buildRequest();
     const attempt = this.transport.startAttempt(timeoutCount, request.body?.length ?? 0);
     const unanswered: (Append | undefined)[] = appends;
     try {
       const response = await this.transport.fetchResponse(endpoint, request, token, attempt);
-      const readLines = attempt.createLineReader(response);
-      for (let lines = await readLines(); lines; lines = await readLines()) {
-        for (const line of lines) this.#handleResult(new BatchResult(line), unanswered, endpoint, startTime);
+      const parser = new BatchResultParser();
+      for (let bytes = await attempt.readBytes(response); bytes; bytes = await attempt.readBytes(response)) {
+        for (const result of parser.parseChunk(bytes))
+          this.#handleResult(result, unanswered, endpoint, startTime);
       }
       if (unanswered.some(Boolean)) throw new Error("the response to a batch ended before its last result");
     } catch (error) {
@@ -247,20 +231,24 @@ export class Batcher {
     endpoint: Endpoint,
     startTime: number,
   ): void {
-    const { index, isSuccess } = result;
+    const index = result.getIndex();
     const append = unanswered[index];
     if (!append) throw new Error(`the response to a batch has the unexpected index ${index}`);
-    if (isSuccess) this.#acknowledgeAppend(append, result, startTime);
-    else this.#retryAppend(append, result.buildError(), endpoint, startTime);
+    if (result.isSuccess()) {
+      if (!result.hasOffsetParts()) parseOffset(result);
+      this.#acknowledgeAppend(append, result, startTime);
+    } else {
+      this.#retryAppend(append, result.buildError(), endpoint, startTime);
+    }
     unanswered[index] = undefined;
   }
 
-  /** Throws, without any effect, if `headers` are not a node's. */
+  /** The caller has checked that `headers` have an offset, and are therefore a node's. */
   #acknowledgeAppend(append: Append, headers: ResultHeaders, startTime: number): void {
-    append.offset = parseOffset(headers);
+    append.result = headers;
     append.source.activityTime = Math.floor(startTime);
     this.transport.reportState(append.retryState ?? append, "connected");
-    this.#finishAppend(append, headers);
+    this.#finishAppend(append);
   }
 
   #retryAppend(append: Append, error: unknown, endpoint: Endpoint, startTime: number): void {
@@ -275,10 +263,10 @@ export class Batcher {
     );
   }
 
-  #finishAppend(append: Append, headers?: ResultHeaders): void {
+  #finishAppend(append: Append): void {
     this.#pendingCount--;
     append.source.pendingCount--;
     append.source.onActivity?.();
-    append.listener.handleResult(headers);
+    append.listener.handleResult(append);
   }
 }

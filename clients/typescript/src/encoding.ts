@@ -44,7 +44,7 @@ export function encodeContents(
 ): Uint8Array<ArrayBuffer> {
   const bytes = new Uint8Array(maxByteCount);
   let position = 0;
-  for (const content of contents.every(isText) ? [contents.join("")] : contents) {
+  for (const content of contents) {
     if (isText(content)) {
       position += textEncoder.encodeInto(content, bytes.subarray(position)).written;
     } else {

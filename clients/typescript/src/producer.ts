@@ -42,7 +42,7 @@ export class Producer<T> {
 
   /** The position after the last acknowledged append. */
   get acknowledgedOffset(): string | undefined {
-    return this.#sequence.acknowledgedOffset;
+    return this.#sequence.getAcknowledgedOffset();
   }
 
   /**

@@ -35,6 +35,13 @@ function getOffsetHeader(headers: ResultHeaders, headerName: string): string {
 export const parseOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-next-offset");
 export const parseStartOffset = (headers: ResultHeaders) => getOffsetHeader(headers, "stream-start-offset");
 
+/** An offset token consists of a stream's incarnation and a byte position, each with this many digits. */
+export const OFFSET_DIGIT_COUNT = 16;
+
+export function formatOffset(incarnation: number, position: number): string {
+  return `${`${incarnation}`.padStart(OFFSET_DIGIT_COUNT, "0")}_${`${position}`.padStart(OFFSET_DIGIT_COUNT, "0")}`;
+}
+
 export function parseClosure(headers: ResultHeaders): Closure {
   const closeReason = (headers.get("stream-close-reason") ?? "completed") as CloseReason;
   return { offset: parseOffset(headers), closeReason };
