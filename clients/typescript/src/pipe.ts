@@ -19,6 +19,18 @@ export function submitValues<T>(
   });
 }
 
+function requestValue<T>(
+  iterator: AsyncIterator<T>,
+  onResult: (result: IteratorResult<T>) => void,
+  onError: (error: unknown) => void,
+): void {
+  try {
+    Promise.resolve(iterator.next()).then(onResult, onError);
+  } catch (error) {
+    onError(error);
+  }
+}
+
 function pumpValues<T>(
   iterator: AsyncIterator<T>,
   sequence: AppendSequence<T>,
@@ -33,21 +45,16 @@ function pumpValues<T>(
     }
     onError(error);
   };
-  const requestValue = () => {
-    try {
-      Promise.resolve(iterator.next()).then(addValue, onError);
-    } catch (error) {
-      onError(error);
-    }
-  };
-  const addValue = (result: IteratorResult<T>) => {
+  const resumeSource = () => requestValue(iterator, addValue, onError);
+  const addValue = (result: IteratorResult<T>): unknown => {
     try {
       if (result.done) return onEnd();
       sequence.addValue(result.value, true);
     } catch (error) {
       return endSource(error);
     }
-    return sequence.hasCapacity() ? requestValue() : sequence.waitForCapacity().then(requestValue, endSource);
+    if (sequence.hasCapacity()) return requestValue(iterator, addValue, onError);
+    return sequence.waitForCapacity().then(resumeSource, endSource);
   };
-  requestValue();
+  resumeSource();
 }
