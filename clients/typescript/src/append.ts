@@ -24,7 +24,7 @@ export class AppendSource extends Abortable implements RoutedStream {
   groupIndex: number | undefined;
   /** The number of its appends without a final result. */
   pendingCount = 0;
-  /** The approximate time at which the last finished append was sent. */
+  /** The approximate time at which the last acknowledged append was sent. */
   activityTime = 0;
   /** Called after each result. */
   onActivity: (() => void) | undefined;
@@ -54,6 +54,11 @@ export class AppendSource extends Abortable implements RoutedStream {
       this.linePrefix = [`{"stream":${JSON.stringify(this.name)}`, ...fields, '"producer-seq":'].join();
     }
     this.linePrefixBytes = countBytes(this.linePrefix ?? "");
+  }
+
+  recordActivity(sendTime: number): void {
+    // An integer needs no allocation.
+    if (sendTime > this.activityTime) this.activityTime = Math.floor(sendTime);
   }
 }
 

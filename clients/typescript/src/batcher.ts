@@ -190,7 +190,8 @@ export class Batcher {
       // Reading the empty body lets the connection be reused.
       await attempt.readText(response);
       parseOffset(response.headers);
-      this.#acknowledgeAppend(append, response.headers, startTime);
+      source.recordActivity(startTime);
+      this.#acknowledgeAppend(append, response.headers);
     } finally {
       attempt.release();
     }
@@ -210,8 +211,12 @@ export class Batcher {
       const response = await this.transport.fetchResponse(endpoint, request, token, attempt);
       const parser = new BatchResultParser();
       for (let bytes = await attempt.readBytes(response); bytes; bytes = await attempt.readBytes(response)) {
-        for (const result of parser.parseChunk(bytes))
-          this.#handleResult(result, unanswered, endpoint, startTime);
+        const results = parser.parseChunk(bytes);
+        // The cache misses of a short loop overlap, so this one also prefetches the producers for the next.
+        for (const result of results) {
+          if (result.isSuccess()) unanswered[result.getIndex()]?.source.recordActivity(startTime);
+        }
+        for (const result of results) this.#handleResult(result, unanswered, endpoint, startTime);
       }
       if (unanswered.some(Boolean)) throw new Error("the response to a batch ended before its last result");
     } catch (error) {
@@ -236,7 +241,7 @@ export class Batcher {
     if (!append) throw new Error(`the response to a batch has the unexpected index ${index}`);
     if (result.isSuccess()) {
       if (!result.hasOffsetParts()) parseOffset(result);
-      this.#acknowledgeAppend(append, result, startTime);
+      this.#acknowledgeAppend(append, result);
     } else {
       this.#retryAppend(append, result.buildError(), endpoint, startTime);
     }
@@ -244,9 +249,8 @@ export class Batcher {
   }
 
   /** The caller has checked that `headers` have an offset, and are therefore a node's. */
-  #acknowledgeAppend(append: Append, headers: ResultHeaders, startTime: number): void {
+  #acknowledgeAppend(append: Append, headers: ResultHeaders): void {
     append.result = headers;
-    append.source.activityTime = Math.floor(startTime);
     this.transport.reportState(append.retryState ?? append, "connected");
     this.#finishAppend(append);
   }
