@@ -10,6 +10,26 @@ const MAX_PROBE_INTERVAL_MS = 1000;
 const MIN_PROBES_PER_WRITER_TIMEOUT = 4;
 /** Without renewals, probes end after this many in a row, so that an abandoned producer is freed. */
 const MAX_PROBE_COUNT = 600;
+/** The resolution of the checks' times, which are rounded down. */
+const TICK_MS = 32;
+
+/** The monitors of each client by the time of their next check. A timer for each would cost more than its check. */
+const schedules = new WeakMap<Batcher, Map<number, IdleMonitor[]>>();
+
+function scheduleCheck(batcher: Batcher, monitor: IdleMonitor, time: number): void {
+  const schedule = schedules.get(batcher) ?? new Map<number, IdleMonitor[]>();
+  const tickTime = time - (time % TICK_MS);
+  if (schedule.get(tickTime)?.push(monitor)) return;
+  const monitors = [monitor];
+  schedules.set(batcher, schedule.set(tickTime, monitors));
+  const runChecks = () => {
+    schedule.delete(tickTime);
+    for (const dueMonitor of monitors) dueMonitor.checkActivity();
+  };
+  const timer: unknown = setTimeout(runChecks, Math.max(0, Math.ceil(tickTime - performance.now())));
+  // In Node.js, probes alone must not keep the process running.
+  (timer as { unref?: () => void }).unref?.();
+}
 
 function rejectClosure(headers: ResultHeaders): void {
   if (!headers.get("stream-closed")) return;
@@ -20,7 +40,9 @@ function rejectClosure(headers: ResultHeaders): void {
 
 /** A probe is a renewal or a `HEAD` request. Both reveal the stream's closure, which aborts `source`. */
 export class IdleMonitor {
-  #lastProbeTime = performance.now();
+  #lastProbeTime = Math.floor(performance.now());
+  /** The time of the last append or probe when the next check was scheduled. */
+  #knownActivityTime = 0;
   #probeCount = 0;
   #renewerCount = 0;
   #supportsRenewals = true;
@@ -52,6 +74,23 @@ export class IdleMonitor {
     this.#stop.abort(null);
   }
 
+  /** Sends a probe unless an append has been acknowledged since this check was scheduled. */
+  checkActivity(): void {
+    if (this.source.activityTime <= this.#knownActivityTime) {
+      this.#lastProbeTime = Math.floor(performance.now());
+      if (this.#needsProbes() && this.source.pendingCount === 0) {
+        void this.#sendProbe().then(() => this.#scheduleNextProbe());
+        return;
+      }
+    }
+    this.#scheduleNextProbe();
+  }
+
+  #scheduleNextProbe(): void {
+    this.#isScheduled = false;
+    this.#scheduleProbe();
+  }
+
   #needsProbes(): boolean {
     const isWatching = this.#isClosureWatched && this.#probeCount < MAX_PROBE_COUNT;
     return (this.#renewerCount > 0 || isWatching) && !this.#stop.isAborted() && !this.source.isAborted();
@@ -60,21 +99,10 @@ export class IdleMonitor {
   #scheduleProbe(): void {
     if (this.#isScheduled || !this.#needsProbes()) return;
     this.#isScheduled = true;
-    const activityTime = Math.max(this.source.activityTime, this.#lastProbeTime);
-    const handleTimer = async () => {
-      if (this.source.activityTime <= activityTime) {
-        this.#lastProbeTime = performance.now();
-        if (this.#needsProbes() && this.source.pendingCount === 0) await this.#sendProbe();
-      }
-      this.#isScheduled = false;
-      this.#scheduleProbe();
-    };
+    this.#knownActivityTime = Math.max(this.source.activityTime, this.#lastProbeTime);
     const writerTimeoutMs = 1000 * (this.source.connection.writerTimeoutSeconds || Number.POSITIVE_INFINITY);
     const intervalMs = Math.min(MAX_PROBE_INTERVAL_MS, writerTimeoutMs / MIN_PROBES_PER_WRITER_TIMEOUT);
-    const delayMs = Math.max(0, Math.ceil(activityTime + intervalMs - performance.now()));
-    const timer: unknown = setTimeout(handleTimer, delayMs);
-    // In Node.js, probes alone must not keep the process running.
-    (timer as { unref?: () => void }).unref?.();
+    scheduleCheck(this.batcher, this, this.#knownActivityTime + intervalMs);
   }
 
   async #sendProbe(): Promise<void> {
