@@ -1,26 +1,28 @@
 //! Futures that own a slot in the router, and free it when they finish or are dropped.
 
+use std::marker::PhantomData;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use tailwater_types::{Reply, StreamError};
+use tailwater_types::StreamError;
 
+use crate::requests::RequestOutput;
 use crate::{RequestTiming, RouteError, RouterHandle, Tail};
 
-pub(crate) struct ReplyFuture<F> {
+pub(crate) struct ReplyFuture<T: RequestOutput> {
     handle: RouterHandle,
     /// The request's slot, or why it was not admitted. Absent after completion.
     slot: Option<Result<usize, RouteError>>,
-    convert_reply: F,
+    output: PhantomData<fn() -> T>,
 }
 
-impl<T, F: Fn(Reply) -> T> ReplyFuture<F> {
-    pub fn new(handle: RouterHandle, slot: Result<usize, RouteError>, convert_reply: F) -> Self {
-        Self { handle, slot: Some(slot), convert_reply }
+impl<T: RequestOutput> ReplyFuture<T> {
+    pub fn new(handle: RouterHandle, slot: Result<usize, RouteError>) -> Self {
+        Self { handle, slot: Some(slot), output: PhantomData }
     }
 }
 
-impl<T, F: Fn(Reply) -> T + Unpin> Future for ReplyFuture<F> {
+impl<T: RequestOutput> Future for ReplyFuture<T> {
     type Output = (Result<T, RouteError>, RequestTiming);
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
@@ -28,17 +30,16 @@ impl<T, F: Fn(Reply) -> T + Unpin> Future for ReplyFuture<F> {
             Ok(slot) => slot,
             Err(error) => return Poll::Ready((Err(error), RequestTiming::default())),
         };
-        let (result, timing) =
-            ready!(self.handle.update_router(|router| router.requests.poll_result(slot, context)));
+        let output = ready!(self.handle.update_router(|router| router.requests.poll_result(slot, context)));
         self.slot = None;
-        Poll::Ready((result.map(&self.convert_reply), timing))
+        Poll::Ready(output)
     }
 }
 
-impl<F> Drop for ReplyFuture<F> {
+impl<T: RequestOutput> Drop for ReplyFuture<T> {
     fn drop(&mut self) {
         if let Some(Ok(slot)) = self.slot {
-            self.handle.update_router(|router| router.requests.cancel_request(slot));
+            self.handle.update_router(|router| router.requests.cancel_request::<T>(slot));
         }
     }
 }

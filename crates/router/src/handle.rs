@@ -9,7 +9,7 @@ use futures::FutureExt;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
     Answer, GroupId, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest, ReadResult, ReadStart,
-    Reply, StreamError, StreamName, TailEvent,
+    StreamError, StreamName, TailEvent,
 };
 
 use crate::futures::{JoinFuture, ReplyFuture};
@@ -165,10 +165,7 @@ impl RouterHandle {
         class: ClientClass,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
         let slot = self.update_router(|router| router.requests.submit_write(name, operation, class));
-        ReplyFuture::new(self.clone(), slot, |reply| match reply {
-            Reply::Applied { outcome, .. } => outcome,
-            other => unreachable!("a write finished with {other:?}"),
-        })
+        ReplyFuture::new(self.clone(), slot)
     }
 
     /// Reads one page, which is shorter than `request.max_bytes` under memory pressure.
@@ -179,11 +176,7 @@ impl RouterHandle {
     ) -> impl Future<Output = Result<ReadResult, RouteError>> + Unpin + use<> {
         let request = ReadRequest { subscribes: false, ..request };
         let slot = self.update_router(|router| router.requests.submit_read(request, Owner::Client(None)));
-        ReplyFuture::new(self.clone(), slot, |reply| match reply {
-            Reply::Read(result) => result,
-            other => unreachable!("a read finished with {other:?}"),
-        })
-        .map(|(result, _)| result)
+        ReplyFuture::new(self.clone(), slot).map(|(result, _)| result)
     }
 
     /// Returns the cluster's group count, or zero before the node has joined a cluster.
@@ -198,11 +191,7 @@ impl RouterHandle {
         query: Query,
     ) -> impl Future<Output = Result<Answer, RouteError>> + Unpin + use<> {
         let slot = self.update_router(|router| router.requests.submit_query(group, query));
-        ReplyFuture::new(self.clone(), slot, |reply| match reply {
-            Reply::Answer(answer) => *answer,
-            other => unreachable!("a query finished with {other:?}"),
-        })
-        .map(|(result, _)| result)
+        ReplyFuture::new(self.clone(), slot).map(|(result, _)| result)
     }
 
     /// Opens a tail that sees every append acknowledged before this call, and all later ones.

@@ -3,6 +3,7 @@
 mod credits;
 mod fair_queue;
 mod peers;
+mod results;
 mod retry;
 mod route;
 mod search;
@@ -10,20 +11,22 @@ mod shedding;
 mod warm_up;
 
 use std::collections::BTreeMap;
-use std::task::{Context, Poll, Waker};
+use std::task::Waker;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use slab::Slab;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    GroupId, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Reply, Request, SessionTag,
-    StreamCommand, StreamName, UnixMillis,
+    GroupId, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Request, SessionTag, StreamCommand,
+    StreamName, UnixMillis,
 };
 
 pub use self::credits::ClientClass;
 use self::credits::Credits;
 use self::peers::Peers;
+pub(crate) use self::results::RequestOutput;
+use self::results::Results;
 use self::route::{Route, Search};
 use crate::config::Millis;
 use crate::tails::TailRead;
@@ -76,8 +79,8 @@ pub(crate) struct Attempt {
 enum State {
     Waiting,
     InFlight(Attempt),
-    /// Invariant: the reply is of the request's kind. [`Requests::receive_reply`] retries after any other.
-    Finished(Result<Reply, RouteError>),
+    /// The result is in [`Results`].
+    Finished,
 }
 
 struct Entry {
@@ -96,6 +99,8 @@ struct Entry {
     credit_unit_count: u16,
     /// The node of the last attempt, and when that was sent.
     last_attempt: (NodeId, Millis),
+    /// From the proposal of a write to its application.
+    commit_microseconds: u32,
     client_class: ClientClass,
 }
 
@@ -116,6 +121,7 @@ pub(crate) struct Requests {
     pub abandoned_subscribes: BTreeMap<u64, GroupId>,
     pub completions: Vec<Completion>,
     entries: Slab<Entry>,
+    results: Results,
     /// Indexed by group.
     routes: Vec<Route>,
     searches: BTreeMap<GroupId, Search>,
@@ -159,6 +165,7 @@ impl Requests {
             abandoned_subscribes: BTreeMap::new(),
             completions: Vec::new(),
             entries: Slab::new(),
+            results: Results::default(),
             routes: Vec::new(),
             searches: BTreeMap::new(),
             reserved_bytes: 0,
@@ -326,6 +333,7 @@ impl Requests {
             is_ambiguous: false,
             credit_unit_count: 0,
             last_attempt: (self.config.node_id, self.now),
+            commit_microseconds: 0,
             client_class: ClientClass::Busy,
         });
         assert!(slot < 1 << SLOT_BITS, "slot {slot} does not fit in a request ID");
@@ -369,23 +377,6 @@ impl Requests {
         Some(attempt)
     }
 
-    /// Hands the result of a request without a current attempt to its owner.
-    fn finish_request(&mut self, slot: usize, result: Result<(Reply, Attempt), RouteError>) {
-        let entry = &mut self.entries[slot];
-        if let Owner::Client(waker) = &mut entry.owner {
-            entry.state = State::Finished(result.map(|(reply, _)| reply));
-            if let Some(waker) = waker.take() {
-                waker.wake();
-            }
-        } else if let Owner::Tails(read) = self.remove_entry(slot).owner {
-            let result = result.map(|(reply, attempt)| match reply {
-                Reply::Read(result) => (result, attempt),
-                other => unreachable!("a read finished with {other:?}"),
-            });
-            self.completions.push(Completion { read, result });
-        }
-    }
-
     fn remove_entry(&mut self, slot: usize) -> Entry {
         self.end_attempt(slot);
         let entry = self.entries.remove(slot);
@@ -403,36 +394,5 @@ impl Requests {
             route.probed_nodes.retain(|node| *node != probed_node);
         }
         entry
-    }
-
-    /// Abandons a client's request, finished or not, and frees its slot.
-    pub fn cancel_request(&mut self, slot: usize) {
-        self.remove_entry(slot);
-    }
-
-    /// Frees the slot when it returns `Ready`.
-    pub fn poll_result(
-        &mut self,
-        slot: usize,
-        context: &Context<'_>,
-    ) -> Poll<(Result<Reply, RouteError>, RequestTiming)> {
-        let entry = &mut self.entries[slot];
-        if !matches!(entry.state, State::Finished(_)) {
-            if !matches!(&entry.owner, Owner::Client(Some(waker)) if waker.will_wake(context.waker())) {
-                entry.owner = Owner::Client(Some(context.waker().clone()));
-            }
-            return Poll::Pending;
-        }
-        let Entry { state: State::Finished(result), last_attempt: (leader, sent_at), deadline, .. } =
-            self.remove_entry(slot)
-        else {
-            unreachable!("request in slot {slot} is finished")
-        };
-        let commit_microseconds = match &result {
-            Ok(Reply::Applied { feedback, .. }) => feedback.commit_microseconds,
-            _ => 0,
-        };
-        let queue_milliseconds = (sent_at + REQUEST_TIMEOUT - deadline) as u32;
-        Poll::Ready((result, RequestTiming { leader, queue_milliseconds, commit_microseconds }))
     }
 }

@@ -52,22 +52,23 @@ impl Requests {
             return;
         }
         let (group, is_write) = (entry.group, matches!(entry.request, Request::Write(_)));
-        let answers_read = matches!(
-            (&entry.request, &reply),
-            (Request::Read(_), Reply::Read(_)) | (Request::Query(_), Reply::Answer(_))
-        );
         match reply {
             Reply::Parked => self.credits.release_units(sender, &mut self.entries[slot], None),
-            Reply::Applied { index, feedback, .. } if is_write => {
+            Reply::Applied { outcome, index, feedback } if is_write => {
                 self.credits.release_units(sender, &mut self.entries[slot], Some(feedback.credit));
                 self.routes[group.0 as usize].known_index = index;
                 self.end_attempt(slot);
                 self.confirm_leader(group, sender);
-                self.receive_outcome(slot, reply, attempt);
+                self.receive_outcome(slot, outcome, feedback);
             }
-            Reply::Read(_) | Reply::Answer(_) if answers_read => {
+            Reply::Read(result) if matches!(entry.request, Request::Read(_)) => {
                 self.end_attempt(slot);
-                self.finish_request(slot, Ok((reply, attempt)));
+                self.finish_read(slot, Ok((result, attempt)));
+                self.confirm_leader(group, sender);
+            }
+            Reply::Answer(answer) if matches!(entry.request, Request::Query(_)) => {
+                self.end_attempt(slot);
+                self.finish_client_request(slot, Ok(*answer));
                 self.confirm_leader(group, sender);
             }
             Reply::Refused(Unavailability::ReadBudgetExhausted)
@@ -99,18 +100,19 @@ impl Requests {
         }
     }
 
-    fn receive_outcome(&mut self, slot: usize, reply: Reply, attempt: Attempt) {
-        match &reply {
-            Reply::Applied { outcome: Outcome::Rejected(rejection), .. }
-                if !self.entries[slot].is_rejection_final(rejection) =>
-            {
-                self.finish_request(slot, Err(RouteError::Unknown));
+    fn receive_outcome(&mut self, slot: usize, outcome: Outcome, feedback: LeaderFeedback) {
+        match &outcome {
+            Outcome::Rejected(rejection) if !self.entries[slot].is_rejection_final(rejection) => {
+                self.finish_client_request::<Outcome>(slot, Err(RouteError::Unknown));
             }
-            Reply::Applied { outcome: Outcome::Rejected(StreamError::SessionExpired), .. } => {
+            Outcome::Rejected(StreamError::SessionExpired) => {
                 self.replace_session_tag(slot);
                 self.retry_request(slot);
             }
-            _ => self.finish_request(slot, Ok((reply, attempt))),
+            _ => {
+                self.entries[slot].commit_microseconds = feedback.commit_microseconds;
+                self.finish_client_request(slot, Ok(outcome));
+            }
         }
     }
 
@@ -156,13 +158,6 @@ impl Requests {
         self.retry_request(slot);
     }
 
-    /// `error` describes the current attempt, if any, which must have had no effect.
-    pub(super) fn fail_request(&mut self, slot: usize, error: RouteError) {
-        self.end_attempt(slot);
-        let error = if self.entries[slot].is_ambiguous { RouteError::Unknown } else { error };
-        self.finish_request(slot, Err(error));
-    }
-
     /// Retries all attempts on `node`, after a link reset, a restart or silence.
     pub fn handle_node_failure(&mut self, node: NodeId) {
         self.peers.record_failure(node, self.now);
@@ -203,7 +198,7 @@ impl Requests {
                     }
                     entry.deadline.min(attempt.deadline)
                 }
-                State::Finished(_) => continue,
+                State::Finished => continue,
             };
             overdue_slots.extend((self.now >= deadline).then_some(slot));
         }
@@ -219,6 +214,7 @@ impl Requests {
         }
         if self.entries.capacity() > RETAINED_SLOT_COUNT.max(8 * self.entries.len()) {
             self.entries.shrink_to_fit();
+            self.results.shrink_to_fit();
         }
     }
 }
