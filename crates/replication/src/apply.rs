@@ -1,9 +1,11 @@
 //! Applies committed entries to the state machine.
 
-use tailwater_streams::{LogRecord, RowMiss};
+use tailwater_streams::{Applied, LogRecord, RowMiss};
 use tailwater_types::{LogIndex, LogPosition, Payload};
 
 use crate::group::{Context, Group};
+use crate::proposals::{Proposal, Proposed};
+use crate::{Job, ProposalResult};
 
 /// A follower lets its log grow to this size before it applies the entries. A checkpoint applies those of all
 /// groups, so a larger size delays requests. See `journal/follower-bursts.md`.
@@ -128,29 +130,71 @@ impl Group {
         let entry = self.replica.get_log().get_entry(index).expect("unapplied entries are retained");
         if let Payload::Command(encoded_record) = &entry.payload {
             let position = LogPosition { term: entry.term, index };
-            let proposal = self.leader.proposals.get_first().filter(|proposal| proposal.index == index);
-            let is_proposed = proposal.is_some();
-            let applied = match proposal {
-                Some(proposal) => context.machines.apply_record(self.id, position, &proposal.record)?,
-                None => match decoded_record.map_or_else(|| LogRecord::decode(encoded_record), Ok) {
-                    Ok(record) => context.machines.apply_record(self.id, position, &record)?,
+            if self.leader.proposals.get_first().is_some_and(|proposal| proposal.index == index) {
+                self.apply_first_proposal(position, context)?;
+            } else {
+                match decoded_record.map_or_else(|| LogRecord::decode(encoded_record), Ok) {
+                    Ok(record) => {
+                        let applied = context.machines.apply_record(self.id, position, &record)?;
+                        self.publish_event(applied, context);
+                    }
                     Err(error) => {
                         tracing::error!(group = %self.id, %index, %error, "the replica stops at a committed entry");
                         self.apply.has_undecodable_entry = true;
                         return Ok(());
                     }
-                },
-            };
-            if let Some((stream_id, event)) = applied.event {
-                self.leader.subscriptions.push_event(self.id, stream_id, event, context);
-            }
-            if is_proposed {
-                self.answer_proposal(applied.result, context);
+                }
             }
         }
         self.apply.applied_index = index;
         self.checkpoint.mark_changed();
         context.stats.applied_entry_count += 1;
         Ok(())
+    }
+
+    /// Applies and answers the first proposal. It is the committed entry at `position`, because proposals
+    /// are failed when their term ends.
+    #[inline]
+    fn apply_first_proposal(&mut self, position: LogPosition, context: &mut Context) -> Result<(), RowMiss> {
+        let proposal = self.leader.proposals.pop_first().expect("the applied entry has a proposal");
+        match proposal.content {
+            Proposed::Write(time, write) => {
+                if let Ok(applied) = context.machines.apply_write(self.id, position, time, &write.command) {
+                    let result = self.publish_event(applied, context);
+                    let commit_time = context.proposals.record_commit(
+                        proposal.proposed_at,
+                        proposal.byte_count,
+                        context.now,
+                    );
+                    self.answer_write(write, result, position.index, commit_time, context);
+                    return Ok(());
+                }
+                self.leader
+                    .proposals
+                    .push_first(Proposal { content: Proposed::Write(time, write), ..proposal });
+            }
+            Proposed::Maintenance { ref record, proposal_id } => {
+                if let Ok(applied) = context.machines.apply_record(self.id, position, record) {
+                    let is_accepted = self.publish_event(applied, context);
+                    if let Some(proposal_id) = proposal_id {
+                        let result =
+                            if is_accepted { ProposalResult::Accepted } else { ProposalResult::Rejected };
+                        context.output.start_job(Job::ReportProposal { proposal_id, result });
+                    }
+                    return Ok(());
+                }
+                self.leader.proposals.push_first(proposal);
+            }
+        }
+        Err(RowMiss)
+    }
+
+    /// Pushes the event of `applied` to the stream's subscribers, and returns its result.
+    #[inline]
+    fn publish_event<T>(&mut self, applied: Applied<T>, context: &mut Context) -> T {
+        if let Some((stream_id, event)) = applied.event {
+            self.leader.subscriptions.push_event(self.id, stream_id, event, context);
+        }
+        applied.result
     }
 }

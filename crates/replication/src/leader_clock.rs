@@ -13,7 +13,6 @@ use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime, UnixMillis};
 use crate::Shard;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
 use crate::group::{Context, Group};
-use crate::proposals::Proposer;
 
 /// A longer interval between two checks means that the leader was paused, and is not counted.
 const MAX_CHECK_INTERVAL: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
@@ -99,17 +98,17 @@ impl LeaderClock {
         GroupTime { wall, service: self.service.as_mut().map(|clock| clock.read_time(now)) }
     }
 
-    /// Returns the entry for `command`, which the caller proposes.
+    /// Returns the time of an entry that the caller proposes. `is_activity` is whether it can restart a timer.
     #[inline]
-    pub(crate) fn build_record(&mut self, command: Command, now: Duration) -> LogRecord {
+    pub(crate) fn assign_entry_time(&mut self, is_activity: bool, now: Duration) -> GroupTime {
         let time = self.read_time(now);
         if let Some(clock) = &mut self.service {
             clock.saved_time = clock.used_time;
-            if matches!(command, Command::Stream(_) | Command::Renew { .. }) {
+            if is_activity {
                 clock.last_activity_time = clock.used_time;
             }
         }
-        LogRecord { time, command }
+        time
     }
 
     /// Stops the service clock, because a request that would have restarted a timer was refused.
@@ -188,7 +187,7 @@ impl Group {
 
     pub(crate) fn save_service_time(&mut self, context: &mut Context) {
         if self.replica.accepts_proposals() && !context.health.is_disk_stalled() && !self.is_empty(context) {
-            self.propose_command(Command::SaveServiceTime, Proposer::Leader, context);
+            self.propose_command(Command::SaveServiceTime, None, context);
         }
     }
 }

@@ -9,14 +9,13 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use tailwater_streams::Command;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ProducerTuple, Reply, StreamCommand, Unavailability};
 
 use crate::Shard;
 use crate::group::{Context, Group};
 use crate::output::Requester;
-use crate::proposals::Proposer;
+use crate::proposals::ProposedWrite;
 
 /// How long an append waits for its predecessor.
 const PARK_TIMEOUT: Duration = Duration::from_secs(1);
@@ -147,12 +146,17 @@ impl Group {
         let Some(sequence) = command.operation.get_producer().map(|tuple| tuple.sequence) else {
             return false;
         };
-        let is_predecessor = |proposed: &Command| matches!(proposed, Command::Stream(proposed) if has_sequence(proposed, sequence - 1, command));
+        let is_predecessor = |proposed| has_sequence(proposed, sequence - 1, command);
         // An unapplied entry of an earlier term may be the predecessor, and applying it releases nothing.
         sequence > 0
             && self.get_applied_led_term().is_some()
             && context.machines.find_next_sequence(self.id, command).is_some_and(|next| next < sequence)
-            && !self.leader.proposals.iter().rev().any(|proposal| is_predecessor(&proposal.record.command))
+            && !self
+                .leader
+                .proposals
+                .iter()
+                .rev()
+                .any(|proposal| proposal.content.get_stream_command().is_some_and(is_predecessor))
     }
 
     /// Parks `command`. Without room, it is answered with `rejection`, or else refused.
@@ -197,11 +201,7 @@ impl Group {
                 return;
             }
             for ParkedWrite { command, requester, .. } in successors {
-                self.propose_command(
-                    Command::Stream(command),
-                    Proposer::Router { requester, may_park: true },
-                    context,
-                );
+                self.propose_write(ProposedWrite { command, requester, may_park: true }, context);
             }
         }
     }
@@ -218,10 +218,7 @@ impl Group {
                 None if !context.parking_budget.try_reserve_gap_bytes(count_bytes(&command)) => {
                     context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
                 }
-                None => {
-                    let proposer = Proposer::Router { requester, may_park: false };
-                    self.propose_command(Command::Stream(command), proposer, context);
-                }
+                None => self.propose_write(ProposedWrite { command, requester, may_park: false }, context),
             }
         }
     }

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tailwater_streams::{Command, LogRecord};
+use tailwater_streams::{Command, GroupTime, LogRecord};
 use tailwater_types::cpu_cache::prefetch_back_slot;
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
-use tailwater_types::{Bytes, LatencyHistogram, LogIndex};
+use tailwater_types::{Bytes, LatencyHistogram, LogIndex, StreamCommand};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -17,29 +17,42 @@ const MAX_PENDING_BYTES: usize = 3 * MAX_APPEND_BYTES;
 /// An empty queue of proposals keeps at most this capacity, so that each group's peak does not add up.
 const MAX_IDLE_PROPOSAL_CAPACITY: usize = 16;
 
-/// Who waits for a proposal.
-#[derive(Debug, Clone, Copy)]
-pub(crate) enum Proposer {
-    Router {
-        requester: Requester,
-        /// Whether an append that is applied before its predecessor waits for it.
-        may_park: bool,
-    },
+/// A router's write.
+#[derive(Debug)]
+pub(crate) struct ProposedWrite {
+    pub(crate) command: StreamCommand,
+    pub(crate) requester: Requester,
+    /// Whether an append that is applied before its predecessor waits for it.
+    pub(crate) may_park: bool,
+}
+
+/// The content of a proposal, and who waits for its result.
+#[derive(Debug)]
+pub(crate) enum Proposed {
+    Write(GroupTime, ProposedWrite),
     Maintenance {
-        proposal_id: u64,
+        record: LogRecord,
+        /// Absent for the leader's own commands, which need no answer. A read waits for the index.
+        proposal_id: Option<u64>,
     },
-    /// The leader itself, which needs no answer. A read waits for the index.
-    Leader,
+}
+
+impl Proposed {
+    pub(crate) fn get_stream_command(&self) -> Option<&StreamCommand> {
+        match self {
+            Self::Write(_, write) => Some(&write.command),
+            Self::Maintenance { record, .. } => record.get_stream_command(),
+        }
+    }
 }
 
 /// An entry of the current term that is not yet applied.
 #[derive(Debug)]
 pub(crate) struct Proposal {
     pub(crate) index: LogIndex,
-    pub(crate) record: LogRecord,
-    pub(crate) proposer: Proposer,
-    proposed_at: Duration,
-    byte_count: usize,
+    pub(crate) content: Proposed,
+    pub(crate) proposed_at: Duration,
+    pub(crate) byte_count: usize,
 }
 
 /// In ascending order of log index.
@@ -76,6 +89,12 @@ impl ProposalQueue {
             self.entries.shrink_to(MAX_IDLE_PROPOSAL_CAPACITY);
         }
         Some(proposal)
+    }
+
+    /// Undoes [`Self::pop_first`].
+    pub(crate) fn push_first(&mut self, proposal: Proposal) {
+        self.byte_count += proposal.byte_count;
+        self.entries.push_front(proposal);
     }
 
     pub(crate) fn prefetch_next_slot(&self) {
@@ -115,42 +134,62 @@ impl ProposalContext {
         self.totals
     }
 
-    /// Records and returns the time from `proposal` to its application at `now`.
+    /// Records and returns the time from a write's proposal to its application at `now`.
     #[inline]
-    pub(crate) fn record_commit(&mut self, proposal: &Proposal, now: Duration) -> Duration {
-        let duration = now.saturating_sub(proposal.proposed_at);
-        if matches!(proposal.proposer, Proposer::Router { .. }) {
-            self.commit_durations.record_duration(duration);
-            if proposal.byte_count <= SMALL_BODY_BYTES {
-                let CommitTotals { count, delay, min_delay } = self.totals;
-                let min_delay = Some(min_delay.unwrap_or(duration).min(duration));
-                self.totals = CommitTotals { count: count + 1, delay: delay + duration, min_delay };
-            }
+    pub(crate) fn record_commit(
+        &mut self,
+        proposed_at: Duration,
+        byte_count: usize,
+        now: Duration,
+    ) -> Duration {
+        let duration = now.saturating_sub(proposed_at);
+        self.commit_durations.record_duration(duration);
+        if byte_count <= SMALL_BODY_BYTES {
+            let CommitTotals { count, delay, min_delay } = self.totals;
+            let min_delay = Some(min_delay.unwrap_or(duration).min(duration));
+            self.totals = CommitTotals { count: count + 1, delay: delay + duration, min_delay };
         }
         duration
     }
 }
 
 impl Group {
-    /// Appends `command` to the log of a replica that accepts proposals.
+    /// Appends `write` to the log of a replica that accepts proposals.
+    pub(crate) fn propose_write(&mut self, write: ProposedWrite, context: &mut Context) {
+        context.machines.prefetch_write_rows(self.id, &write.command);
+        let time = self.leader.clock.assign_entry_time(true, context.now);
+        self.append_proposal(Proposed::Write(time, write), context);
+    }
+
+    /// Appends a maintenance `command` to the log of a replica that accepts proposals.
     pub(crate) fn propose_command(
         &mut self,
         command: Command,
-        proposer: Proposer,
+        proposal_id: Option<u64>,
         context: &mut Context,
     ) -> LogIndex {
         context.machines.prefetch_rows(self.id, &command);
-        let record = self.leader.clock.build_record(command, context.now);
-        context.proposals.encode_buffer.clear();
-        record.encode_into(&mut context.proposals.encode_buffer);
-        let byte_count = context.proposals.encode_buffer.len() + size_of::<Proposal>();
-        let index = self.replica.propose_command(Bytes::copy_from_slice(&context.proposals.encode_buffer));
+        let is_activity = matches!(command, Command::Stream(_) | Command::Renew { .. });
+        let record =
+            LogRecord { time: self.leader.clock.assign_entry_time(is_activity, context.now), command };
+        self.append_proposal(Proposed::Maintenance { record, proposal_id }, context)
+    }
+
+    #[inline]
+    fn append_proposal(&mut self, content: Proposed, context: &mut Context) -> LogIndex {
+        let buffer = &mut context.proposals.encode_buffer;
+        buffer.clear();
+        match &content {
+            Proposed::Write(time, write) => LogRecord::encode_write_into(*time, &write.command, buffer),
+            Proposed::Maintenance { record, .. } => record.encode_into(buffer),
+        }
+        let byte_count = buffer.len() + size_of::<Proposal>();
+        let index = self.replica.propose_command(Bytes::copy_from_slice(buffer));
         let index = index.expect("the caller checked that the replica accepts proposals");
         self.leader.proposals.byte_count += byte_count;
         self.leader.proposals.entries.push_back(Proposal {
             index,
-            record,
-            proposer,
+            content,
             proposed_at: context.now,
             byte_count,
         });

@@ -10,7 +10,6 @@ use tailwater_types::{
 
 use crate::group::{Context, Group};
 use crate::output::Requester;
-use crate::proposals::Proposer;
 use crate::{Job, ReadTicket, Shard, StoredReadFailure};
 
 const MAX_PENDING_READ_COUNT: usize = 16_384;
@@ -128,10 +127,7 @@ impl Group {
             Ok(ReadPlan::Propose(command)) if self.replica.accepts_proposals() => {
                 // One renewal is enough, however long its commit takes.
                 read.request.renews_ttl &= !matches!(command, Command::Renew { .. });
-                return Some(PendingRead {
-                    index: self.propose_command(command, Proposer::Leader, context),
-                    ..read
-                });
+                return Some(PendingRead { index: self.propose_command(command, None, context), ..read });
             }
             Ok(ReadPlan::Propose(_)) => context.send_reply(read.requester, self.build_not_leader_reply()),
             Ok(ReadPlan::Ready(result)) => {

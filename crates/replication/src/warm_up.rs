@@ -5,9 +5,9 @@
 //! state. See `journal/cpu-per-append.md`.
 
 use smallvec::SmallVec;
-use tailwater_streams::{Command, LogRecord, WARM_UP_BATCH_LENGTH};
+use tailwater_streams::{LogRecord, WARM_UP_BATCH_LENGTH};
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Message, Payload, RaftBody, Request, StreamCommand};
+use tailwater_types::{GroupId, Message, Payload, RaftBody, Request};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -69,7 +69,7 @@ impl Shard {
             }
         }
         let commands =
-            proposals.iter().filter_map(|&(id, proposal)| Some((id, get_stream_command(&proposal.record)?)));
+            proposals.iter().filter_map(|&(id, proposal)| Some((id, proposal.content.get_stream_command()?)));
         self.context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |id, stream_id| {
             self.groups.get(id).inspect(|group| group.leader.subscriptions.warm_up_stream(stream_id));
         });
@@ -92,12 +92,8 @@ impl Group {
         encoded_records.iter().for_each(|encoded| prefetch_value(*encoded));
         let mut records = Vec::with_capacity(encoded_records.len());
         records.extend(encoded_records.iter().map_while(|encoded| LogRecord::decode(encoded).ok()));
-        let commands = records.iter().filter_map(|record| Some((self.id, get_stream_command(record)?)));
+        let commands = records.iter().filter_map(|record| Some((self.id, record.get_stream_command()?)));
         context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |_, _| {});
         records
     }
-}
-
-fn get_stream_command(record: &LogRecord) -> Option<&StreamCommand> {
-    if let Command::Stream(command) = &record.command { Some(command) } else { None }
 }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use tailwater_raft::has_quorum;
-use tailwater_streams::{ApplyResult, Command};
+use tailwater_streams::{Command, WriteResult};
 use tailwater_types::limits::SMALL_BODY_BYTES;
-use tailwater_types::{Operation, Outcome, Reply, StreamCommand, StreamError, Term, Unavailability};
+use tailwater_types::{
+    LogIndex, Operation, Outcome, Reply, StreamCommand, StreamError, Term, Unavailability,
+};
 
 use crate::group::{Context, Group};
 use crate::output::Requester;
-use crate::proposals::Proposer;
+use crate::proposals::{Proposed, ProposedWrite};
 use crate::{Job, ProposalResult, ReceiptTicket, Shard, StoredReadFailure};
 
 /// Counts against the read budget for each receipt lookup.
@@ -37,11 +39,7 @@ impl Group {
             return self.park_write(command, requester, None, context);
         }
         let predecessor = (!self.leader.parked_writes.is_empty()).then(|| command.clone());
-        self.propose_command(
-            Command::Stream(command),
-            Proposer::Router { requester, may_park: true },
-            context,
-        );
+        self.propose_write(ProposedWrite { command, requester, may_park: true }, context);
         if let Some(predecessor) = predecessor {
             self.propose_successors(&predecessor, context);
         }
@@ -75,18 +73,17 @@ impl Group {
         }
     }
 
-    /// Answers the first proposal. It is the entry that was applied, because proposals are
-    /// failed when their term ends.
-    pub(crate) fn answer_proposal(&mut self, result: ApplyResult, context: &mut Context) {
-        let proposal = self.leader.proposals.pop_first().expect("the applied entry has a proposal");
-        let commit_time = context.proposals.record_commit(&proposal, context.now);
-        let index = proposal.index;
-        match (proposal.proposer, result, proposal.record.command) {
-            (
-                Proposer::Router { requester, may_park },
-                ApplyResult::Outcome(outcome),
-                Command::Stream(command),
-            ) => {
+    /// Answers `write`, which was applied at `index`.
+    pub(crate) fn answer_write(
+        &mut self,
+        ProposedWrite { command, requester, may_park }: ProposedWrite,
+        result: WriteResult,
+        index: LogIndex,
+        commit_time: Duration,
+        context: &mut Context,
+    ) {
+        match result {
+            WriteResult::Outcome(outcome) => {
                 let is_out_of_order = matches!(
                     outcome,
                     Outcome::Rejected(StreamError::SequenceGap { .. } | StreamError::EpochMustStartAtZero)
@@ -105,7 +102,7 @@ impl Group {
                     context.send_reply(requester, reply);
                 }
             }
-            (Proposer::Router { requester, .. }, ApplyResult::NeedsReceipt(query), _) => {
+            WriteResult::NeedsReceipt(query) => {
                 if context.reserve_read_bytes(RECEIPT_LOOKUP_BYTES) {
                     let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.output.start_job(Job::FindReceipt { group: self.id, query, ticket });
@@ -113,33 +110,20 @@ impl Group {
                     context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
                 }
             }
-            (Proposer::Router { .. }, result, _) => {
-                unreachable!("a stream command had the result {result:?}")
-            }
-            (Proposer::Maintenance { proposal_id }, result, _) => {
-                let is_rejected = matches!(
-                    result,
-                    ApplyResult::Maintenance { is_accepted: false }
-                        | ApplyResult::Outcome(Outcome::Rejected(_))
-                );
-                let result = if is_rejected { ProposalResult::Rejected } else { ProposalResult::Accepted };
-                context.output.start_job(Job::ReportProposal { proposal_id, result });
-            }
-            (Proposer::Leader, ..) => {}
         }
     }
 
     /// Answers every waiting write after the loss of leadership.
     pub(crate) fn fail_writes(&mut self, context: &mut Context) {
         while let Some(proposal) = self.leader.proposals.pop_first() {
-            match proposal.proposer {
-                Proposer::Router { requester, .. } => context.send_reply(requester, Reply::Unknown),
-                Proposer::Maintenance { proposal_id } => {
+            match proposal.content {
+                Proposed::Write(_, write) => context.send_reply(write.requester, Reply::Unknown),
+                Proposed::Maintenance { proposal_id: Some(proposal_id), .. } => {
                     context
                         .output
                         .start_job(Job::ReportProposal { proposal_id, result: ProposalResult::Unknown });
                 }
-                Proposer::Leader => {}
+                Proposed::Maintenance { proposal_id: None, .. } => {}
             }
         }
         self.expire_parked_writes(context);
@@ -158,7 +142,7 @@ impl Shard {
     ) {
         match self.groups.mark_ready(group) {
             Some(group) if group.get_led_term() == Some(term) && group.replica.accepts_proposals() => {
-                group.propose_command(command, Proposer::Maintenance { proposal_id }, &mut self.context);
+                group.propose_command(command, Some(proposal_id), &mut self.context);
             }
             _ => self
                 .context

@@ -91,7 +91,7 @@ fn measure_appends(stream_count: usize) {
             measure_duration(&mut apply, || {
                 for (group, record) in &batch {
                     let applied = black_box(machines.apply_record(*group, POSITION, record).unwrap());
-                    assert!(matches!(applied.result, ApplyResult::Outcome(Outcome::Appended(_))));
+                    assert!(matches!(applied.event, Some((_, TailEvent::Appended { .. }))));
                 }
             });
         }

@@ -8,19 +8,38 @@ use tailwater_types::{
 };
 
 use crate::buffer::BufferId;
-use crate::command::{ApplyResult, ReceiptQuery};
+use crate::command::{ReceiptQuery, WriteResult};
 use crate::keys;
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
 
 impl Transition<'_> {
+    /// `spilled_producer` is the row of the append's producer, if that cannot be in the stream row.
     #[inline]
     pub fn apply_append(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        spilled_producer: Option<&mut Option<Producer>>,
+        append: &Append,
+    ) -> WriteResult {
+        let stream = match self.find_visible_stream(row) {
+            Ok(stream) => stream,
+            Err(rejection) => return WriteResult::Outcome(Outcome::Rejected(rejection)),
+        };
+        let result = self.append_to_stream(stream, spilled_producer, append);
+        if append.close.is_some() {
+            self.update_timer(stream);
+        }
+        result
+    }
+
+    #[inline]
+    fn append_to_stream(
         &mut self,
         stream: &mut StreamRow,
         spilled_producer: Option<&mut Option<Producer>>,
         append: &Append,
-    ) -> ApplyResult {
+    ) -> WriteResult {
         let inline_index =
             append.producer.as_ref().and_then(|tuple| stream.find_inline_producer(tuple.id.as_bytes()));
         let producer = match &spilled_producer {
@@ -36,7 +55,7 @@ impl Transition<'_> {
             return self.answer_retry(stream, producer, tuple);
         }
         if let Err(outcome) = validate_append(stream, producer, append) {
-            return ApplyResult::Outcome(outcome);
+            return WriteResult::Outcome(outcome);
         }
         self.store_append(stream, append);
         if let Some(tuple) = &append.producer {
@@ -54,7 +73,7 @@ impl Transition<'_> {
         }
         let position = (append.producer.as_ref())
             .map(|tuple| ProducerPosition { epoch: tuple.epoch, sequence: tuple.sequence });
-        ApplyResult::Outcome(Outcome::Appended(build_acknowledgement(stream, position)))
+        WriteResult::Outcome(Outcome::Appended(build_acknowledgement(stream, position)))
     }
 
     #[inline]
@@ -103,10 +122,10 @@ impl Transition<'_> {
     }
 
     /// Answers a `tuple` that is not after the position of `producer`.
-    fn answer_retry(&self, stream: &StreamRow, producer: &Producer, tuple: &ProducerTuple) -> ApplyResult {
+    fn answer_retry(&self, stream: &StreamRow, producer: &Producer, tuple: &ProducerTuple) -> WriteResult {
         if tuple.epoch < producer.epoch {
             let rejection = StreamError::StaleEpoch { current_epoch: producer.epoch };
-            return ApplyResult::Outcome(Outcome::Rejected(rejection));
+            return WriteResult::Outcome(Outcome::Rejected(rejection));
         }
         let position = ProducerPosition { epoch: producer.epoch, sequence: producer.sequence };
         let query = ReceiptQuery {
@@ -122,8 +141,8 @@ impl Transition<'_> {
             self.buffers.find_receipt(producer.last_buffer, tuple)
         };
         match end_offset {
-            Some(end_offset) => ApplyResult::Outcome(query.build_outcome(end_offset)),
-            None => ApplyResult::NeedsReceipt(query),
+            Some(end_offset) => WriteResult::Outcome(query.build_outcome(end_offset)),
+            None => WriteResult::NeedsReceipt(query),
         }
     }
 }

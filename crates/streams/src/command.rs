@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
     Acknowledgement, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
-    StreamCommand, StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
+    StreamCommand, StreamError, StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
 };
 
 use crate::manifest::Replacement;
@@ -94,13 +94,24 @@ pub struct LogRecord {
 }
 
 impl LogRecord {
+    /// Returns the content of a [`Command::Stream`].
+    pub fn get_stream_command(&self) -> Option<&StreamCommand> {
+        if let Command::Stream(command) = &self.command { Some(command) } else { None }
+    }
+
     /// Appends the wall time, the command and, if there is a service time, its distance from the wall time.
     pub fn encode_into(&self, output: &mut Vec<u8>) {
-        let GroupTime { wall, service } = self.time;
-        codec::encode_into(&(wall, &self.command), output);
-        if let Some(service) = service {
-            codec::encode_into(&wall.earliest.0.wrapping_sub(service.0).cast_signed(), output);
+        encode_record(self.time, &self.command, output);
+    }
+
+    /// Like [`Self::encode_into`] for a [`Command::Stream`] whose `command` is borrowed.
+    pub fn encode_write_into(time: GroupTime, command: &StreamCommand, output: &mut Vec<u8>) {
+        /// Has the first variant of [`Command`].
+        #[derive(Serialize)]
+        enum BorrowedCommand<'a> {
+            Stream(&'a StreamCommand),
         }
+        encode_record(time, &BorrowedCommand::Stream(command), output);
     }
 
     /// Returns the output of [`Self::encode_into`].
@@ -119,27 +130,42 @@ impl LogRecord {
     }
 }
 
+fn encode_record(GroupTime { wall, service }: GroupTime, command: &impl Serialize, output: &mut Vec<u8>) {
+    codec::encode_into(&(wall, command), output);
+    if let Some(service) = service {
+        codec::encode_into(&wall.earliest.0.wrapping_sub(service.0).cast_signed(), output);
+    }
+}
+
 /// The effects of one applied entry.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Applied {
+pub struct Applied<T> {
     /// The answer to the proposer.
-    pub result: ApplyResult,
+    pub result: T,
     /// The event for the stream's subscribers.
     pub event: Option<(StreamId, TailEvent)>,
 }
 
-/// The answer to the proposer of an entry.
+impl<T> Applied<T> {
+    /// Converts the result, and keeps the event.
+    pub fn map_result<U>(self, convert: impl FnOnce(T) -> U) -> Applied<U> {
+        Applied { result: convert(self.result), event: self.event }
+    }
+}
+
+/// The answer to a [`Command::Stream`].
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub enum ApplyResult {
-    /// The answer to a [`Command::Stream`].
+pub enum WriteResult {
+    /// The answer is known.
     Outcome(Outcome),
     /// The append is a duplicate whose receipt is in a checkpointed fragment or an object.
     NeedsReceipt(ReceiptQuery),
-    /// The answer to any other command.
-    Maintenance {
-        /// Whether the command's precondition held.
-        is_accepted: bool,
-    },
+}
+
+impl From<Result<Outcome, StreamError>> for WriteResult {
+    fn from(result: Result<Outcome, StreamError>) -> Self {
+        Self::Outcome(result.unwrap_or_else(Outcome::Rejected))
+    }
 }
 
 /// Asks for the end offset of an earlier idempotent append.

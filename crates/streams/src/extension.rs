@@ -1,18 +1,17 @@
 //! The state that only forks, their sources and streams with a writer timeout have, and their timers.
 //!
 //! A stream has at most one row in the timer index. Appends do not move it: when it is due,
-//! [`Operation::CheckTimer`] either acts or moves it to the current deadline.
+//! [`tailwater_types::Operation::CheckTimer`] either acts or moves it to the current deadline.
 
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Append, Bytes, CloseReason, Incarnation, Lineage, Operation, Outcome, StreamError, StreamOffset,
-    TailEvent, UnixMillis, Visibility,
+    Bytes, CloseReason, Incarnation, Lineage, Outcome, StreamError, StreamOffset, TailEvent, UnixMillis,
+    Visibility,
 };
 
-use crate::command::ApplyResult;
 use crate::expiry::MAX_CLOCK_SPREAD_MS;
 use crate::keys;
-use crate::rows::{Producer, StreamRow};
+use crate::rows::StreamRow;
 use crate::transition::Transition;
 
 /// A soft-deleted stream keeps its bytes this long after the deletion or the last read of a copy in progress.
@@ -73,6 +72,7 @@ impl StreamRow {
     }
 
     /// Fails with the answer to a client that addresses a hidden stream.
+    #[inline]
     pub fn check_visibility(&self) -> Result<(), StreamError> {
         match self.get_visibility() {
             Visibility::Visible => Ok(()),
@@ -97,46 +97,12 @@ impl StreamRow {
 }
 
 impl Transition<'_> {
-    /// Applies a client's `operation` to a stream that has an [`Extension`].
-    pub fn apply_to_extended_stream(
-        &mut self,
-        row: &mut Option<StreamRow>,
-        spilled_producer: Option<&mut Option<Producer>>,
-        operation: &Operation,
-    ) -> ApplyResult {
-        let stream = row.as_mut().expect("the stream exists");
-        let result = match (operation, stream.get_visibility()) {
-            (Operation::Append(append), Visibility::Visible) => {
-                return self.append_with_timer(stream, spilled_producer, append);
-            }
-            (Operation::CheckTimer, _) => Ok(self.check_timer(row)),
-            (Operation::Create(_), Visibility::SoftDeleted) => Err(StreamError::HeldByForks),
-            (Operation::Create(_), Visibility::Copying) => {
-                // The fork does not exist yet, so the creation comes first.
-                self.remove_stream(row);
-                self.apply_lifecycle_operation(row, operation)
-            }
-            _ => stream.check_visibility().and_then(|()| self.apply_lifecycle_operation(row, operation)),
+    /// Acts if the stream has a timer whose deadline has passed.
+    pub fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
+        self.remove_if_expired(row, None);
+        let Some(stream) = row.as_mut().filter(|stream| stream.extension.is_some()) else {
+            return Outcome::TimerChecked;
         };
-        ApplyResult::Outcome(result.unwrap_or_else(Outcome::Rejected))
-    }
-
-    fn append_with_timer(
-        &mut self,
-        stream: &mut StreamRow,
-        spilled_producer: Option<&mut Option<Producer>>,
-        append: &Append,
-    ) -> ApplyResult {
-        let result = self.apply_append(stream, spilled_producer, append);
-        if append.close.is_some() {
-            self.update_timer(stream);
-        }
-        result
-    }
-
-    /// Acts if the deadline has passed.
-    fn check_timer(&mut self, row: &mut Option<StreamRow>) -> Outcome {
-        let stream = row.as_mut().expect("the stream exists");
         // Every upper bound is after the last append, so the correction cannot make the timer fire early.
         let latest_time = self.time.get_timer_bounds().get_latest();
         if stream.lifecycle.last_append_time > latest_time.saturating_add(MAX_CLOCK_SPREAD_MS) {

@@ -6,14 +6,14 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, Operation, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand, StreamError,
-    StreamName,
+    LogPosition, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand,
+    StreamError, StreamName,
 };
 
 use crate::buffer::GroupBuffers;
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
 use crate::changes::{CapturedChanges, RowWrites};
-use crate::command::{Applied, ApplyResult, Command, LogRecord};
+use crate::command::{Applied, Command, LogRecord, WriteResult};
 use crate::header::GroupHeader;
 use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
@@ -88,11 +88,15 @@ impl Group {
 
     pub fn prefetch_rows(&self, cache: &mut RowCache, command: &Command) {
         match command {
-            Command::Stream(command) => _ = self.find_command_slots(cache, command),
+            Command::Stream(command) => self.prefetch_write_rows(cache, command),
             Command::Renew { name } | Command::Expire { name, .. } => _ = self.find_stream_slot(cache, name),
             Command::RestoreRun(restored) => _ = self.find_stream_slot(cache, &restored.run.name),
             _ => {}
         }
+    }
+
+    pub fn prefetch_write_rows(&self, cache: &mut RowCache, command: &StreamCommand) {
+        self.find_command_slots(cache, command);
     }
 
     pub fn find_next_sequence(&self, cache: &mut RowCache, command: &StreamCommand) -> Option<u64> {
@@ -118,13 +122,31 @@ impl Group {
         cache: &mut RowCache,
         position: LogPosition,
         record: &LogRecord,
-    ) -> Result<Applied, RowMiss> {
+    ) -> Result<Applied<bool>, RowMiss> {
         let applied = self.execute_record(cache, position, record)?;
-        if record.time.service > self.header.service_time {
-            self.header.service_time = record.time.service;
+        self.save_service_time(record.time);
+        Ok(applied)
+    }
+
+    #[inline]
+    pub fn apply_write(
+        &mut self,
+        cache: &mut RowCache,
+        position: LogPosition,
+        time: GroupTime,
+        command: &StreamCommand,
+    ) -> Result<Applied<WriteResult>, RowMiss> {
+        let applied = self.execute_write(cache, position, time, command)?;
+        self.save_service_time(time);
+        Ok(applied)
+    }
+
+    #[inline]
+    fn save_service_time(&mut self, time: GroupTime) {
+        if time.service > self.header.service_time {
+            self.header.service_time = time.service;
             self.is_header_changed = true;
         }
-        Ok(applied)
     }
 
     #[inline]
@@ -133,9 +155,13 @@ impl Group {
         cache: &mut RowCache,
         position: LogPosition,
         record: &LogRecord,
-    ) -> Result<Applied, RowMiss> {
+    ) -> Result<Applied<bool>, RowMiss> {
         let is_accepted = match &record.command {
-            Command::Stream(command) => return self.apply_command(cache, position, record.time, command),
+            Command::Stream(command) => {
+                let applied = self.execute_write(cache, position, record.time, command)?;
+                return Ok(applied
+                    .map_result(|result| !matches!(result, WriteResult::Outcome(Outcome::Rejected(_)))));
+            }
             Command::Renew { name } => {
                 return self
                     .maintain_stream(cache, name, record.time, |change, row| change.renew_stream(row));
@@ -179,7 +205,7 @@ impl Group {
             }
         };
         self.is_header_changed |= is_accepted;
-        Ok(Applied { result: ApplyResult::Maintenance { is_accepted }, event: None })
+        Ok(Applied { result: is_accepted, event: None })
     }
 
     pub fn plan_read(
@@ -243,13 +269,13 @@ impl Group {
     }
 
     #[inline]
-    fn apply_command(
+    fn execute_write(
         &mut self,
         cache: &mut RowCache,
         position: LogPosition,
         time: GroupTime,
         command: &StreamCommand,
-    ) -> Result<Applied, RowMiss> {
+    ) -> Result<Applied<WriteResult>, RowMiss> {
         let slots = self.find_command_slots(cache, command);
         let second_slot = match &command.operation {
             Operation::Fork(step) => self.find_pin_slot(cache, step),
@@ -262,19 +288,49 @@ impl Group {
             if let Some(outcome) =
                 cache.get_sessions(slot).admit_request(tag, position.index, time.wall.earliest)
             {
-                return Ok(Applied { result: ApplyResult::Outcome(outcome), event: None });
+                return Ok(Applied { result: WriteResult::Outcome(outcome), event: None });
             }
         }
-        let applied = match &command.operation {
-            Operation::Fork(step) => self.apply_fork_step(cache, &slots, &command.name, time, step),
-            operation => self.change_stream(cache, &slots, &command.name, time, |change, row, producer| {
-                change.apply_operation(row, producer, operation)
-            }),
-        };
-        if let (Some((tag, slot)), ApplyResult::Outcome(outcome)) = (session, &applied.result) {
+        let applied = self.apply_operation(cache, &slots, time, command);
+        if let (Some((tag, slot)), WriteResult::Outcome(outcome)) = (session, &applied.result) {
             cache.get_sessions(slot).record_outcome(tag, outcome.clone());
         }
         Ok(applied)
+    }
+
+    #[inline]
+    fn apply_operation(
+        &mut self,
+        cache: &mut RowCache,
+        slots: &CommandSlots,
+        time: GroupTime,
+        StreamCommand { name, operation, .. }: &StreamCommand,
+    ) -> Applied<WriteResult> {
+        match operation {
+            Operation::Append(append) => {
+                self.change_stream(cache, slots, name, time, |change, row, producer| {
+                    change.apply_append(row, producer, append)
+                })
+            }
+            Operation::Create(create) => self.change_stream(cache, slots, name, time, |change, row, _| {
+                change.apply_create(row, create).into()
+            }),
+            Operation::Delete => {
+                self.change_stream(cache, slots, name, time, |change, row, _| change.apply_delete(row).into())
+            }
+            Operation::Trim(token) => self.change_stream(cache, slots, name, time, |change, row, _| {
+                change.apply_trim(row, *token).into()
+            }),
+            Operation::CheckTimer => self.change_stream(cache, slots, name, time, |change, row, _| {
+                WriteResult::Outcome(change.check_timer(row))
+            }),
+            Operation::Conditional(precondition, mutation) => {
+                self.change_stream(cache, slots, name, time, |change, row, producer| {
+                    change.apply_conditional_operation(row, producer, precondition, mutation)
+                })
+            }
+            Operation::Fork(step) => self.apply_fork_step(cache, slots, name, time, step),
+        }
     }
 
     fn maintain_stream(
@@ -283,25 +339,23 @@ impl Group {
         name: &StreamName,
         time: GroupTime,
         maintain: impl FnOnce(&mut Transition, &mut Option<StreamRow>) -> bool,
-    ) -> Result<Applied, RowMiss> {
+    ) -> Result<Applied<bool>, RowMiss> {
         let slots =
             CommandSlots { stream: self.find_stream_slot(cache, name), producer: None, sessions: None };
         cache.require_loaded(&[Some(slots.stream)])?;
-        Ok(self.change_stream(cache, &slots, name, time, |change, row, _| ApplyResult::Maintenance {
-            is_accepted: maintain(change, row),
-        }))
+        Ok(self.change_stream(cache, &slots, name, time, |change, row, _| maintain(change, row)))
     }
 
     /// Runs `change` on the loaded rows in `slots`, and marks them dirty if it changed them.
     #[inline]
-    fn change_stream(
+    fn change_stream<T>(
         &mut self,
         cache: &mut RowCache,
         slots: &CommandSlots,
         name: &StreamName,
         time: GroupTime,
-        change: impl FnOnce(&mut Transition, &mut Option<StreamRow>, Option<&mut Option<Producer>>) -> ApplyResult,
-    ) -> Applied {
+        change: impl FnOnce(&mut Transition, &mut Option<StreamRow>, Option<&mut Option<Producer>>) -> T,
+    ) -> Applied<T> {
         let (group, group_count) = (self.owner.group, self.group_count);
         let Self { header, buffers, writes, .. } = self;
         let mut transition = Transition {

@@ -41,7 +41,7 @@ mod warm_up;
 pub use cache::{RowLoad, RowMiss};
 pub use changes::{CapturedChanges, GroupChanges};
 pub use cluster_metadata::ClusterMetadata;
-pub use command::{Applied, ApplyResult, Command, LogRecord, ReceiptQuery};
+pub use command::{Applied, Command, LogRecord, ReceiptQuery, WriteResult};
 pub use descriptor::{Lifecycle, StreamDescriptor};
 pub use epoch::MAX_EPOCH;
 pub use expiry::{MAX_CLOCK_SPREAD_MS, SUSPECT_INDEX_TIME};

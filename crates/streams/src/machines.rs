@@ -1,11 +1,11 @@
 //! The state machines of all of one shard's groups.
 
 use bytes::Bytes;
-use tailwater_types::{GroupId, LogPosition, Query, ReadRequest};
+use tailwater_types::{GroupId, LogPosition, Query, ReadRequest, StreamCommand};
 
 use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
-use crate::command::{Applied, Command, LogRecord};
+use crate::command::{Applied, Command, LogRecord, WriteResult};
 use crate::group::Group;
 use crate::header::{GroupHeader, TieringStatus};
 use crate::query::QueryPlan;
@@ -82,29 +82,47 @@ impl StateMachines {
         get_group(&mut self.groups, group).prefetch_rows(&mut self.cache, command);
     }
 
+    /// Like [`Self::prefetch_rows`] for a [`Command::Stream`].
+    pub fn prefetch_write_rows(&mut self, group: GroupId, command: &StreamCommand) {
+        get_group(&mut self.groups, group).prefetch_write_rows(&mut self.cache, command);
+    }
+
     /// Returns the sequence number that the applied state expects next from the producer and epoch of
     /// `command`. Returns `None` if a row is not loaded, or if no number would be accepted.
-    pub fn find_next_sequence(
-        &mut self,
-        group: GroupId,
-        command: &tailwater_types::StreamCommand,
-    ) -> Option<u64> {
+    pub fn find_next_sequence(&mut self, group: GroupId, command: &StreamCommand) -> Option<u64> {
         get_group(&mut self.groups, group).find_next_sequence(&mut self.cache, command)
     }
 
-    /// Applies the committed entry at `position`.
+    /// Applies the committed entry at `position`. The result is whether its command was accepted.
     pub fn apply_record(
         &mut self,
         group: GroupId,
         position: LogPosition,
         record: &LogRecord,
-    ) -> Result<Applied, RowMiss> {
+    ) -> Result<Applied<bool>, RowMiss> {
+        self.change_group(group, |state, cache| state.apply_record(cache, position, record))
+    }
+
+    /// Like [`Self::apply_record`] for a [`Command::Stream`], with the answer to its client.
+    pub fn apply_write(
+        &mut self,
+        group: GroupId,
+        position: LogPosition,
+        time: GroupTime,
+        command: &StreamCommand,
+    ) -> Result<Applied<WriteResult>, RowMiss> {
+        self.change_group(group, |state, cache| state.apply_write(cache, position, time, command))
+    }
+
+    /// Runs `change`, and counts the unsaved bytes that it adds.
+    #[inline]
+    fn change_group<T>(&mut self, group: GroupId, change: impl FnOnce(&mut Group, &mut RowCache) -> T) -> T {
         let state = get_group(&mut self.groups, group);
         prefetch_value(state);
         let previous_bytes = state.get_unsaved_bytes();
-        let applied = state.apply_record(&mut self.cache, position, record);
+        let result = change(state, &mut self.cache);
         self.unsaved_bytes += state.get_unsaved_bytes() - previous_bytes;
-        applied
+        result
     }
 
     /// Plans `request` on the applied state.

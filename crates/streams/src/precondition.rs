@@ -2,7 +2,7 @@
 
 use tailwater_types::{Mutation, Outcome, Precondition, ProducerTuple, StreamError, StreamVersion};
 
-use crate::command::ApplyResult;
+use crate::command::WriteResult;
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
 
@@ -14,8 +14,8 @@ impl Transition<'_> {
         spilled_producer: Option<&mut Option<Producer>>,
         precondition: &Precondition,
         mutation: &Mutation,
-    ) -> ApplyResult {
-        let operation = mutation.clone().into_operation(None);
+    ) -> WriteResult {
+        self.remove_if_expired(row, None);
         let is_allowed = match row.as_ref().filter(|stream| stream.check_visibility().is_ok()) {
             // An append or a deletion reports the missing stream instead (RFC 9110, section 13.2.1).
             None => !matches!(mutation, Mutation::Create(_)) || precondition.accepts_version(None),
@@ -23,13 +23,17 @@ impl Transition<'_> {
                 // A stored append has changed the version itself, and its retry gets the original offset.
                 let is_retry = |tuple| is_past_tuple(stream, spilled_producer.as_deref(), tuple);
                 precondition.accepts_version(Some(get_version(stream)))
-                    || operation.get_producer().is_some_and(is_retry)
+                    || matches!(mutation, Mutation::Append(append) if append.producer.as_ref().is_some_and(is_retry))
             }
         };
         if !is_allowed {
-            return ApplyResult::Outcome(Outcome::Rejected(StreamError::PreconditionFailed));
+            return WriteResult::Outcome(Outcome::Rejected(StreamError::PreconditionFailed));
         }
-        self.apply_operation(row, spilled_producer, &operation)
+        match mutation {
+            Mutation::Create(create) => self.apply_create(row, create).into(),
+            Mutation::Append(append) => self.apply_append(row, spilled_producer, append),
+            Mutation::Delete => self.apply_delete(row).into(),
+        }
     }
 }
 

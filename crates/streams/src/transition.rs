@@ -1,18 +1,17 @@
 //! The effect of one log entry on one stream: creation, trimming, deletion and expiry.
 
 use tailwater_types::{
-    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Operation, Outcome, StreamError, StreamId,
-    StreamName, TailEvent, Visibility,
+    CloseReason, Create, Expiry, GroupId, MediaType, OffsetToken, Outcome, StreamError, StreamId, StreamName,
+    TailEvent, Visibility,
 };
 
 use crate::buffer::GroupBuffers;
 use crate::changes::RowWrites;
-use crate::command::ApplyResult;
 use crate::descriptor::StreamDescriptor;
 use crate::extension::Extension;
 use crate::header::GroupHeader;
 use crate::keys;
-use crate::rows::{ContentType, Producer, StreamRow, Tombstone, TombstoneKind};
+use crate::rows::{ContentType, StreamRow, Tombstone, TombstoneKind};
 use crate::time::GroupTime;
 
 /// What each change adds to `open_byte_count`, so that changes without bytes also fill a segment.
@@ -36,49 +35,51 @@ pub(crate) struct Transition<'a> {
 }
 
 impl Transition<'_> {
-    /// `spilled_producer` is the row of the operation's producer, if that cannot be in the stream row.
-    #[inline]
-    pub fn apply_operation(
+    /// Applies [`tailwater_types::Operation::Create`].
+    pub fn apply_create(
         &mut self,
         row: &mut Option<StreamRow>,
-        spilled_producer: Option<&mut Option<Producer>>,
-        operation: &Operation,
-    ) -> ApplyResult {
+        create: &Create,
+    ) -> Result<Outcome, StreamError> {
         self.remove_if_expired(row, None);
-        let result = match (operation, row.as_mut()) {
-            (Operation::Conditional(precondition, mutation), _) => {
-                return self.apply_conditional_operation(row, spilled_producer, precondition, mutation);
-            }
-            (_, Some(stream)) if stream.extension.is_some() => {
-                return self.apply_to_extended_stream(row, spilled_producer, operation);
-            }
-            (Operation::Append(append), Some(stream)) => {
-                return self.apply_append(stream, spilled_producer, append);
-            }
-            _ => self.apply_lifecycle_operation(row, operation),
-        };
-        ApplyResult::Outcome(result.unwrap_or_else(Outcome::Rejected))
+        match row.as_ref().map(StreamRow::get_visibility) {
+            Some(Visibility::SoftDeleted) => return Err(StreamError::HeldByForks),
+            // The fork does not exist yet, so the creation comes first.
+            Some(Visibility::Copying) => _ = self.remove_stream(row),
+            Some(Visibility::Visible) | None => {}
+        }
+        match row {
+            Some(stream) => confirm_configuration(stream, create),
+            None => Ok(Outcome::Created(row.insert(self.create_stream(create)).get_info())),
+        }
     }
 
-    /// `row` is empty or visible.
-    pub fn apply_lifecycle_operation(
+    /// Applies [`tailwater_types::Operation::Delete`].
+    pub fn apply_delete(&mut self, row: &mut Option<StreamRow>) -> Result<Outcome, StreamError> {
+        self.find_visible_stream(row)?;
+        Ok(self.remove_stream(row))
+    }
+
+    /// Applies [`tailwater_types::Operation::Trim`].
+    pub fn apply_trim(
         &mut self,
         row: &mut Option<StreamRow>,
-        operation: &Operation,
+        token: OffsetToken,
     ) -> Result<Outcome, StreamError> {
-        match (operation, row.as_mut()) {
-            (Operation::Create(create), None) => {
-                Ok(Outcome::Created(row.insert(self.create_stream(create)).get_info()))
-            }
-            (Operation::Create(create), Some(stream)) => confirm_configuration(stream, create),
-            (Operation::Trim(token), Some(stream)) => self.trim_stream(stream, *token),
-            (Operation::Delete, Some(_)) => Ok(self.remove_stream(row)),
-            (Operation::CheckTimer, _) => Ok(Outcome::TimerChecked),
-            (_, None) => Err(StreamError::NotFound),
-            (Operation::Append(_) | Operation::Fork(_) | Operation::Conditional(..), _) => {
-                unreachable!("the caller applies {operation:?}")
-            }
-        }
+        let stream = self.find_visible_stream(row)?;
+        self.trim_stream(stream, token)
+    }
+
+    /// Removes an expired stream. Fails with the answer to a client that addresses a missing or hidden one.
+    #[inline]
+    pub fn find_visible_stream<'r>(
+        &mut self,
+        row: &'r mut Option<StreamRow>,
+    ) -> Result<&'r mut StreamRow, StreamError> {
+        self.remove_if_expired(row, None);
+        let Some(stream) = row else { return Err(StreamError::NotFound) };
+        stream.check_visibility()?;
+        Ok(stream)
     }
 
     /// Returns whether the stream exists afterwards.

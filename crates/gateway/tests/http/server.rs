@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tailwater_gateway::{AdminRequest, AdminResponse, Gateway, GatewayConfig};
 use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
-use tailwater_streams::{ApplyResult, Command, LogRecord, MachineConfig, ReadPlan, RowMiss, StateMachines};
+use tailwater_streams::{MachineConfig, ReadPlan, RowMiss, StateMachines, WriteResult};
 use tailwater_types::*;
 use tailwater_types::{LogIndex, Term};
 use tokio::net::TcpListener;
@@ -168,13 +168,13 @@ impl Leader {
     fn apply_command(&mut self, command: StreamCommand) -> Reply {
         self.index += 1;
         let position = LogPosition { term: Term(1), index: self.index };
-        let record = LogRecord { time: QuorumTime::default().into(), command: Command::Stream(command) };
-        let applied = self.retry_row_misses(|machines| machines.apply_record(GROUP, position, &record));
+        let time = QuorumTime::default().into();
+        let applied = self.retry_row_misses(|machines| machines.apply_write(GROUP, position, time, &command));
         if let Some((stream_id, event)) = applied.event {
             self.output.push(Message::Push { workers: WorkerSet(1), group: GROUP, stream_id, event });
         }
         match applied.result {
-            ApplyResult::Outcome(outcome) => {
+            WriteResult::Outcome(outcome) => {
                 Reply::Applied { outcome, index: self.index, feedback: Default::default() }
             }
             result => panic!("expected an outcome, got {result:?}"),

@@ -1,10 +1,10 @@
 //! Finds the cached rows of fork steps and queries.
 
-use tailwater_types::{ForkStep, Outcome, Query, StreamName};
+use tailwater_types::{ForkStep, Query, StreamName};
 
 use super::{CommandSlots, Group};
 use crate::cache::{Row, RowCache, RowMiss, Slot};
-use crate::command::{Applied, ApplyResult};
+use crate::command::{Applied, WriteResult};
 use crate::fork::find_pin_key;
 use crate::query::{QueryPlan, plan_query};
 use crate::time::GroupTime;
@@ -22,13 +22,11 @@ impl Group {
         name: &StreamName,
         time: GroupTime,
         step: &ForkStep,
-    ) -> Applied {
+    ) -> Applied<WriteResult> {
         let pin_slot = self.find_pin_slot(cache, step);
         let mut pin = pin_slot.and_then(|slot| cache.get_pin(slot).clone());
         let applied = self.change_stream(cache, slots, name, time, |change, row, _| {
-            ApplyResult::Outcome(
-                change.apply_fork_step(row, &mut pin, step).unwrap_or_else(Outcome::Rejected),
-            )
+            change.apply_fork_step(row, &mut pin, step).into()
         });
         if let Some(slot) = pin_slot.filter(|&slot| *cache.get_pin(slot) != pin) {
             *cache.get_pin(slot) = pin;

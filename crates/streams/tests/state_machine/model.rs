@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use tailwater_streams::{Applied, ApplyResult, Command, GroupTime, LogRecord, ReadPlan};
+use tailwater_streams::{Applied, Command, GroupTime, LogRecord, ReadPlan};
 use tailwater_types::StreamOffset;
 use tailwater_types::*;
+
+use crate::replica::ApplyResult;
 
 pub struct ModelStream {
     pub info: StreamInfo,
@@ -124,7 +126,7 @@ pub struct Model {
 
 impl Model {
     /// Returns `None` for the commands that change no stream.
-    pub fn apply_record(&mut self, record: &LogRecord) -> Option<Applied> {
+    pub fn apply_record(&mut self, record: &LogRecord) -> Option<Applied<ApplyResult>> {
         let (time, mut event) = (record.time, None);
         let result = match &record.command {
             Command::Stream(command) => ApplyResult::Outcome(self.apply_command(command, time, &mut event)),

@@ -11,7 +11,7 @@ use tailwater_types::{LogIndex, StreamOffset, UnixMillis};
 
 use crate::commands::*;
 use crate::model::{Model, ModelStream};
-use crate::replica::{GROUP, Replica, SavedState};
+use crate::replica::{ApplyResult, GROUP, Replica, SavedState};
 
 const SEED_COUNT: u64 = 24;
 const ENTRY_COUNT: usize = 4000;
@@ -138,7 +138,12 @@ impl Generator {
 }
 
 /// Randomly checkpoints, prefetches and restarts, then applies all of `log`. Returns the last effects.
-fn apply_log(replica: &mut Replica, log: &[LogRecord], checkpoint_rate: f64, random: &mut StdRng) -> Applied {
+fn apply_log(
+    replica: &mut Replica,
+    log: &[LogRecord],
+    checkpoint_rate: f64,
+    random: &mut StdRng,
+) -> Applied<ApplyResult> {
     if random.random_bool(checkpoint_rate / 30.0) {
         replica.reopen_group();
     }

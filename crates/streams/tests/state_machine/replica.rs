@@ -11,6 +11,13 @@ use tailwater_types::{LogIndex, Term, UnixMillis};
 pub const GROUP: GroupId = GroupId(5);
 pub const TERM: Term = Term(3);
 
+/// The result of any command, with its receipt resolved.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ApplyResult {
+    Outcome(Outcome),
+    Maintenance { is_accepted: bool },
+}
+
 #[derive(Debug, Default, PartialEq)]
 pub struct Rows(pub BTreeMap<Bytes, Bytes>);
 
@@ -159,18 +166,29 @@ impl Replica {
     }
 
     /// Applies the next entry, and resolves a receipt query from the saved state.
-    pub fn apply_record(&mut self, record: &LogRecord) -> Applied {
+    pub fn apply_record(&mut self, record: &LogRecord) -> Applied<ApplyResult> {
         self.applied_index += 1;
         let position = LogPosition { term: TERM, index: self.applied_index };
-        let mut applied = self.retry_until_loaded(|machines| machines.apply_record(GROUP, position, record));
-        if let ApplyResult::NeedsReceipt(query) = &applied.result {
-            self.stored_receipt_count += 1;
-            let segment_id = locate_receipt(&self.saved.rows, query).unwrap().unwrap();
-            let tuple = (query.producer.id.clone(), query.producer.epoch, query.producer.sequence);
-            let end_offset = self.saved.runs[&(query.stream_id, segment_id)].receipts[&tuple];
-            applied.result = ApplyResult::Outcome(query.build_outcome(end_offset));
-        }
-        applied
+        let Command::Stream(command) = &record.command else {
+            let applied = self.retry_until_loaded(|machines| machines.apply_record(GROUP, position, record));
+            return applied.map_result(|is_accepted| ApplyResult::Maintenance { is_accepted });
+        };
+        let mut encoded_write = Vec::new();
+        LogRecord::encode_write_into(record.time, command, &mut encoded_write);
+        assert_eq!(encoded_write, record.encode());
+        let applied =
+            self.retry_until_loaded(|machines| machines.apply_write(GROUP, position, record.time, command));
+        applied.map_result(|result| match result {
+            WriteResult::Outcome(outcome) => ApplyResult::Outcome(outcome),
+            WriteResult::NeedsReceipt(query) => ApplyResult::Outcome(self.find_receipt(&query)),
+        })
+    }
+
+    fn find_receipt(&mut self, query: &ReceiptQuery) -> Outcome {
+        self.stored_receipt_count += 1;
+        let segment_id = locate_receipt(&self.saved.rows, query).unwrap().unwrap();
+        let tuple = (query.producer.id.clone(), query.producer.epoch, query.producer.sequence);
+        query.build_outcome(self.saved.runs[&(query.stream_id, segment_id)].receipts[&tuple])
     }
 
     pub fn execute_command(&mut self, command: Command) -> ApplyResult {

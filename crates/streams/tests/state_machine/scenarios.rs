@@ -5,7 +5,7 @@ use tailwater_types::*;
 use tailwater_types::{LogIndex, StreamOffset};
 
 use crate::commands::*;
-use crate::replica::{GROUP, Replica, TERM};
+use crate::replica::{ApplyResult, GROUP, Replica, TERM};
 
 const ACCEPTED: ApplyResult = ApplyResult::Maintenance { is_accepted: true };
 const REJECTED: ApplyResult = ApplyResult::Maintenance { is_accepted: false };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_streams::{ApplyResult, Command, RowSource, list_objects};
+use tailwater_streams::{Command, RowSource, WriteResult, list_objects};
 use tailwater_tiering::{
     LifecycleConfig, StoredReadError, TieringConfig, format_object_path, parse_object_path,
 };
@@ -70,7 +70,7 @@ async fn merge_objects_and_keep_bytes_and_receipts_despite_lost_replies() {
     node.run_with_checkpoints(20).await;
     assert_eq!(list_paths(&node).await.len(), 1);
     node.verify_streams().await;
-    let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, 3, "retry".into()) else {
+    let WriteResult::NeedsReceipt(query) = node.send_append(GROUP, 3, "retry".into()) else {
         panic!("no query")
     };
     let expected_outcome = query.build_outcome(StreamOffset(4000));
@@ -89,8 +89,7 @@ async fn collect_late_upload_of_deposed_leader_and_reject_its_commit() {
     let key = ObjectKey { attempt: 99, ..committed.key };
     put_orphan(&node, 1, key).await;
     let object = ObjectDescriptor { key, first_segment: segment_id, last_segment: segment_id, ..committed };
-    let result = node.shard.apply_command(GROUP, Command::CommitObject(object));
-    assert_eq!(result, ApplyResult::Maintenance { is_accepted: false });
+    assert!(!node.shard.apply_command(GROUP, Command::CommitObject(object)));
     node.run_with_checkpoints(20).await;
     assert_eq!((node.get_metrics().deleted_orphans.get_value(), list_paths(&node).await.len()), (1, 1));
     node.verify_streams().await;
@@ -205,7 +204,7 @@ async fn erase_trimmed_prefix_but_keep_its_receipts() {
     node.run_with_checkpoints(20).await;
     assert!(!is_secret_stored(&node).await);
     assert_eq!(node.verify_page(GROUP, 16, 100).await, Ok(8));
-    let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, 0, SECRET.into()) else {
+    let WriteResult::NeedsReceipt(query) = node.send_append(GROUP, 0, SECRET.into()) else {
         panic!("no query")
     };
     let expected_outcome = query.build_outcome(StreamOffset(16));
@@ -322,7 +321,7 @@ async fn merge_and_erase_offset_span_beyond_32_bits() {
         }
     }
     assert!(node.get_metrics().erased_objects.get_value() > 0);
-    let ApplyResult::NeedsReceipt(query) = node.send_append(GROUP, APPEND_COUNT - 2, "retry".into()) else {
+    let WriteResult::NeedsReceipt(query) = node.send_append(GROUP, APPEND_COUNT - 2, "retry".into()) else {
         panic!("no query")
     };
     let expected_outcome = query.build_outcome(StreamOffset((APPEND_COUNT - 1) * APPEND_BYTES));

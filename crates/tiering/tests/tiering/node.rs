@@ -65,23 +65,30 @@ impl Shard {
         }
     }
 
-    pub fn apply_command(&self, group: GroupId, command: Command) -> ApplyResult {
+    fn allocate_position(&self) -> LogPosition {
         self.last_index.set(self.last_index.get() + 1);
-        let position = LogPosition { term: self.term.get(), index: self.last_index.get() };
+        LogPosition { term: self.term.get(), index: self.last_index.get() }
+    }
+
+    /// Returns whether `command` was accepted.
+    pub fn apply_command(&self, group: GroupId, command: Command) -> bool {
+        let position = self.allocate_position();
         let record = LogRecord { time: self.get_time().into(), command };
         self.run_with_rows(|machines| machines.apply_record(group, position, &record)).result
     }
 
-    pub fn apply_operation(&self, group: GroupId, operation: Operation) -> ApplyResult {
-        self.apply_command(
-            group,
-            Command::Stream(StreamCommand { name: get_name(), session: None, operation }),
-        )
+    fn apply_write(&self, group: GroupId, name: StreamName, operation: Operation) -> WriteResult {
+        let (position, time) = (self.allocate_position(), self.get_time().into());
+        let command = StreamCommand { name, session: None, operation };
+        self.run_with_rows(|machines| machines.apply_write(group, position, time, &command)).result
     }
 
-    pub fn apply_named_operation(&self, name: &str, operation: Operation) -> ApplyResult {
-        let name = StreamName::parse(name).unwrap();
-        self.apply_command(GROUP, Command::Stream(StreamCommand { name, session: None, operation }))
+    pub fn apply_operation(&self, group: GroupId, operation: Operation) -> WriteResult {
+        self.apply_write(group, get_name(), operation)
+    }
+
+    pub fn apply_named_operation(&self, name: &str, operation: Operation) -> WriteResult {
+        self.apply_write(GROUP, StreamName::parse(name).unwrap(), operation)
     }
 
     pub fn open_view(&self) -> GroupView {
@@ -134,8 +141,8 @@ impl TieringHost for Host {
             _ if is_commit && take_fault(&mut self.0.lost_reply_count.borrow_mut()) => {
                 ProposalResult::Unknown
             }
-            ApplyResult::Maintenance { is_accepted: true } => ProposalResult::Accepted,
-            _ => ProposalResult::Rejected,
+            true => ProposalResult::Accepted,
+            false => ProposalResult::Rejected,
         }
     }
 
@@ -262,7 +269,7 @@ impl TestNode {
         self.context.get_metrics()
     }
 
-    pub fn send_append(&self, group: GroupId, sequence: u64, data: Bytes) -> ApplyResult {
+    pub fn send_append(&self, group: GroupId, sequence: u64, data: Bytes) -> WriteResult {
         self.shard.apply_operation(group, build_append("model", sequence, data))
     }
 
@@ -274,7 +281,7 @@ impl TestNode {
             self.contents[index].extend(&data);
             let result =
                 self.send_append(GroupId(index as u32), self.end_offsets[index].len() as u64, data.into());
-            assert!(matches!(result, ApplyResult::Outcome(Outcome::Appended(_))), "{result:?}");
+            assert!(matches!(result, WriteResult::Outcome(Outcome::Appended(_))), "{result:?}");
             self.end_offsets[index].push(StreamOffset(self.contents[index].len() as u64));
         }
     }

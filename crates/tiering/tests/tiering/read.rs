@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use object_store::ObjectStoreExt;
-use tailwater_streams::ApplyResult;
+use tailwater_streams::WriteResult;
 use tailwater_tiering::{StoredReadError, TieringConfig};
 use tailwater_types::{Operation, Outcome, StreamOffset};
 use tokio::time::Instant;
@@ -115,9 +115,8 @@ async fn return_original_offset_for_every_earlier_sequence() {
     node.shard.write_checkpoint();
     for (sequence, &expected_offset) in node.end_offsets[0].iter().enumerate() {
         let outcome = match node.send_append(GROUP, sequence as u64, "retry".into()) {
-            ApplyResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
-            ApplyResult::Outcome(outcome) => outcome,
-            result => panic!("unexpected {result:?}"),
+            WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
+            WriteResult::Outcome(outcome) => outcome,
         };
         let Outcome::Duplicate(acknowledgement) = outcome else { panic!("unexpected {outcome:?}") };
         assert_eq!(acknowledgement.end.offset, expected_offset, "sequence {sequence}");
@@ -129,7 +128,7 @@ async fn return_original_offset_for_every_earlier_sequence() {
 async fn resend_appends(node: &TestNode, sequences: std::ops::Range<usize>) -> Result<(), StoredReadError> {
     let lookups = sequences.map(async |sequence| {
         let result = node.send_append(GROUP, sequence as u64, "retry".into());
-        let ApplyResult::NeedsReceipt(query) = result else { panic!("unexpected {result:?}") };
+        let WriteResult::NeedsReceipt(query) = result else { panic!("unexpected {result:?}") };
         let expected_outcome = query.build_outcome(node.end_offsets[0][sequence]);
         assert_eq!(node.reader.find_receipt(GROUP, query).await?, expected_outcome);
         Ok(())
