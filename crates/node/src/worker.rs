@@ -17,7 +17,7 @@ use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, T
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Message, NodeId, Outbox, WorkerIndex};
+use tailwater_types::{GroupId, LossRate, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
@@ -37,6 +37,11 @@ const _: () = assert!(TICK_INTERVAL.as_nanos() <= tailwater_router::TICK_INTERVA
 pub trait PeerSender: Outbox {
     /// Starts sending the queued messages, without blocking.
     fn flush(&mut self);
+
+    /// Returns the recent packet loss on the way to `node`, if the transport can tell.
+    fn get_loss_rate(&self, _node: NodeId) -> LossRate {
+        LossRate::default()
+    }
 }
 
 /// The state that requests and job results act on.
@@ -213,6 +218,7 @@ impl Worker {
             self.handle_events(&mut events, now, &mut outbox);
             while tick_timer.as_mut().poll(task).is_ready() {
                 tick_timer.as_mut().reset(Instant::now() + TICK_INTERVAL);
+                self.context.shard.update_loss_rates(|node| outbox.remote.get_loss_rate(node));
                 self.handle_tick(now);
                 outbox.remote.handle_tick(now);
             }

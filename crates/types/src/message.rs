@@ -120,6 +120,22 @@ pub enum Slowness {
     Severe,
 }
 
+/// Retransmissions for each write to a connection, in thousandths.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LossRate(pub u8);
+
+impl LossRate {
+    /// Clamps `ratio` to the range from 0 to 0.255.
+    pub fn from_ratio(ratio: f64) -> Self {
+        Self((ratio * 1000.0) as u8)
+    }
+
+    /// Returns the retransmissions for each write.
+    pub fn get_ratio(self) -> f64 {
+        f64::from(self.0) / 1000.0
+    }
+}
+
 /// A shard's periodic report to each node that it shares a group with.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
@@ -143,6 +159,8 @@ pub struct Heartbeat {
     pub disk_delay_ms: u32,
     /// How the receiver compares with the sender's other followers, if known.
     pub receiver_slowness: Option<Slowness>,
+    /// The loss on the sender's connection to the receiver.
+    pub loss_rate: LossRate,
     /// Whether the sender gets the receiver's messages. It does not during a one-way partition.
     pub is_receiving: bool,
     /// Whether the sender knows no other clock, so that a receiver that shares no group with it must reply.

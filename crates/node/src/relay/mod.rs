@@ -286,4 +286,8 @@ impl<S: PeerSender> PeerSender for RelayingSender<S> {
         self.dispatcher.flush_batches();
         self.transport.flush();
     }
+
+    fn get_loss_rate(&self, node: NodeId) -> tailwater_types::LossRate {
+        self.transport.get_loss_rate(node)
+    }
 }

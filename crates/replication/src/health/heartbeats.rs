@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tailwater_raft::get_members;
-use tailwater_types::{Fitness, Heartbeat, Message, NodeId, UnixMillis};
+use tailwater_types::{Fitness, Heartbeat, LossRate, Message, NodeId, UnixMillis};
 
 use super::FailureDetector;
 use crate::Shard;
@@ -44,6 +44,7 @@ impl Context {
             leader_capacity: self.condition.limits.leader_capacity,
             disk_delay_ms: self.health.get_disk_delay().as_millis() as u32,
             receiver_slowness: None,
+            loss_rate: LossRate::default(),
             is_receiving: true,
             needs_clock: false,
             retention_ms: self.condition.retention_ms,
@@ -145,10 +146,10 @@ impl Shard {
             let receiver_slowness = context.health.find_slowness(node, context.config.node_id);
             let is_receiving = context.health.is_up(node);
             let needs_clock = context.wall_clocks.needs_report(node, context.now);
-            context.output.send_message(
-                node,
-                Message::Heartbeat(Heartbeat { is_receiving, needs_clock, receiver_slowness, ..heartbeat }),
-            );
+            let loss_rate = context.health.get_outbound_loss(node);
+            let heartbeat =
+                Heartbeat { is_receiving, needs_clock, receiver_slowness, loss_rate, ..heartbeat };
+            context.output.send_message(node, Message::Heartbeat(heartbeat));
         }
     }
 }

@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Silence, link resets | this one | A peer is down |
 //! | A peer's report | [`heartbeats`] | Its fitness, and its vote on this node |
-//! | Acknowledgements of entries | [`slowness`] | This shard's vote on a peer |
+//! | Acknowledgements of entries, retransmissions | [`slowness`] | This shard's vote on a peer |
 //! | The oldest disk operation | [`disk`] | The disk is stalled or hung |
 //!
 //! The node combines the [`ShardHealth`] of its shards, and returns its verdict in [`crate::NodeCondition`].

@@ -1,14 +1,15 @@
-//! Compares a shard's followers by their delay. Slowness of the shard itself affects all of them alike.
+//! Compares a shard's followers by their delay and packet loss. The shard's own faults affect all of them alike.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use tailwater_types::{GroupId, LogIndex, NodeId, Slowness};
+use tailwater_types::{GroupId, LogIndex, LossRate, NodeId, Slowness};
 
 use super::FailureDetector;
 use super::ack_delay::AckDelayMeter;
+use crate::Shard;
 
 /// A slow node's delay exceeds that of comparable nodes by these factors.
 const MODERATE_DELAY_FACTOR: u32 = 2;
@@ -17,6 +18,8 @@ const SEVERE_DELAY_FACTOR: u32 = 4;
 const MIN_FOLLOWER_COUNT_FOR_MODERATE: usize = 4;
 /// Differences among shorter delays do not matter to a client.
 const MIN_REFERENCE_DELAY: Duration = Duration::from_millis(4);
+/// Loss counts as a delay of this time multiplied by its rate, so 1% weighs about as much as the p99 that it causes.
+const LOSS_PENALTY: Duration = Duration::from_secs(4);
 
 /// The zone of each node.
 pub type ZoneMap = Arc<BTreeMap<NodeId, String>>;
@@ -26,6 +29,15 @@ pub(super) struct PeerSpeed {
     meter: AckDelayMeter,
     /// The lowest delay since the node was last connected.
     min_delay: Option<Duration>,
+    outbound_loss: LossRate,
+}
+
+impl Shard {
+    /// Sets the loss on the connection to each peer. Call it in each tick.
+    pub fn update_loss_rates(&mut self, get_loss_rate: impl Fn(NodeId) -> LossRate) {
+        let health = &mut self.context.health;
+        health.peers.iter_mut().for_each(|(&node, peer)| peer.speed.outbound_loss = get_loss_rate(node));
+    }
 }
 
 impl FailureDetector {
@@ -59,7 +71,7 @@ impl FailureDetector {
     }
 
     pub(super) fn finish_window(&mut self, now: Duration) {
-        for PeerSpeed { meter, min_delay } in self.peers.values_mut().map(|peer| &mut peer.speed) {
+        for PeerSpeed { meter, min_delay, .. } in self.peers.values_mut().map(|peer| &mut peer.speed) {
             meter.finish_window(now);
             // The first windows of a distant node hold only the age of an unanswered append.
             if meter.has_response() {
@@ -72,9 +84,20 @@ impl FailureDetector {
         self.peers.iter().filter_map(|(&node, peer)| Some((node, peer.speed.meter.get_delay()?)))
     }
 
+    pub(super) fn get_outbound_loss(&self, node: NodeId) -> LossRate {
+        self.peers.get(&node).map(|peer| peer.speed.outbound_loss).unwrap_or_default()
+    }
+
+    /// Only a sender sees its retransmissions, so `node` reports those of the other direction.
+    fn compute_loss_penalty(&self, node: NodeId) -> Duration {
+        let inbound_loss = self.find_live_heartbeat(node).map(|heartbeat| heartbeat.loss_rate);
+        LOSS_PENALTY.mul_f64(self.get_outbound_loss(node).max(inbound_loss.unwrap_or_default()).get_ratio())
+    }
+
     fn find_median_delay(&self, is_included: impl Fn(NodeId) -> bool) -> Option<Duration> {
-        let mut delays: SmallVec<[_; 16]> =
-            self.iter_delays().filter(|(node, _)| is_included(*node)).map(|(_, delay)| delay).collect();
+        let mut delays: SmallVec<[_; 16]> = (self.iter_delays().filter(|(node, _)| is_included(*node)))
+            .map(|(node, delay)| delay + self.compute_loss_penalty(node))
+            .collect();
         delays.sort_unstable();
         delays.get(delays.len().saturating_sub(1) / 2).copied()
     }
@@ -84,7 +107,7 @@ impl FailureDetector {
     /// A distant zone is not slow. So a node is compared with the others of its zone, and if there is
     /// none, also with its own best time.
     pub(super) fn find_slowness(&self, node: NodeId, own_node: NodeId) -> Option<Slowness> {
-        let PeerSpeed { meter, min_delay } = &self.peers.get(&node)?.speed;
+        let PeerSpeed { meter, min_delay, .. } = &self.peers.get(&node)?.speed;
         let is_in_zone = |other| self.zones.get(&other) == self.zones.get(&node);
         let other_delay = self.find_median_delay(|other| other != node)?;
         let zone_delay = match self.find_median_delay(|other| other != node && is_in_zone(other)) {
@@ -92,8 +115,8 @@ impl FailureDetector {
             None if is_in_zone(own_node) => Duration::ZERO,
             None => (*min_delay)?,
         };
-        let reference = other_delay.max(zone_delay);
-        let (delay, reference) = (meter.get_delay()?, reference.max(MIN_REFERENCE_DELAY));
+        let reference = other_delay.max(zone_delay).max(MIN_REFERENCE_DELAY);
+        let delay = meter.get_delay()? + self.compute_loss_penalty(node);
         Some(if delay > reference * SEVERE_DELAY_FACTOR {
             Slowness::Severe
         } else if delay > reference * MODERATE_DELAY_FACTOR

@@ -9,5 +9,6 @@ mod leadership;
 mod load_limits;
 mod malformed_input;
 mod memory;
+mod packet_loss;
 mod subscriptions;
 mod timers;

@@ -5,11 +5,11 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::task::{Context, Poll, Waker, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::poll_fn;
 use parking_lot::Mutex;
-use tailwater_types::{NodeId, WorkerIndex};
+use tailwater_types::{LossRate, NodeId, WorkerIndex};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
@@ -18,7 +18,8 @@ use super::compression::{Compressor, INPUT_BYTES_RANGE};
 use super::frame::{EMPTY_FRAME, FrameWriter};
 use super::handshake::{Hello, LinkHeader, connect_to_peer};
 use super::link_table::{LinkTable, OutboundConfig};
-use super::stream::PeerStream;
+use super::loss_meter::{LossMeter, count_retransmissions};
+use super::stream::{PeerStream, get_socket};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(5);
@@ -41,6 +42,7 @@ pub(super) struct Link {
     pub carries_entries: bool,
     allows_compression: bool,
     compressor: Option<Compressor>,
+    loss_meter: LossMeter,
     /// Idle checks since the last frame.
     idle_check_count: u32,
     task_waker: Option<Waker>,
@@ -81,6 +83,13 @@ impl Link {
         self.task_waker = Some(waker);
     }
 
+    /// Call it after each [`Self::start_write`].
+    pub fn measure_loss(&mut self, now: Instant) -> LossRate {
+        let Some(stream) = &self.stream else { return LossRate::default() };
+        self.loss_meter.record_write(now, || count_retransmissions(get_socket(stream)));
+        self.loss_meter.get_rate()
+    }
+
     pub fn discard_queue(&mut self, limit_bytes: usize) {
         self.error = Some(io::Error::other(format!("send queue exceeds {limit_bytes} bytes")));
         (self.writer, self.new_byte_count) = Default::default();
@@ -91,7 +100,7 @@ impl Link {
 
     fn set_stream(&mut self, stream: PeerStream, uses_compression: bool) {
         self.allows_compression = uses_compression;
-        (self.stream, self.compressor) = (Some(stream), None);
+        (self.stream, self.compressor, self.loss_meter) = (Some(stream), None, LossMeter::default());
     }
 
     fn reset_state(&mut self) {

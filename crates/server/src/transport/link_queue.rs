@@ -1,11 +1,12 @@
 //! The messages for one node that wait until a write is due.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use tailwater_gateway::WriteDelay;
+use tailwater_types::LossRate;
 
 use super::frame::FrameWriter;
 use super::link::Link;
@@ -28,6 +29,8 @@ pub(super) struct LinkQueue {
     pub link: Arc<Mutex<Link>>,
     /// Locked after `link`.
     batch: Mutex<Batch>,
+    /// The link's [`LossRate`] at its last write, which workers read without waiting for a write in progress.
+    loss_rate: AtomicU8,
 }
 
 impl LinkQueue {
@@ -48,6 +51,10 @@ impl LinkQueue {
             })
     }
 
+    pub fn get_loss_rate(&self) -> LossRate {
+        LossRate(self.loss_rate.load(Ordering::Relaxed))
+    }
+
     /// Returns the number of bytes that the socket has yet to accept.
     pub fn write_batch(&self, config: &OutboundConfig, now: Instant) -> usize {
         let mut link = self.link.lock();
@@ -58,6 +65,7 @@ impl LinkQueue {
         link.add_frames(&mut batch.frames, config.max_queued_bytes);
         drop(batch);
         link.start_write(&config.metrics);
+        self.loss_rate.store(link.measure_loss(now).0, Ordering::Relaxed);
         link.get_queued_byte_count()
     }
 }

@@ -11,6 +11,7 @@ mod link;
 mod link_queue;
 mod link_table;
 mod listener;
+mod loss_meter;
 mod outbound;
 mod resolver;
 mod stream;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tailwater_node::PeerSender;
-use tailwater_types::{Message, NodeId, Outbox};
+use tailwater_types::{LossRate, Message, NodeId, Outbox};
 
 use super::frame::FrameWriter;
 use super::link_queue::LinkQueue;
@@ -67,6 +67,10 @@ impl Outbox for TcpPeerSender {
 }
 
 impl PeerSender for TcpPeerSender {
+    fn get_loss_rate(&self, node: NodeId) -> LossRate {
+        self.destinations.get(&node).map(|destination| destination.queue.get_loss_rate()).unwrap_or_default()
+    }
+
     fn flush(&mut self) {
         if self.pending_nodes.is_empty() {
             return;

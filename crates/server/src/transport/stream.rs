@@ -56,14 +56,17 @@ pub(super) fn move_to_current_runtime(stream: &mut PeerStream) -> io::Result<()>
     Ok(())
 }
 
-/// Linux otherwise answers nearly every packet of a one-directional connection with a packet of its own.
-pub(super) fn delay_acknowledgements(stream: &PeerStream) {
-    let socket = match stream {
+pub(super) fn get_socket(stream: &PeerStream) -> &TcpStream {
+    match stream {
         Either::Left(socket) => socket,
         Either::Right(stream) => stream.get_ref().0,
-    };
+    }
+}
+
+/// Linux otherwise answers nearly every packet of a one-directional connection with a packet of its own.
+pub(super) fn delay_acknowledgements(stream: &PeerStream) {
     #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(socket).set_tcp_quickack(false) {
+    if let Err(error) = socket2::SockRef::from(get_socket(stream)).set_tcp_quickack(false) {
         tracing::debug!(%error, "cannot clear TCP_QUICKACK on a peer connection");
     }
 }
