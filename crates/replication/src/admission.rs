@@ -140,10 +140,25 @@ impl Shard {
             && self.context.admission.has_due_write(self.context.memory.is_overloaded(), self.context.now)
             && let Some(write) = self.context.admission.waiting_writes.pop_front()
         {
-            self.context.admission.waiting_bytes -=
-                WRITE_OVERHEAD_BYTES + write.command.operation.get_byte_count();
-            self.execute_write(write.group, write.requester, write.command);
+            self.release_write(write);
         }
+    }
+
+    /// Answers the waiting writes of the groups that this shard does not lead, so that they move on to the leader.
+    pub(crate) fn redirect_waiting_writes(&mut self) {
+        for write in std::mem::take(&mut self.context.admission.waiting_writes) {
+            if self.groups.get_mut(write.group).is_some_and(|group| group.replica.accepts_proposals()) {
+                self.context.admission.waiting_writes.push_back(write);
+            } else {
+                self.release_write(write);
+            }
+        }
+    }
+
+    fn release_write(&mut self, write: WaitingWrite) {
+        self.context.admission.waiting_bytes -=
+            WRITE_OVERHEAD_BYTES + write.command.operation.get_byte_count();
+        self.execute_write(write.group, write.requester, write.command);
     }
 
     #[inline]

@@ -26,6 +26,7 @@ impl Shard {
         let disk_wait = now.saturating_sub(wait_starts.into_iter().flatten().fold(now, Duration::min));
         self.check_health(elapsed, disk_wait);
         self.check_reservation();
+        self.redirect_waiting_writes();
         if self.is_heartbeat_due() {
             self.send_heartbeats(wall_time);
             self.reduce_log_memory();

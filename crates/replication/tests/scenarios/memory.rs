@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_replication::NodeCondition;
+use tailwater_replication::{NodeCondition, TICK_INTERVAL};
 use tailwater_types::*;
 
 use crate::cluster::{NODES, TestCluster, build_append, build_name, build_write};
@@ -46,6 +46,22 @@ fn keep_half_of_unsaved_budget_for_small_writes() {
     cluster[1].run_checkpoint();
     cluster.advance_time(Duration::from_secs(1));
     cluster.append_bytes(1, 2, 1 << 20);
+}
+
+/// A node with a slow disk exhausts its budgets, and routers still send it writes of the groups that it has led.
+#[test]
+fn redirect_writes_that_wait_for_the_budget_of_a_follower() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| {
+        if config.node_id.0 == 3 {
+            config.unsaved_budget_bytes = 16 << 10;
+        }
+    });
+    cluster.append_bytes(1, 0, 20 << 10);
+    cluster.advance_time(Duration::from_secs(1));
+    let request_id = cluster.send_request(2, 3, build_append(1, 300));
+    cluster.advance_time(2 * TICK_INTERVAL);
+    let reply = cluster.find_reply(request_id);
+    assert!(matches!(reply, Some(Reply::NotLeader { leader: Some(NodeId(1)), .. })), "{reply:?}");
 }
 
 /// Bug 40: each aborted fork stores a deletion marker.
