@@ -22,6 +22,15 @@ byte, so fewer bytes were expected to shorten every hop.
 The expectation was wrong. Packets, not bytes, are what that network charges for. Level -1 costs 0.2-0.3 cores on each node,
 on the worker threads and so on the path of every append.
 
+With the [write delay](write-delay.md), writes are larger and the cost is lower. Routed, 4 threads, level -1:
+
+| Load | Compression | Bytes for each append | p50 (ms) | p99 (ms) |
+|---|---|---|---|---|
+| The whole peak for 5 minutes, `3e9727c`, on two sets of machines | None | 836 | 11.3, 12.3 | 28.4, 31.2 |
+| | Level -1 | 481 | 13.1 | 34.8 |
+| 400,000 appends/s for 140 s with a kill, `19a923d`, on the same machines | None | | 13.9 | 43.8; 38 in the median second |
+| | Level -1 | | 15.4 | 62.5; 55 in the median second |
+
 ## Decision
 
 `peer.compression` uses level -1 and is off by default, so the default misses the goal of 500 B. It is for clusters that pay for

@@ -102,8 +102,8 @@ pub struct Settings {
     pub(crate) allows_polling: bool,
     /// `None` lets the size of the cluster decide.
     pub(crate) shares_connections: Option<bool>,
-    /// Compression cuts the bytes between nodes by 45%. It is off because it adds 3-5 ms to the median latency
-    /// under load. Turn it on where traffic between zones is billed. See `journal/peer-compression.md`.
+    /// Compression cuts the bytes between nodes by 45%. It is off because at the peak it adds 1-1.5 ms to the median
+    /// latency and 4-16 ms to the p99. Turn it on where traffic between zones is billed. See `journal/peer-compression.md`.
     pub(crate) uses_compression: bool,
     pub(crate) peer_listen: SocketAddr,
     /// By default, the bound address of the peer listener.
