@@ -13,26 +13,42 @@ export interface Chat {
   setStatus(change: { status: string }): void;
 }
 
-let observersByChatId: Map<string, (chat: Chat) => void> | undefined;
+const searches = new Set<ChatSearch>();
+let removeWrapper: (() => void) | undefined;
+
+/** Returns a function that undoes the change. A frozen prototype stays unchanged. */
+function wrapSetStatus(): () => void {
+  const prototype = AbstractChat.prototype as unknown as Chat;
+  const { setStatus } = prototype;
+  const wrapper: Chat["setStatus"] = function (this: Chat, ...parameters) {
+    // If two chats have one ID, they set their status in the order of their searches.
+    if (parameters[0].status === "submitted")
+      [...searches].find(({ chatId }) => chatId === this.id)?.endSearch(this);
+    return setStatus.apply(this, parameters);
+  };
+  Reflect.set(prototype, "setStatus", wrapper);
+  // Other code that has wrapped the method meanwhile keeps its wrapper.
+  return () => prototype.setStatus === wrapper && Reflect.set(prototype, "setStatus", setStatus);
+}
 
 /**
- * Calls `onChat` with the next chat of `chatId` whose status becomes `submitted`, as it does directly after
- * `reconnectToStream`. The first call wraps the SDK's `setStatus`, without changing its behavior.
+ * Finds the chat of `chatId` whose status becomes `submitted`, as it does directly after `reconnectToStream`. The
+ * SDK's `setStatus` has a wrapper only during a search, which usually ends within the same task.
  */
-export function observeResumingChat(chatId: string, onChat: (chat: Chat) => void): void {
-  if (!observersByChatId) {
-    observersByChatId = new Map();
-    const prototype = AbstractChat.prototype as unknown as Chat;
-    const { setStatus } = prototype;
-    prototype.setStatus = function (...parameters) {
-      if (parameters[0].status === "submitted") {
-        observersByChatId?.get(this.id)?.(this);
-        observersByChatId?.delete(this.id);
-      }
-      return setStatus.apply(this, parameters);
-    };
+export class ChatSearch {
+  chat: Chat | undefined;
+
+  constructor(readonly chatId: string) {
+    removeWrapper ??= wrapSetStatus();
+    searches.add(this);
   }
-  observersByChatId.set(chatId, onChat);
+
+  endSearch(chat?: Chat): void {
+    this.chat ??= chat;
+    if (!searches.delete(this) || searches.size > 0) return;
+    removeWrapper?.();
+    removeWrapper = undefined;
+  }
 }
 
 /** Waits until the stream has a message ID or any content, and returns all of its current chunks. */

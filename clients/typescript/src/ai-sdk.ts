@@ -7,7 +7,7 @@ import {
   type UIMessage,
   type UIMessageChunk,
 } from "ai";
-import { type Chat, inferContinuedMessage, observeResumingChat } from "./ai-sdk-chat.js";
+import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
 import { CONTINUATION_TYPE, cloneJson, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
 import type { Client } from "./client.js";
 import { raceWithSignal } from "./signals.js";
@@ -18,7 +18,10 @@ type ReconnectOptions<M extends UIMessage> = Parameters<ChatTransport<M>["reconn
 
 export type TailwaterChatTransportOptions<M extends UIMessage> = HttpChatTransportInitOptions<M> & {
   client: Client;
-  /** Returns the chat's current messages. Needed only if the chat and this module import different copies of `ai`. */
+  /**
+   * Returns the chat's current messages. Without it, a resumption briefly wraps a method of `AbstractChat` to
+   * find them, which fails if the chat and this module import different copies of `ai`.
+   */
   getMessages?: (chatId: string) => readonly M[];
 };
 
@@ -190,14 +193,9 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     { chatId, abortSignal }: { chatId: string; abortSignal?: AbortSignal | undefined },
     isResumption: boolean,
   ): ReadableStream<UIMessageChunk> {
-    let resumingChat: Chat | undefined;
-    if (isResumption && !this.#getMessages) {
-      observeResumingChat(chatId, (chat) => {
-        resumingChat = chat;
-      });
-    }
+    const search = isResumption && !this.#getMessages ? new ChatSearch(chatId) : undefined;
     const getMessages = () =>
-      this.#getMessages?.(chatId) ?? (resumingChat ?? this.#getChat(chatId).sendOptions)?.messages ?? [];
+      this.#getMessages?.(chatId) ?? (search?.chat ?? this.#getChat(chatId).sendOptions)?.messages ?? [];
     const replay = new ResponseReplay(response, isResumption, getMessages);
     const cancellation = new AbortController();
     const signal = AbortSignal.any([cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
@@ -205,7 +203,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     return new ReadableStream<UIMessageChunk>({
       async pull(controller) {
         // The chat is known once it has started to read, which precedes any response of a node.
-        let next = await reader.next();
+        let next = await reader.next().finally(() => search?.endSearch());
         if (!response.isOriginKnown) {
           response.continuedMessage ??= await inferContinuedMessage(
             getMessages().at(-1),
@@ -228,6 +226,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
         controller.close();
       },
       async cancel() {
+        search?.endSearch();
         cancellation.abort();
         await reader.return(undefined);
       },

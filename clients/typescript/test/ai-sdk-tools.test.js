@@ -9,6 +9,8 @@ import { ChatBackend } from "./chat-backend.js";
 import { createMemoryChat } from "./memory-chat.js";
 import { createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 
+const INITIAL_SET_STATUS = sdk.AbstractChat.prototype.setStatus;
+
 const cloneJson = (value) => JSON.parse(JSON.stringify(value));
 const findToolPart = (chat) => chat.lastMessage?.parts.find(({ type }) => type === "tool-lookUp");
 const waitForText = (chat, text) => waitUntil(`the text is ${text}`, () => chat.getResponseText() === text);
@@ -109,6 +111,29 @@ test("AI SDK tools and cancellation", TEST_OPTIONS, async (context) => {
       assert.deepEqual(cloneJson(findToolPart(chat)), expectedPart);
     });
   }
+
+  await context.test("concurrent resumptions keep their outputs, and leave the SDK unchanged", async () => {
+    const chats = [];
+    for (const id of ["first", "second", "second"]) {
+      const backend = new ChatBackend(sdk, client, { textAfterCall: " Wait." });
+      backend.gates[0] = createGate();
+      const chat = createChat({ id, fetch: backend.fetch });
+      const completion = chat.sendMessage({ text: "Weather?" });
+      await waitUntil("the call arrives", () => chat.toolCallCount === 1);
+      await Promise.all([chat.stop(), completion]);
+      await chat.addToolOutput({ tool: "lookUp", toolCallId: "call", output: chats.push(chat) });
+      backend.gates[0].resolve();
+    }
+    await Promise.all(chats.map((chat) => chat.resumeStream()));
+    assert.deepEqual(
+      chats.map((chat) => findToolPart(chat).output),
+      [1, 2, 3],
+    );
+    assert.equal(sdk.AbstractChat.prototype.setStatus, INITIAL_SET_STATUS);
+    const streamWithoutChat = await chats[0].transport.reconnectToStream({ chatId: "first" });
+    await streamWithoutChat.pipeTo(new WritableStream());
+    assert.equal(sdk.AbstractChat.prototype.setStatus, INITIAL_SET_STATUS);
+  });
 
   const expectCancellation = async ({ responses }) =>
     assert.equal((await responses.at(-1).outcome).closure?.closeReason, "cancelled");
