@@ -27,7 +27,10 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
   const [script] = (await build({ stdin, bundle: true, write: false })).outputFiles;
   const [sdk, client] = [createRequire(CLIENT_DIRECTORY)("ai"), new Client({ endpoints })];
   let backend;
+  /** Delays the answer of a route until its result settles, which may be another status. */
+  let interceptAnswer;
   const startBackend = (options) => {
+    interceptAnswer = undefined;
     backend = new ChatBackend(sdk, client, { ...options, includesMessage: false });
   };
   server.on("request", async (request, response) => {
@@ -36,20 +39,14 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
       return response.writeHead(200, { "Content-Type": "text/javascript" }).end(script.text);
     if (!url.startsWith("/api/"))
       return response.writeHead(200, { "Content-Type": "text/html" }).end('<script src="/page.js"></script>');
-    response.end(await (await backend.fetch(url, { method, body: await readBody(request) })).text());
+    const answer = await (await backend.fetch(url, { method, body: await readBody(request) })).text();
+    response.writeHead((await interceptAnswer?.()) ?? 200).end(answer);
   });
 
   const page = await openPage();
 
-  await context.test("a reload after a tool approval gives the same message", async () => {
-    startBackend({ tool: { needsApproval: true, execute: async () => -5 } });
-    backend.gates[1] = createGate();
-    await page.evaluate(async (endpoints) => {
-      openChat(endpoints, []);
-      await chat.sendMessage({ text: "Weather?" });
-      await chat.addToolApprovalResponse({ id: chat.lastMessage.parts.at(-1).approval.id, approved: true });
-      chat.sendMessage();
-    }, endpoints);
+  /** Reloads during the second response, and returns the parts of the resumed message. */
+  async function reloadAndResume() {
     await waitUntil("the second response starts", () =>
       page.evaluate(() => chat.getResponseText() === "Checking. It is"),
     );
@@ -63,11 +60,38 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
       messages.map(({ id }) => id),
       backend.savedMessages.map(({ id }) => id),
     );
+    return messages[1].parts;
+  }
+
+  await context.test("a reload after a tool approval gives the same message", async () => {
+    startBackend({ tool: { needsApproval: true, execute: async () => -5 } });
+    backend.gates[1] = createGate();
+    await page.evaluate(async (endpoints) => {
+      openChat(endpoints, []);
+      await chat.sendMessage({ text: "Weather?" });
+      await chat.addToolApprovalResponse({ id: chat.lastMessage.parts.at(-1).approval.id, approved: true });
+      chat.sendMessage();
+    }, endpoints);
     assert.deepEqual(
-      messages[1].parts.map(({ type, text, output, approval }) =>
+      (await reloadAndResume()).map(({ type, text, output, approval }) =>
         approval ? [approval.approved, output] : (text ?? type),
       ),
       ["step-start", "Checking.", [true, -5], "step-start", " It is", " cold."],
+    );
+  });
+
+  await context.test("a reload after a client tool's output gives the same message", async () => {
+    startBackend();
+    backend.gates[1] = createGate();
+    await page.evaluate(async (endpoints) => {
+      openChat(endpoints, []);
+      await chat.sendMessage({ text: "Weather?" });
+      await chat.addToolOutput({ tool: "lookUp", toolCallId: "call", output: -5 });
+      chat.sendMessage();
+    }, endpoints);
+    assert.deepEqual(
+      (await reloadAndResume()).map(({ type, text, output }) => output ?? text ?? type),
+      ["step-start", "Checking.", -5, "step-start", " It is", " cold."],
     );
   });
 
@@ -95,6 +119,49 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
     );
   });
 
+  const sendMessage = () =>
+    page.evaluate((endpoints) => {
+      openChat(endpoints, []);
+      chat.sendMessage({ text: "Weather?" });
+    }, endpoints);
+  const expectCancellation = async () =>
+    assert.equal((await backend.responses.at(-1).outcome).closure?.closeReason, "cancelled");
+
+  await context.test("cancelResponse ends the generation after a failed resumption", async () => {
+    startBackend();
+    backend.gates[0] = createGate();
+    await sendMessage();
+    await waitUntil("the response starts", () => page.evaluate(() => chat.getResponseText() === "Checking."));
+    await page.reload();
+    const statuses = [502];
+    interceptAnswer = () => statuses.pop();
+    const chatStatus = await page.evaluate((endpoints) => {
+      openChat(endpoints, []);
+      return chat.resumeStream().then(() => chat.status);
+    }, endpoints);
+    assert.equal(chatStatus, "error");
+    await page.evaluate(() => chat.transport.cancelResponse(chat.id));
+    await expectCancellation();
+  });
+
+  await context.test(
+    "cancelResponse ends the generation after a stop before the route's answer",
+    async () => {
+      startBackend();
+      backend.gates[0] = createGate();
+      const answerGate = createGate();
+      interceptAnswer = () => answerGate;
+      await sendMessage();
+      await waitUntil("the response starts", () => backend.responses.length === 1);
+      await page.evaluate(async () => {
+        await chat.stop();
+        chat.transport.cancelResponse(chat.id);
+      });
+      answerGate.resolve();
+      await expectCancellation();
+    },
+  );
+
   await context.test("cancelResponse aborts a running tool after a reload", async () => {
     const toolStart = createGate();
     const execute = (_, { abortSignal }) => {
@@ -102,10 +169,7 @@ testInBrowsers("AI SDK", async (context, { endpoints, server, openPage }) => {
       return createGate();
     };
     startBackend({ tool: { execute } });
-    await page.evaluate((endpoints) => {
-      openChat(endpoints, []);
-      chat.sendMessage({ text: "Weather?" });
-    }, endpoints);
+    await sendMessage();
     const toolSignal = await toolStart;
     await page.reload();
     await page.evaluate((endpoints) => {
