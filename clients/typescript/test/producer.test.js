@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { setImmediate as waitForImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Client } from "@tailwater/client";
@@ -67,6 +68,33 @@ test("the caller's signal ends every wait with its reason", TEST_OPTIONS, async 
     requests.map(({ signal }) => signal.aborted),
     [true],
   );
+});
+
+test("results that arrive in reverse order settle the appends in sequence order", TEST_OPTIONS, async () => {
+  const statusGates = [];
+  const fetch = async (_, { headers }) => {
+    const sequence = headers["Producer-Seq"];
+    statusGates[sequence] = createGate();
+    const status = await statusGates[sequence];
+    return new Response(null, { status, headers: { "Stream-Next-Offset": `1_${sequence}` } });
+  };
+  const producer = new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a").createProducer();
+  const firstResult = producer.append("a");
+  await waitUntil("the first append is sent", () => statusGates.length === 1);
+  statusGates[0].resolve(200);
+  await firstResult;
+  const results = Promise.allSettled(["b", "c", "d", "e", "f"].map((value) => producer.append(value)));
+  await waitUntil("four appends are in flight", () => statusGates.length === 5);
+  for (const sequence of [4, 3, 2, 1]) {
+    assert.equal(producer.acknowledgedOffset, "1_0");
+    statusGates[sequence].resolve(sequence === 3 ? 403 : 200);
+    await waitForImmediate();
+  }
+  assert.deepEqual(
+    (await results).map(({ value, reason }) => value ?? reason.status),
+    ["1_1", "1_2", 403, 403, 403],
+  );
+  assert.deepEqual([producer.acknowledgedOffset, statusGates.length], ["1_2", 5]);
 });
 
 test("a retained offset does not retain the response to its batch", TEST_OPTIONS, async () => {
