@@ -131,7 +131,7 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
     }
     let (store, group_count) = (shared.store.clone(), captures.len());
     let write = move || {
-        let groups = captures.into_iter().map(encode_capture).collect();
+        let groups = captures.into_iter().map(convert_capture).collect();
         store.write_checkpoint(Checkpoint { wal_replay_from, minimum_next_sequence, groups }, wall_time)
     };
     *shared.disk_health.checkpoint_start_time.lock() = Some(Instant::now());
@@ -171,9 +171,9 @@ pub(crate) fn capture_next_groups(context: &mut ShardContext) -> Vec<Capture> {
         .collect()
 }
 
-fn encode_capture((capture, snapshot): Capture) -> GroupCheckpoint {
+fn convert_capture((capture, snapshot): Capture) -> GroupCheckpoint {
     let action = match capture.action {
-        CheckpointAction::Update(changes) => GroupAction::Update(changes.map(|changes| changes.encode())),
+        CheckpointAction::Update(changes) => changes.map_or(GroupAction::Update(None), GroupAction::Encode),
         CheckpointAction::Install => GroupAction::Install(snapshot.expect("an accepted snapshot is staged")),
         CheckpointAction::Remove => GroupAction::Remove,
     };

@@ -1,6 +1,6 @@
 //! The input of a checkpoint and the output of recovery.
 
-use tailwater_streams::{GroupChanges, GroupHeader};
+use tailwater_streams::{CapturedChanges, GroupChanges, GroupHeader};
 use tailwater_types::{Bytes, GroupId, LogIndex};
 
 use crate::StagedSnapshot;
@@ -34,6 +34,8 @@ pub struct GroupCheckpoint {
 pub enum GroupAction {
     /// Saves the changes since the last checkpoint, if there are any.
     Update(Option<GroupChanges>),
+    /// Like `Update`. The store encodes one group at a time, which bounds the copies and keeps them in the CPU cache.
+    Encode(CapturedChanges),
     /// Replaces the state with a snapshot.
     Install(StagedSnapshot),
     /// Deletes the state. The Raft state is still saved.

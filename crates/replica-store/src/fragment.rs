@@ -14,6 +14,8 @@ use crate::StoreError;
 const FRAGMENT_BYTES: usize = 128 << 10;
 /// Most runs in a stored fragment, which bounds the size of its row.
 const MAX_RUN_COUNT: usize = 256;
+/// An estimate of the tags, lengths and offsets in the records of a run.
+const RUN_OVERHEAD_BYTES: usize = 32;
 const RECEIPT_BYTES: usize = size_of::<StreamOffset>();
 
 /// What a fragment's row says about its content.
@@ -71,21 +73,26 @@ pub(crate) fn encode_fragment(
 ) -> impl Iterator<Item = EncodedFragment> {
     let identity = SegmentIdentity::for_fragment(group, fragment.segment_id);
     let options = WriterOptions { compression_level, ..WriterOptions::default() };
-    let mut runs = fragment.runs.into_iter().flat_map(split_run).peekable();
+    let mut runs = fragment.runs;
+    if runs.iter().any(|run| get_content_bytes(run) > FRAGMENT_BYTES) {
+        runs = runs.into_iter().flat_map(split_run).collect();
+    }
+    let mut next_index = 0;
     std::iter::from_fn(move || {
-        runs.peek()?;
+        let (first_index, mut content_bytes) = (next_index, 0);
+        while next_index < runs.len().min(first_index + MAX_RUN_COUNT) && content_bytes < FRAGMENT_BYTES {
+            content_bytes += get_content_bytes(&runs[next_index]);
+            next_index += 1;
+        }
+        let runs = Some(&runs[first_index..next_index]).filter(|runs| !runs.is_empty())?;
         let mut writer = SegmentWriter::with_options(identity, options);
-        let mut index = Vec::new();
-        let (mut previous_id, mut content_bytes) = (0, 0);
-        for run in runs.by_ref().take(MAX_RUN_COUNT) {
-            writer.add_run(&run);
+        writer.reserve_records(content_bytes + runs.len() * RUN_OVERHEAD_BYTES);
+        let (mut index, mut previous_id) = (Vec::with_capacity(runs.len() * RUN_OVERHEAD_BYTES / 2), 0);
+        for run in runs {
+            writer.add_run(run);
             let entry = (run.stream_id.0 - previous_id, run.start_offset, run.data.len() as u64);
             codec::encode_into(&entry, &mut index);
             previous_id = run.stream_id.0;
-            content_bytes += get_content_bytes(&run);
-            if content_bytes >= FRAGMENT_BYTES {
-                break;
-            }
         }
         let data = writer.finish().bytes;
         Some(EncodedFragment { checksum: compute_checksum(&data), data, index: index.into() })

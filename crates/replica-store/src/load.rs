@@ -4,13 +4,12 @@
 //! near its capacity therefore writes them uncompressed, as long as uploads keep up, and past the page cache.
 //! See `journal/cpu-per-append.md`.
 
+use tailwater_segment::UNCOMPRESSED_LEVEL;
 use tailwater_types::UnixMillis;
 
 use crate::writer::Writer;
-use crate::{Checkpoint, GroupAction, StoreConfig};
+use crate::{Checkpoint, GroupAction, GroupCheckpoint, StoreConfig};
 
-/// zstd's fastest level. It finds next to no matches, so that blocks are stored as they are.
-const UNCOMPRESSED_LEVEL: i32 = -(1 << 17);
 /// Fragments are always compressed once the untiered ones fill the hot budget divided by this.
 const BACKLOG_DIVISOR: u64 = 4;
 /// A node with changes writes checkpoints more often than this. After a longer pause, it is unknown when the
@@ -47,9 +46,15 @@ impl Writer {
 }
 
 fn count_stream_bytes(checkpoint: &Checkpoint) -> u64 {
-    let fragments = checkpoint.groups.iter().flat_map(|group| match &group.action {
-        GroupAction::Update(Some(changes)) => &changes.fragments[..],
-        _ => &[],
-    });
-    fragments.flat_map(|fragment| &fragment.runs).map(|run| run.data.len() as u64).sum()
+    let count_group_bytes = |group: &GroupCheckpoint| match &group.action {
+        GroupAction::Update(Some(changes)) => changes
+            .fragments
+            .iter()
+            .flat_map(|fragment| &fragment.runs)
+            .map(|run| run.data.len() as u64)
+            .sum(),
+        GroupAction::Encode(captured) => captured.get_stream_byte_count(),
+        _ => 0,
+    };
+    checkpoint.groups.iter().map(count_group_bytes).sum()
 }

@@ -70,15 +70,22 @@ impl Writer {
         let mut targets = Vec::new();
         for GroupCheckpoint { group, raft_state, applied_index, action } in checkpoint.groups {
             let previous = self.groups.get(&group).and_then(|record| record.machine.clone());
+            let mut apply_changes = |previous: Option<MachineRecord>, changes| {
+                let machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
+                self.apply_changes(
+                    group,
+                    MachineRecord { applied_index, ..machine },
+                    changes,
+                    now,
+                    &mut targets,
+                )
+            };
             let machine = match action {
                 GroupAction::Update(None) => {
                     previous.map(|machine| MachineRecord { applied_index, ..machine })
                 }
-                GroupAction::Update(Some(changes)) => {
-                    let machine = previous.unwrap_or_else(|| self.create_machine(GroupHeader::default()));
-                    let machine = MachineRecord { applied_index, ..machine };
-                    Some(self.apply_changes(group, machine, changes, now, &mut targets)?)
-                }
+                GroupAction::Update(Some(changes)) => Some(apply_changes(previous, changes)?),
+                GroupAction::Encode(captured) => Some(apply_changes(previous, captured.encode())?),
                 GroupAction::Install(snapshot) => {
                     assert_eq!(snapshot.group, group, "a snapshot must be installed in its own group");
                     self.install_snapshot(previous, snapshot, applied_index, now)

@@ -21,6 +21,7 @@ mod rewrite;
 mod summary;
 mod writer;
 
+pub use block::UNCOMPRESSED_LEVEL;
 pub use error::SegmentError;
 pub use footer::{BlockSpan, FORMAT_VERSION, Footer, SegmentIdentity, TRAILER_BYTES};
 pub use merge::merge_runs;

@@ -20,7 +20,7 @@ pub const MAX_RECEIPTS_PER_RECORD: usize = 2048;
 pub struct WriterOptions {
     /// A block ends once it has this many bytes before compression. At most 512 KiB.
     pub block_bytes: usize,
-    /// The zstd level.
+    /// The zstd level, or [`crate::UNCOMPRESSED_LEVEL`].
     pub compression_level: i32,
 }
 
@@ -63,6 +63,8 @@ pub struct SegmentWriter {
     entry: BlockEntry,
     /// The end of the last record.
     position: Position,
+    /// Kept for its capacity.
+    deltas: Vec<u8>,
 }
 
 impl SegmentWriter {
@@ -86,7 +88,13 @@ impl SegmentWriter {
             records: Vec::new(),
             entry: BlockEntry::default(),
             position: Position::default(),
+            deltas: Vec::new(),
         }
+    }
+
+    /// Allocates the open block once, for records of about `byte_count` bytes.
+    pub fn reserve_records(&mut self, byte_count: usize) {
+        self.records.reserve(byte_count.min(2 * self.options.block_bytes));
     }
 
     /// Adds a run. Panics unless runs ascend by stream ID and then by offset, without overlap.
@@ -169,7 +177,7 @@ impl SegmentWriter {
     }
 
     fn add_receipts(&mut self, position: Position, receipt_runs: &[ReceiptRun]) {
-        let mut deltas = Vec::new();
+        let mut deltas = std::mem::take(&mut self.deltas);
         for receipts in receipt_runs {
             for (index, end_offsets) in receipts.end_offsets.chunks(MAX_RECEIPTS_PER_RECORD).enumerate() {
                 deltas.clear();
@@ -185,6 +193,7 @@ impl SegmentWriter {
                 codec::encode_into(&record, &mut self.records);
             }
         }
+        self.deltas = deltas;
     }
 
     /// Starts a new block if the open one is full, and selects the stream of the next record.

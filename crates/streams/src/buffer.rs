@@ -12,6 +12,7 @@ use std::{iter, mem};
 use bytes::Bytes;
 use tailwater_types::{ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamName, StreamOffset};
 
+use crate::arena::{Arena, RunBytes};
 use crate::descriptor::StreamDescriptor;
 use crate::rows::StreamRow;
 use tailwater_types::cpu_cache::{prefetch_after, prefetch_value};
@@ -19,12 +20,7 @@ use tailwater_types::cpu_cache::{prefetch_after, prefetch_value};
 /// Identifies a run buffer or a receipt buffer within a group. Zero means none.
 pub(crate) type BufferId = u64;
 
-const INITIAL_RECEIPT_CAPACITY: usize = 32;
-/// A new run has capacity for this many appends of its first one's size, or for 1.5 times the stream's
-/// previous run, within [`MAX_SPARE_BYTES`].
-const INITIAL_APPEND_CAPACITY: usize = 4;
-/// The first run since a row was loaded has no spare capacity: most idle streams get a single append.
-const MAX_SPARE_BYTES: usize = 16 << 10;
+const INITIAL_RECEIPT_CAPACITY: usize = 16;
 
 #[derive(Debug)]
 pub(crate) struct RunBuffer {
@@ -33,7 +29,7 @@ pub(crate) struct RunBuffer {
     pub stream_id: StreamId,
     pub name: StreamName,
     pub start_offset: StreamOffset,
-    pub data: Vec<u8>,
+    pub data: RunBytes,
     pub descriptor: StreamDescriptor,
 }
 
@@ -80,6 +76,16 @@ impl<T> BufferList<T> {
 pub(crate) struct BufferBatch {
     pub runs: BufferList<RunBuffer>,
     pub receipts: BufferList<ReceiptBuffer>,
+    pub arena: Arena,
+    /// The total length of `runs`.
+    pub stream_byte_count: u64,
+}
+
+impl BufferBatch {
+    fn new(first_run: BufferId, first_receipts: BufferId) -> Self {
+        let (runs, receipts) = (BufferList::new(first_run), BufferList::new(first_receipts));
+        Self { runs, receipts, arena: Arena::default(), stream_byte_count: 0 }
+    }
 }
 
 pub(crate) struct GroupBuffers {
@@ -95,7 +101,7 @@ pub(crate) struct GroupBuffers {
 impl GroupBuffers {
     pub fn new() -> Self {
         Self {
-            open: BufferBatch { runs: BufferList::new(1), receipts: BufferList::new(1) },
+            open: BufferBatch::new(1, 1),
             captured: None,
             first_writable_run: 1,
             first_writable_receipts: 1,
@@ -113,10 +119,7 @@ impl GroupBuffers {
     pub fn capture_buffers(&mut self) -> Arc<BufferBatch> {
         self.end_buffers();
         self.open_byte_count = 0;
-        let next_batch = BufferBatch {
-            runs: BufferList::new(self.first_writable_run),
-            receipts: BufferList::new(self.first_writable_receipts),
-        };
+        let next_batch = BufferBatch::new(self.first_writable_run, self.first_writable_receipts);
         Arc::clone(self.captured.insert(Arc::new(mem::replace(&mut self.open, next_batch))))
     }
 
@@ -134,7 +137,10 @@ impl GroupBuffers {
     /// Starts loading the memory that an append of `byte_count` bytes will fill in those buffers.
     #[inline]
     pub fn prefetch_buffer_ends(&self, run: BufferId, receipts: BufferId, byte_count: usize) {
-        self.open.runs.find_buffer(run).inspect(|buffer| prefetch_after(&buffer.data, byte_count));
+        match self.open.runs.find_buffer(run).map(|buffer| &buffer.data) {
+            Some(RunBytes::Contiguous(bytes)) => prefetch_after(bytes, byte_count),
+            _ => self.open.arena.prefetch_end(byte_count),
+        }
         self.open
             .receipts
             .find_buffer(receipts)
@@ -149,27 +155,16 @@ impl GroupBuffers {
         id >= self.first_writable_receipts
     }
 
-    /// Starts a run at the tail of `stream`, for a first change that appends `byte_count` bytes.
-    pub fn start_run(
-        &mut self,
-        stream: &mut StreamRow,
-        name: &StreamName,
-        segment_id: SegmentId,
-        byte_count: usize,
-    ) {
-        let previous_offset = stream.last_run_offset.replace(stream.tail_offset);
-        let previous_length = previous_offset.map_or(0, |offset| (stream.tail_offset - offset) as usize);
-        let capacity = (byte_count * INITIAL_APPEND_CAPACITY)
-            .max(previous_length + previous_length / 2)
-            .min(byte_count + if byte_count == 0 || previous_offset.is_none() { 0 } else { MAX_SPARE_BYTES });
-        self.open_byte_count += size_of::<RunBuffer>() + name.as_str().len() + capacity;
+    /// Starts a run at the tail of `stream`.
+    pub fn start_run(&mut self, stream: &mut StreamRow, name: &StreamName, segment_id: SegmentId) {
+        self.open_byte_count += size_of::<RunBuffer>() + name.as_str().len();
         stream.last_buffer = self.open.runs.add_buffer(RunBuffer {
             previous: stream.last_buffer,
             segment_id,
             stream_id: stream.stream_id,
             name: name.clone(),
             start_offset: stream.tail_offset,
-            data: Vec::with_capacity(capacity),
+            data: RunBytes::default(),
             descriptor: StreamDescriptor {
                 content_type: stream.content_type.get_text(),
                 expiry: stream.expiry,
@@ -183,9 +178,8 @@ impl GroupBuffers {
     #[inline]
     pub fn extend_run(&mut self, id: BufferId, data: &[u8]) -> &mut StreamDescriptor {
         let run = self.open.runs.get_buffer_mut(id);
-        let previous_capacity = run.data.capacity();
-        run.data.extend_from_slice(data);
-        self.open_byte_count += run.data.capacity() - previous_capacity;
+        self.open_byte_count += self.open.arena.extend_run(&mut run.data, data);
+        self.open.stream_byte_count += data.len() as u64;
         &mut run.descriptor
     }
 
@@ -221,19 +215,22 @@ impl GroupBuffers {
     /// Returns the bytes of `range` that are in the run `last_id` or its predecessors. They are a
     /// suffix of `range`, because the runs in memory are the stream's newest.
     pub fn read_suffix(&self, last_id: BufferId, range: Range<StreamOffset>) -> Bytes {
-        let find_run = |id| self.iter_batches().find_map(|batch| batch.runs.find_buffer(id));
-        let mut slices = Vec::new();
-        for run in iter::successors(find_run(last_id), |run| find_run(run.previous)) {
+        let find_run =
+            |id| self.iter_batches().find_map(|batch| Some((&batch.arena, batch.runs.find_buffer(id)?)));
+        let mut runs = Vec::new();
+        for (arena, run) in iter::successors(find_run(last_id), |(_, run)| find_run(run.previous)) {
             let convert_offset = |offset: StreamOffset| {
-                offset.saturating_distance_from(run.start_offset).min(run.data.len() as u64) as usize
+                offset.saturating_distance_from(run.start_offset).min(run.data.get_length() as u64) as usize
             };
-            slices.push(&run.data[convert_offset(range.start)..convert_offset(range.end)]);
+            let run_range = convert_offset(range.start)..convert_offset(range.end);
+            if !run_range.is_empty() {
+                runs.push((arena.read_run(&run.data), run_range));
+            }
             if run.start_offset <= range.start {
                 break;
             }
         }
-        slices.reverse();
-        slices.concat().into()
+        runs.iter().rev().map(|(bytes, range)| &bytes[range.clone()]).collect::<Vec<_>>().concat().into()
     }
 
     fn iter_batches(&self) -> impl Iterator<Item = &BufferBatch> {

@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::Serialize;
+use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{Fragment, StreamRun};
 
+use crate::arena::RunBytes;
 use crate::buffer::BufferBatch;
 use crate::header::GroupHeader;
 use crate::rows::encode_value;
+
+const TYPICAL_DESCRIPTOR_BYTES: usize = 48;
 
 /// Encoded row writes in one buffer, oldest first.
 #[derive(Debug, Clone, Default)]
@@ -74,7 +78,7 @@ pub struct GroupChanges {
     pub fragments: Vec<Fragment>,
 }
 
-/// Shares one captured run's bytes with the shard, which still reads them.
+/// Shares one contiguous run's bytes with the shard, which still reads them.
 struct RunData {
     batch: Arc<BufferBatch>,
     index: usize,
@@ -82,39 +86,67 @@ struct RunData {
 
 impl AsRef<[u8]> for RunData {
     fn as_ref(&self) -> &[u8] {
-        &self.batch.runs.buffers[self.index].data
+        match &self.batch.runs.buffers[self.index].data {
+            RunBytes::Contiguous(bytes) => bytes,
+            RunBytes::Linked(_) => unreachable!("run {} is not contiguous", self.index),
+        }
     }
 }
 
 impl CapturedChanges {
-    /// Sorts the rows and builds the fragments, without copying stream bytes.
+    /// Returns the number of stream bytes in the fragments.
+    pub fn get_stream_byte_count(&self) -> u64 {
+        self.batch.stream_byte_count
+    }
+
+    /// Sorts the rows and builds the fragments. It copies the bytes of short runs.
     pub fn encode(self) -> GroupChanges {
-        let mut fragments: Vec<Fragment> = Vec::new();
-        for (buffer, run) in self.batch.runs.buffers.iter().zip(build_runs(&self.batch)) {
-            match fragments.last_mut() {
-                Some(fragment) if fragment.segment_id == buffer.segment_id => fragment.runs.push(run),
-                _ => fragments.push(Fragment { segment_id: buffer.segment_id, runs: vec![run] }),
-            }
-        }
-        for fragment in &mut fragments {
-            fragment.runs.sort_unstable_by_key(|run| run.stream_id);
+        let buffers = &self.batch.runs.buffers;
+        let mut runs = build_runs(&self.batch);
+        let mut fragments = Vec::new();
+        for segment_buffers in buffers.chunk_by(|left, right| left.segment_id == right.segment_id) {
+            let later_runs = runs.split_off(segment_buffers.len());
+            let mut runs = std::mem::replace(&mut runs, later_runs);
+            runs.sort_by_cached_key(|run| run.stream_id);
+            fragments.push(Fragment { segment_id: segment_buffers[0].segment_id, runs });
         }
         GroupChanges { header: self.header, rows: self.writes.into_sorted_rows(), fragments }
     }
 }
 
 fn build_runs(batch: &Arc<BufferBatch>) -> Vec<StreamRun> {
-    let mut runs: Vec<_> = (batch.runs.buffers.iter().enumerate())
-        .map(|(index, buffer)| StreamRun {
+    let (buffers, receipt_buffers) = (&batch.runs.buffers, &batch.receipts.buffers);
+    prefetch_value(&buffers[..]);
+    prefetch_value(&receipt_buffers[..]);
+    batch.arena.prefetch_pieces();
+    receipt_buffers.iter().for_each(|buffer| prefetch_value(&buffer.receipts.end_offsets[..]));
+    // One allocation holds each run's descriptor, and after it the run's bytes unless they are contiguous.
+    let mut content =
+        Vec::with_capacity(batch.arena.get_byte_count() + buffers.len() * TYPICAL_DESCRIPTOR_BYTES);
+    let mut lengths = Vec::with_capacity(buffers.len());
+    for buffer in buffers {
+        let start = content.len();
+        encode_value(&buffer.descriptor, &mut content);
+        lengths.push(content.len() - start);
+        if let RunBytes::Linked(list) = buffer.data {
+            batch.arena.copy_pieces(list, &mut content);
+        }
+    }
+    let mut content = Bytes::from(content);
+    let mut runs: Vec<_> = (buffers.iter().zip(lengths).enumerate())
+        .map(|(index, (buffer, descriptor_length))| StreamRun {
             stream_id: buffer.stream_id,
             name: buffer.name.clone(),
             start_offset: buffer.start_offset,
-            data: Bytes::from_owner(RunData { batch: Arc::clone(batch), index }),
+            descriptor: content.split_to(descriptor_length),
+            data: match buffer.data {
+                RunBytes::Linked(_) => content.split_to(buffer.data.get_length()),
+                RunBytes::Contiguous(_) => Bytes::from_owner(RunData { batch: Arc::clone(batch), index }),
+            },
             receipts: Vec::new(),
-            descriptor: buffer.descriptor.encode(),
         })
         .collect();
-    for buffer in &batch.receipts.buffers {
+    for buffer in receipt_buffers {
         runs[(buffer.run - batch.runs.first_id) as usize].receipts.push(buffer.receipts.clone());
     }
     runs

@@ -10,6 +10,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod append;
+mod arena;
 mod buffer;
 mod cache;
 mod changes;

@@ -120,9 +120,6 @@ pub(crate) struct StreamRow {
     pub has_extent_pages: bool,
     pub producers: SmallVec<[Producer; 1]>,
     pub extension: Option<Box<Extension>>,
-    /// Where the newest run starts. Local to the replica.
-    #[serde(skip)]
-    pub last_run_offset: Option<StreamOffset>,
     /// The newest run buffer. Local to the replica.
     #[serde(skip)]
     pub last_buffer: BufferId,
@@ -144,7 +141,6 @@ impl StreamRow {
             has_extent_pages: false,
             producers: SmallVec::new(),
             extension: None,
-            last_run_offset: None,
             last_buffer: 0,
         }
     }

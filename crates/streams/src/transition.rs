@@ -99,7 +99,7 @@ impl Transition<'_> {
     #[inline]
     pub fn record_change(&mut self, stream: &mut StreamRow, data: &[u8]) -> &mut StreamDescriptor {
         if !self.buffers.is_run_writable(stream.last_buffer) {
-            self.start_run(stream, data.len());
+            self.start_run(stream);
         }
         stream.tail_offset =
             stream.tail_offset.checked_add(data.len() as u64).expect("appends are checked against the limit");
@@ -113,10 +113,10 @@ impl Transition<'_> {
         descriptor
     }
 
-    fn start_run(&mut self, stream: &mut StreamRow, byte_count: usize) {
+    fn start_run(&mut self, stream: &mut StreamRow) {
         self.header.open_since.get_or_insert(self.time.wall.earliest);
         self.add_extent(stream);
-        self.buffers.start_run(stream, self.name, self.header.open_segment, byte_count);
+        self.buffers.start_run(stream, self.name, self.header.open_segment);
     }
 
     /// Records that the open segment holds `stream` from its tail.
