@@ -17,7 +17,7 @@ use tailwater_replication::{NodeCondition, RecoveredGroup, Shard, ShardConfig, T
 use tailwater_router::{PendingTaskRunner, RouterConfig, RouterHandle};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, LossRate, Message, NodeId, Outbox, WorkerIndex};
+use tailwater_types::{BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox, WorkerIndex};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit};
@@ -119,6 +119,11 @@ impl<S: PeerSender> Outbox for WorkerOutbox<S> {
         } else {
             self.remote.send(destination, message);
         }
+    }
+
+    /// A leader's followers are on other nodes.
+    fn send_append(&mut self, destination: NodeId, group: GroupId, append: BorrowedAppend<'_>) {
+        self.remote.send_append(destination, group, append);
     }
 }
 

@@ -2,7 +2,8 @@
 
 use smallvec::SmallVec;
 use tailwater_types::{
-    Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, NodeList, Payload, RaftBody, Rejoin,
+    BorrowedAppend, Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, NodeList, Payload, RaftBody,
+    Rejoin,
 };
 
 use crate::log::get_entry_bytes;
@@ -192,7 +193,7 @@ impl Replica {
                 (follower.next_index, follower.is_probing) = (log.get_base().index + 1, true);
             }
             let mut must_send = std::mem::take(&mut follower.is_heartbeat_requested) | is_new_round;
-            loop {
+            while must_send || follower.next_index <= log.get_last().index {
                 let index = follower.next_index - 1;
                 let is_catch_up = index < leader.offered_index;
                 // Measuring reads many entries, which a follower that is down or at its limit would cost in every call.
@@ -209,17 +210,18 @@ impl Replica {
                 if entry_count == 0 && !must_send {
                     break;
                 }
-                let body = RaftBody::Append {
+                let append = BorrowedAppend {
+                    term,
                     previous: LogPosition {
                         term: log.get_term(index).expect("next_index is within the log"),
                         index,
                     },
-                    entries: log.iter_from(index + 1).take(entry_count).cloned().collect(),
+                    entries: log.iter_after(index, entry_count),
                     commit_index: self.commit_index,
                     replicated_index: self.replicated_index,
                     round: leader.round,
                 };
-                environment.send(follower.node, tailwater_types::RaftMessage { term, body });
+                environment.send_append(follower.node, append);
                 follower.next_index += entry_count as u64;
                 must_send = false;
             }

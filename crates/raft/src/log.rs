@@ -1,6 +1,6 @@
 //! The in-memory suffix of a replica's log, and the memberships and generations that it contains.
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, vec_deque};
 
 use tailwater_types::{Entry, Generations, LogIndex, LogPosition, Membership, Payload, Term};
 
@@ -83,6 +83,12 @@ impl Log {
     pub fn iter_from(&self, index: LogIndex) -> impl ExactSizeIterator<Item = &Entry> {
         assert!(index > self.base.index, "index {index} is not after log base {}", self.base.index);
         self.entries.range((index - self.base.index - 1) as usize..)
+    }
+
+    /// Iterates over `entry_count` retained entries after `index`.
+    pub(crate) fn iter_after(&self, index: LogIndex, entry_count: usize) -> vec_deque::Iter<'_, Entry> {
+        let start = (index - self.base.index) as usize;
+        self.entries.range(start..start + entry_count)
     }
 
     /// Starts loading the memory that the next entry will occupy into the CPU cache.

@@ -1,7 +1,8 @@
 //! A replica's state, its interface to its owner, and message dispatch.
 
 use tailwater_types::{
-    LogIndex, LogPosition, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term, Trust, VotePhase,
+    BorrowedAppend, LogIndex, LogPosition, NodeId, RaftBody, RaftMessage, Rejoin, RunId, Term, Trust,
+    VotePhase,
 };
 
 use crate::election::Election;
@@ -15,6 +16,11 @@ pub const DEFAULT_MAX_APPEND_BYTES: usize = 256 << 10;
 pub trait Environment {
     /// Queues a message. See [`requires_saved_state`].
     fn send(&mut self, destination: NodeId, message: RaftMessage);
+
+    /// Queues an append. Only [`Replica::replicate_entries`] calls this.
+    fn send_append(&mut self, destination: NodeId, append: BorrowedAppend<'_>) {
+        self.send(destination, append.into_message());
+    }
 
     /// Returns whether the failure detector trusts this replica's leader. If so, pre-votes are refused.
     fn is_leader_alive(&self) -> bool;

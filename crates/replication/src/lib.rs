@@ -14,6 +14,7 @@
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod admission;
+mod appends;
 mod apply;
 mod catch_up;
 mod catch_up_budget;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tailwater_raft::{Replica, get_entry_bytes, is_voter, requires_saved_state};
+use tailwater_raft::{Replica, requires_saved_state};
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::{
     GroupId, LogIndex, Message, NodeId, NodeList, Outbox, RaftBody, RaftMessage, Reply, Request, Term,
@@ -23,7 +23,6 @@ use crate::{Job, NodeCondition, RecoveredGroup, ShardConfig, WalSink};
 /// A flush applies about this many entries, shared by its groups, so that a backlog cannot delay other work.
 const APPLY_ENTRIES_PER_FLUSH: usize = 4096;
 const MIN_APPLY_ENTRIES_PER_GROUP: usize = 8;
-const MAX_SAMPLED_APPEND_BYTES: usize = 64 << 10;
 
 /// Some of a node's replicas, with their state machines. See the crate documentation.
 pub struct Shard {
@@ -55,23 +54,6 @@ impl FlushState {
     /// Returns whether the send limit held entries back, so that each tick must try again.
     pub(crate) fn has_unsent_entries(&self) -> bool {
         self.has_unsent_entries
-    }
-}
-
-impl Group {
-    /// Only small, uncommitted entries to a voter show how fast its node is for live traffic.
-    fn sample_append(&self, destination: NodeId, body: &RaftBody, context: &mut Context) {
-        if let RaftBody::Append { previous, entries, commit_index, .. } = body
-            && !entries.is_empty()
-            && previous.index >= *commit_index
-        {
-            let is_typical = || {
-                is_voter(self.replica.get_log().get_membership(), destination)
-                    && entries.iter().map(get_entry_bytes).sum::<usize>() <= MAX_SAMPLED_APPEND_BYTES
-            };
-            let index = previous.index + entries.len() as u64;
-            context.health.note_append(destination, self.id, index, context.now, is_typical);
-        }
     }
 }
 
@@ -201,9 +183,12 @@ impl Shard {
         self.context.now = now;
         self.release_waiting_writes();
         let mut ids = self.groups.take_ready_groups(std::mem::take(&mut self.flushed_groups));
-        ids.iter().for_each(|&id| self.replicate_group(id, wal));
+        ids.iter().for_each(|&id| self.record_group(id, wal));
+        // These go before the appends, which a replica produces last.
         self.release_raft_messages(outbox);
         self.wal.submit(wal, now);
+        ids.iter().for_each(|&id| self.replicate_group(id, outbox));
+        self.release_raft_messages(outbox);
         let max_entry_count = MIN_APPLY_ENTRIES_PER_GROUP.max(APPLY_ENTRIES_PER_FLUSH / ids.len().max(1));
         for batch in ids.chunks(WARM_UP_BATCH_LENGTH) {
             self.warm_up_proposals(batch);
@@ -216,23 +201,11 @@ impl Shard {
         self.check_memory();
     }
 
-    fn replicate_group(&mut self, id: GroupId, wal: &mut impl WalSink) {
-        let context = &mut self.context;
+    fn record_group(&mut self, id: GroupId, wal: &mut impl WalSink) {
         let group = self.groups.get_mut(id).expect("groups are never dropped");
-        if group.flush.has_unsent_entries {
-            group.refund_new_entries(&mut context.catch_up_budget);
-        }
-        group.flush.has_unsent_entries = group.replica.is_leader() && {
-            let is_held_back =
-                group.call_replica(context, |replica, environment| replica.replicate_entries(environment));
-            let is_lagging = |follower: tailwater_raft::FollowerStatus| {
-                follower.match_index < group.replica.get_log().get_last().index
-                    && context.health.is_up(follower.node)
-            };
-            is_held_back && group.replica.iter_followers().any(is_lagging)
-        };
         if let Some(unsaved) = group.replica.take_unsaved() {
-            group.flush.wal_batch = self.wal.record_changes(id, &group.replica, unsaved, wal, context.now);
+            group.flush.wal_batch =
+                self.wal.record_changes(id, &group.replica, unsaved, wal, self.context.now);
             group.checkpoint.mark_changed();
             if group.replica.is_leader() {
                 self.wal.defer_action(AfterSync::ReportSaved {
@@ -241,6 +214,22 @@ impl Shard {
                 });
             }
         }
+    }
+
+    fn replicate_group(&mut self, id: GroupId, outbox: &mut impl Outbox) {
+        let context = &mut self.context;
+        let group = self.groups.get_mut(id).expect("groups are never dropped");
+        if group.flush.has_unsent_entries {
+            group.refund_new_entries(&mut context.catch_up_budget);
+        }
+        group.flush.has_unsent_entries = group.replica.is_leader() && {
+            let is_held_back = group.send_appends(context, outbox);
+            let is_lagging = |follower: tailwater_raft::FollowerStatus| {
+                follower.match_index < group.replica.get_log().get_last().index
+                    && context.health.is_up(follower.node)
+            };
+            is_held_back && group.replica.iter_followers().any(is_lagging)
+        };
     }
 
     fn release_raft_messages(&mut self, outbox: &mut impl Outbox) {
@@ -259,12 +248,6 @@ impl Shard {
                     self.wal.defer_action(AfterSync::Send { group: id, destination, message });
                     return;
                 }
-            } else {
-                self.groups.get(id).expect("groups are never dropped").sample_append(
-                    destination,
-                    &message.body,
-                    context,
-                );
             }
             outbox.send(destination, Message::Raft { group: id, message });
         });

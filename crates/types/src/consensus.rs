@@ -1,10 +1,12 @@
 //! Raft log entries, memberships and messages.
 
+use std::collections::vec_deque;
+
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use crate::{LogIndex, NodeId, RunId, Term};
+use crate::{GroupId, LogIndex, NodeId, RunId, Term};
 
 /// The index of the entry that last verified a replica; zero for a group's initial voters.
 pub type Generation = LogIndex;
@@ -123,6 +125,48 @@ pub struct RaftMessage {
     pub body: RaftBody,
 }
 
+/// A [`RaftBody::Append`] with its term, whose entries are still in the sender's log.
+#[derive(Debug, Clone)]
+#[expect(missing_docs, reason = "the fields are those of RaftMessage and RaftBody::Append")]
+pub struct BorrowedAppend<'a> {
+    pub term: Term,
+    pub previous: LogPosition,
+    pub entries: vec_deque::Iter<'a, Entry>,
+    pub commit_index: LogIndex,
+    pub replicated_index: LogIndex,
+    pub round: u64,
+}
+
+impl BorrowedAppend<'_> {
+    /// Clones the entries.
+    pub fn into_message(self) -> RaftMessage {
+        let Self { term, previous, entries, commit_index, replicated_index, round } = self;
+        let entries = entries.cloned().collect();
+        RaftMessage {
+            term,
+            body: RaftBody::Append { previous, entries, commit_index, replicated_index, round },
+        }
+    }
+
+    /// Returns a value that [`crate::codec`] encodes like the [`crate::Message::Raft`] of `group` with this append.
+    pub fn into_encodable(self, group: GroupId) -> impl Serialize {
+        const RAFT_VARIANT_INDEX: u32 = 0;
+        const APPEND_VARIANT_INDEX: u32 = 0;
+        let Self { term, previous, entries, commit_index, replicated_index, round } = self;
+        let body =
+            (APPEND_VARIANT_INDEX, previous, EntrySequence(entries), commit_index, replicated_index, round);
+        (RAFT_VARIANT_INDEX, group, term, body)
+    }
+}
+
+struct EntrySequence<'a>(vec_deque::Iter<'a, Entry>);
+
+impl Serialize for EntrySequence<'_> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.0.clone())
+    }
+}
+
 /// The content of a [`RaftMessage`].
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RaftBody {
@@ -212,4 +256,33 @@ pub enum RaftBody {
         /// Whether a later generation is confirmed.
         is_lost: bool,
     },
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+    use crate::{Message, codec};
+
+    #[test]
+    fn encode_borrowed_append_like_its_message() {
+        let payloads =
+            [Payload::Command(vec![7; 300].into()), Payload::Empty, Payload::Membership(Box::default())];
+        let log: VecDeque<_> =
+            payloads.into_iter().map(|payload| Entry { term: Term(200), payload }).collect();
+        for entry_count in 0..=log.len() {
+            let append = BorrowedAppend {
+                term: Term(201),
+                previous: LogPosition { term: Term(199), index: LogIndex(70_000) },
+                entries: log.range(..entry_count),
+                commit_index: LogIndex(69_999),
+                replicated_index: LogIndex(69_000),
+                round: 5,
+            };
+            let encoded = codec::encode(&append.clone().into_encodable(GroupId(3000)));
+            let expected_message = Message::Raft { group: GroupId(3000), message: append.into_message() };
+            assert_eq!(codec::decode(&encoded), Ok(expected_message));
+        }
+    }
 }

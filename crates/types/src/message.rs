@@ -7,8 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, GroupId, LogIndex, NodeId, NodeList, Outcome, Query, RaftMessage, ReadRequest, ReadResult, RunId,
-    StreamCommand, StreamId, TailEvent, Term, UnixMillis, WorkerIndex, WorkerSet,
+    Answer, BorrowedAppend, GroupId, LogIndex, NodeId, NodeList, Outcome, Query, RaftMessage, ReadRequest,
+    ReadResult, RunId, StreamCommand, StreamId, TailEvent, Term, UnixMillis, WorkerIndex, WorkerSet,
 };
 
 /// A router's request to a group's leader.
@@ -260,6 +260,11 @@ pub enum Message {
 pub trait Outbox {
     /// Queues `message` for `destination`.
     fn send(&mut self, destination: NodeId, message: Message);
+
+    /// Queues `append` as a [`Message::Raft`]. An outbox that encodes its messages need not clone the entries.
+    fn send_append(&mut self, destination: NodeId, group: GroupId, append: BorrowedAppend<'_>) {
+        self.send(destination, Message::Raft { group, message: append.into_message() });
+    }
 }
 
 impl Outbox for Vec<(NodeId, Message)> {

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tailwater_types::{Bytes, Message, NodeId, Outbox, RunId, WorkerIndex, codec};
+use tailwater_types::{BorrowedAppend, Bytes, GroupId, Message, NodeId, Outbox, RunId, WorkerIndex, codec};
 
 use self::path::{Path, PathAction};
 use crate::local_node::LocalNode;
@@ -267,17 +267,41 @@ impl<S: PeerSender> RelayingSender<S> {
     }
 }
 
-impl<S: PeerSender> Outbox for RelayingSender<S> {
-    fn send(&mut self, destination: NodeId, message: Message) {
+impl<S: PeerSender> RelayingSender<S> {
+    /// Passes `content` to `send_directly`, or relays the result of `encode`.
+    #[inline]
+    fn send_on_path<T>(
+        &mut self,
+        destination: NodeId,
+        content: T,
+        encode: impl FnOnce(T) -> Vec<u8>,
+        send_directly: impl FnOnce(&mut S, T),
+    ) {
         let path = self.paths.entry(destination).or_default();
         let needs_probe = path.record_use(self.now);
         if path.session.is_some() {
-            return self.send_data(destination, codec::encode(&message).into());
+            return self.send_data(destination, encode(content).into());
         }
-        self.transport.send(destination, message);
+        send_directly(&mut self.transport, content);
         if needs_probe {
             self.send_body(destination, None, self.worker, Body::Probe);
         }
+    }
+}
+
+impl<S: PeerSender> Outbox for RelayingSender<S> {
+    fn send(&mut self, destination: NodeId, message: Message) {
+        let encode = |message| codec::encode(&message);
+        self.send_on_path(destination, message, encode, |transport, message| {
+            transport.send(destination, message)
+        });
+    }
+
+    fn send_append(&mut self, destination: NodeId, group: GroupId, append: BorrowedAppend<'_>) {
+        let encode = |append: BorrowedAppend<'_>| codec::encode(&append.into_encodable(group));
+        self.send_on_path(destination, append, encode, |transport, append| {
+            transport.send_append(destination, group, append)
+        });
     }
 }
 

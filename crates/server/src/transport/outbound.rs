@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 use tailwater_node::PeerSender;
-use tailwater_types::{LossRate, Message, NodeId, Outbox};
+use tailwater_types::{BorrowedAppend, GroupId, LossRate, Message, NodeId, Outbox};
 
 use super::frame::FrameWriter;
 use super::link_queue::LinkQueue;
@@ -44,18 +45,17 @@ impl TcpPeerSender {
     pub fn is_connected(&self, node: NodeId) -> bool {
         self.destinations.get(&node).is_some_and(|destination| destination.queue.link.lock().is_connected())
     }
-}
 
-impl Outbox for TcpPeerSender {
-    fn send(&mut self, node: NodeId, message: Message) {
+    #[inline]
+    fn push_message(&mut self, node: NodeId, message: &impl Serialize, is_raft_message: bool) {
         let destination = self.destinations.entry(node).or_insert_with(|| Destination {
             queue: self.table.open_link(node),
             frames: FrameWriter::default(),
             message_count: 0,
             carries_entries: false,
         });
-        destination.carries_entries |= matches!(message, Message::Raft { .. });
-        destination.frames.push_value(&message);
+        destination.carries_entries |= is_raft_message;
+        destination.frames.push_value(message);
         destination.message_count += 1;
         if !destination.frames.get_unsent_bytes().is_empty() {
             destination.hand_over_frames(&self.table);
@@ -63,6 +63,16 @@ impl Outbox for TcpPeerSender {
         } else if destination.message_count == 1 {
             self.pending_nodes.push(node);
         }
+    }
+}
+
+impl Outbox for TcpPeerSender {
+    fn send(&mut self, node: NodeId, message: Message) {
+        self.push_message(node, &message, matches!(message, Message::Raft { .. }));
+    }
+
+    fn send_append(&mut self, node: NodeId, group: GroupId, append: BorrowedAppend<'_>) {
+        self.push_message(node, &append.into_encodable(group), true);
     }
 }
 
