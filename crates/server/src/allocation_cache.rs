@@ -9,6 +9,8 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr;
 
+use tailwater_types::cpu_cache::prefetch_range;
+
 /// Sizes between two of these are rounded up. They are mimalloc's own, so rounding wastes nothing more.
 const CLASS_BYTES: [usize; 20] =
     [16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 640, 768, 896, 1024];
@@ -57,6 +59,10 @@ impl ThreadCache {
     fn pop_block(&self, class_index: usize) -> Option<*mut u8> {
         let block_count = self.block_counts[class_index].get().checked_sub(1)?;
         self.block_counts[class_index].set(block_count);
+        // A block that was freed long ago, or by another thread, is outside the CPU cache.
+        let next_block =
+            self.blocks[class_index][block_count.saturating_sub(1) % MAX_CLASS_BLOCK_COUNT].get();
+        prefetch_range(next_block, CLASS_BYTES[class_index]);
         Some(self.blocks[class_index][block_count % MAX_CLASS_BLOCK_COUNT].get())
     }
 

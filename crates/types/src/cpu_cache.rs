@@ -29,8 +29,9 @@ pub fn prefetch_waker(waker: &std::task::Waker) {
     prefetch_address(waker.data().cast());
 }
 
+/// Starts loading `byte_count` bytes at `start`, which may be any address.
 #[inline(always)]
-fn prefetch_range(start: *const u8, byte_count: usize) {
+pub fn prefetch_range(start: *const u8, byte_count: usize) {
     let Some(last_offset) = byte_count.min(MAX_PREFETCH_BYTES).checked_sub(1) else { return };
     let mut offset = 0;
     while offset < last_offset {
