@@ -80,7 +80,7 @@ impl Log {
     }
 
     /// Iterates over the entries from `index`, which must be from `base + 1` through `last + 1`.
-    pub fn iter_from(&self, index: LogIndex) -> impl ExactSizeIterator<Item = &Entry> {
+    pub fn iter_from(&self, index: LogIndex) -> vec_deque::Iter<'_, Entry> {
         assert!(index > self.base.index, "index {index} is not after log base {}", self.base.index);
         self.entries.range((index - self.base.index - 1) as usize..)
     }

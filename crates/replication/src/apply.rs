@@ -79,21 +79,43 @@ impl Group {
         if context.memory.is_apply_paused() {
             return false;
         }
-        let mut decoded_records = Vec::new().into_iter();
-        for remaining_count in (1..=max_entry_count).rev() {
-            if self.apply.applied_index == self.replica.get_commit_index() || self.apply.has_undecodable_entry
-            {
-                return false;
-            }
-            if decoded_records.len() == 0 && self.leader.proposals.is_empty() {
-                decoded_records = self.decode_next_records(remaining_count, context).into_iter();
-            }
-            if self.apply_next_entry(decoded_records.next(), context).is_err() {
+        let end_index =
+            self.replica.get_commit_index().min(self.apply.applied_index + max_entry_count as u64);
+        while self.apply.applied_index < end_index && !self.apply.has_undecodable_entry {
+            if !self.replay_appends(end_index, context) && self.apply_next_entry(context).is_err() {
                 self.prefetch_later_entries(context);
                 return false;
             }
         }
-        self.apply.applied_index < self.replica.get_commit_index()
+        self.apply.applied_index < self.replica.get_commit_index() && !self.apply.has_undecodable_entry
+    }
+
+    /// Applies a batch of appends through `end_index`, if nobody waits for their results. Returns whether it applied any.
+    #[inline]
+    fn replay_appends(&mut self, end_index: LogIndex, context: &mut Context) -> bool {
+        if !self.leader.proposals.is_empty() || !self.leader.subscriptions.is_empty() {
+            return false;
+        }
+        let first_index = self.apply.applied_index + 1;
+        let entries = self.replica.get_log().iter_from(first_index);
+        let encoded_records =
+            entries.take((end_index - self.apply.applied_index) as usize).map_while(|entry| {
+                match &entry.payload {
+                    Payload::Command(encoded_record) => Some(&encoded_record[..]),
+                    _ => None,
+                }
+            });
+        let entry_count = context.machines.replay_appends(self.id, first_index, encoded_records) as u64;
+        self.note_applied_entries(entry_count, context);
+        entry_count > 0
+    }
+
+    fn note_applied_entries(&mut self, entry_count: u64, context: &mut Context) {
+        if entry_count > 0 {
+            self.apply.applied_index += entry_count;
+            self.checkpoint.mark_changed();
+            context.stats.applied_entry_count += entry_count;
+        }
     }
 
     /// Without this, a follower would wait for one row at a time. Proposals are prefetched when proposed.
@@ -120,12 +142,7 @@ impl Group {
         }
     }
 
-    /// `decoded_record` is the entry's record, if the caller has it.
-    fn apply_next_entry(
-        &mut self,
-        decoded_record: Option<LogRecord>,
-        context: &mut Context,
-    ) -> Result<(), RowMiss> {
+    fn apply_next_entry(&mut self, context: &mut Context) -> Result<(), RowMiss> {
         let index = self.apply.applied_index + 1;
         let entry = self.replica.get_log().get_entry(index).expect("unapplied entries are retained");
         if let Payload::Command(encoded_record) = &entry.payload {
@@ -133,7 +150,7 @@ impl Group {
             if self.leader.proposals.get_first().is_some_and(|proposal| proposal.index == index) {
                 self.apply_first_proposal(position, context)?;
             } else {
-                match decoded_record.map_or_else(|| LogRecord::decode(encoded_record), Ok) {
+                match LogRecord::decode(encoded_record) {
                     Ok(record) => {
                         let applied = context.machines.apply_record(self.id, position, &record)?;
                         self.publish_event(applied, context);
@@ -146,9 +163,7 @@ impl Group {
                 }
             }
         }
-        self.apply.applied_index = index;
-        self.checkpoint.mark_changed();
-        context.stats.applied_entry_count += 1;
+        self.note_applied_entries(1, context);
         Ok(())
     }
 

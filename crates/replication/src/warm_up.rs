@@ -5,15 +5,11 @@
 //! state. See `journal/cpu-per-append.md`.
 
 use smallvec::SmallVec;
-use tailwater_streams::{LogRecord, WARM_UP_BATCH_LENGTH};
+use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Message, Payload, RaftBody, Request};
+use tailwater_types::{GroupId, Message, RaftBody, Request};
 
 use crate::Shard;
-use crate::group::{Context, Group};
-
-/// A larger entry is decoded only when it is applied. A row miss discards the batch's other records.
-const MAX_BATCHED_ENTRY_BYTES: usize = 4 << 10;
 
 type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 
@@ -73,27 +69,5 @@ impl Shard {
         self.context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |id, stream_id| {
             self.groups.get(id).inspect(|group| group.leader.subscriptions.warm_up_stream(stream_id));
         });
-    }
-}
-
-impl Group {
-    /// Returns the records of up to `max_count` committed entries that directly follow the applied one, and
-    /// prepares the CPU cache for applying them. It stops at a large entry, or at one without a valid record.
-    pub(crate) fn decode_next_records(&self, max_count: usize, context: &Context) -> Vec<LogRecord> {
-        let committed_count = (self.replica.get_commit_index() - self.get_applied_index()) as usize;
-        let entry_count = committed_count.min(max_count).min(WARM_UP_BATCH_LENGTH);
-        let entries = self.replica.get_log().iter_from(self.get_applied_index() + 1).take(entry_count);
-        let encoded_records: Batch<&[u8]> = entries
-            .map_while(|entry| match &entry.payload {
-                Payload::Command(encoded) if encoded.len() <= MAX_BATCHED_ENTRY_BYTES => Some(&encoded[..]),
-                _ => None,
-            })
-            .collect();
-        encoded_records.iter().for_each(|encoded| prefetch_value(*encoded));
-        let mut records = Vec::with_capacity(encoded_records.len());
-        records.extend(encoded_records.iter().map_while(|encoded| LogRecord::decode(encoded).ok()));
-        let commands = records.iter().filter_map(|record| Some((self.id, record.get_stream_command()?)));
-        context.machines.warm_up_buffers(&commands.collect::<Batch<_>>(), |_, _| {});
-        records
     }
 }

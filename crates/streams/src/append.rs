@@ -1,5 +1,8 @@
 //! Appends, closure and idempotent producers.
 
+use std::ops::Deref;
+
+use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
@@ -13,6 +16,27 @@ use crate::keys;
 use crate::rows::{Producer, StreamRow};
 use crate::transition::Transition;
 
+/// The bytes of an append.
+pub(crate) trait AppendData: Deref<Target = [u8]> {
+    /// Returns the bytes for the stream's subscribers, or `None` if the append needs no event.
+    fn share_bytes(&self) -> Option<Bytes>;
+}
+
+impl AppendData for Bytes {
+    #[inline]
+    fn share_bytes(&self) -> Option<Bytes> {
+        Some(self.clone())
+    }
+}
+
+/// The bytes of an append that is replayed from its log entry.
+impl AppendData for &[u8] {
+    #[inline]
+    fn share_bytes(&self) -> Option<Bytes> {
+        None
+    }
+}
+
 impl Transition<'_> {
     /// `spilled_producer` is the row of the append's producer, if that cannot be in the stream row.
     #[inline]
@@ -20,7 +44,7 @@ impl Transition<'_> {
         &mut self,
         row: &mut Option<StreamRow>,
         spilled_producer: Option<&mut Option<Producer>>,
-        append: &Append,
+        append: &Append<impl AppendData>,
     ) -> WriteResult {
         let stream = match self.find_visible_stream(row) {
             Ok(stream) => stream,
@@ -38,7 +62,7 @@ impl Transition<'_> {
         &mut self,
         stream: &mut StreamRow,
         spilled_producer: Option<&mut Option<Producer>>,
-        append: &Append,
+        append: &Append<impl AppendData>,
     ) -> WriteResult {
         let inline_index =
             append.producer.as_ref().and_then(|tuple| stream.find_inline_producer(tuple.id.as_bytes()));
@@ -77,7 +101,7 @@ impl Transition<'_> {
     }
 
     #[inline]
-    fn store_append(&mut self, stream: &mut StreamRow, append: &Append) {
+    fn store_append(&mut self, stream: &mut StreamRow, append: &Append<impl AppendData>) {
         let offset = stream.tail_offset;
         stream.lifecycle.close_reason = append.close;
         stream.record_activity(self.time);
@@ -90,8 +114,10 @@ impl Transition<'_> {
             sequence[..].clone_into(stream.stream_sequence.get_or_insert_default());
         }
         // The clone is atomic, so it would wait for the buffer's stores if it came after them.
-        let event = TailEvent::Appended { offset, data: append.data.clone(), close_reason: append.close };
-        self.event = Some((stream.stream_id, event));
+        if let Some(data) = append.data.share_bytes() {
+            self.event =
+                Some((stream.stream_id, TailEvent::Appended { offset, data, close_reason: append.close }));
+        }
         self.record_change(stream, &append.data);
     }
 
@@ -154,7 +180,11 @@ fn build_acknowledgement(stream: &StreamRow, producer: Option<ProducerPosition>)
 
 /// Fails with the answer to an append that is not a retry but must not be stored.
 #[inline]
-fn validate_append(stream: &StreamRow, producer: Option<&Producer>, append: &Append) -> Result<(), Outcome> {
+fn validate_append(
+    stream: &StreamRow,
+    producer: Option<&Producer>,
+    append: &Append<impl AppendData>,
+) -> Result<(), Outcome> {
     let reject = |rejection| Err(Outcome::Rejected(rejection));
     if let Some(reason) = stream.lifecycle.close_reason {
         if append.close.is_some() && append.data.is_empty() && append.producer.is_none() {

@@ -130,8 +130,14 @@ impl GroupBuffers {
     /// Starts loading the open buffers that an append will write into the CPU cache.
     #[inline]
     pub fn prefetch_buffers(&self, run: BufferId, receipts: BufferId) {
-        self.open.runs.find_buffer(run).inspect(|buffer| prefetch_value(*buffer));
-        self.open.receipts.find_buffer(receipts).inspect(|buffer| prefetch_value(*buffer));
+        if let Some(buffer) = self.open.runs.find_buffer(run) {
+            prefetch_value(&buffer.data);
+            prefetch_value(&buffer.descriptor.lifecycle);
+        }
+        self.open
+            .receipts
+            .find_buffer(receipts)
+            .inspect(|buffer| prefetch_value(&buffer.receipts.end_offsets));
     }
 
     /// Starts loading the memory that an append of `byte_count` bytes will fill in those buffers.

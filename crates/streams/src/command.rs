@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Acknowledgement, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
-    StreamCommand, StreamError, StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
+    Acknowledgement, Append, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
+    SessionTag, StreamCommand, StreamError, StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
 };
 
 use crate::manifest::Replacement;
@@ -124,10 +124,41 @@ impl LogRecord {
     /// Decodes the output of [`Self::encode_into`].
     pub fn decode(mut input: &[u8]) -> Result<Self, codec::DecodeError> {
         let (wall, command): (QuorumTime, Command) = codec::decode_next(&mut input)?;
-        let lag_ms: Option<i64> = if input.is_empty() { None } else { Some(codec::decode(input)?) };
-        let service = lag_ms.map(|lag_ms| UnixMillis(wall.earliest.0.wrapping_sub(lag_ms.cast_unsigned())));
-        Ok(Self { time: GroupTime { wall, service }, command })
+        Ok(Self { time: decode_time(wall, input)?, command })
     }
+}
+
+/// A [`LogRecord`] of an unconditional append, whose bytes stay in the log entry.
+pub(crate) struct AppendRecord<'a> {
+    pub time: GroupTime,
+    pub name: StreamName,
+    pub session: Option<SessionTag>,
+    pub append: Append<&'a [u8]>,
+}
+
+impl<'a> AppendRecord<'a> {
+    /// The indexes of [`Command::Stream`] and of [`tailwater_types::Operation::Append`].
+    const VARIANT_INDEXES: (u32, u32) = (0, 1);
+
+    /// Returns `None` for another command, or if `input` is not the output of [`LogRecord::encode_into`].
+    #[inline]
+    pub fn decode(mut input: &'a [u8]) -> Option<Self> {
+        let (wall, command_index) = codec::decode_next::<(QuorumTime, u32)>(&mut input).ok()?;
+        (command_index == Self::VARIANT_INDEXES.0).then_some(())?;
+        let name = codec::decode_next(&mut input).ok()?;
+        let (session, operation_index) = codec::decode_next::<(_, u32)>(&mut input).ok()?;
+        (operation_index == Self::VARIANT_INDEXES.1).then_some(())?;
+        let append = codec::decode_next(&mut input).ok()?;
+        Some(Self { time: decode_time(wall, input).ok()?, name, session, append })
+    }
+}
+
+/// `suffix` is what follows the command.
+#[inline]
+fn decode_time(wall: QuorumTime, suffix: &[u8]) -> Result<GroupTime, codec::DecodeError> {
+    let lag_ms: Option<i64> = if suffix.is_empty() { None } else { Some(codec::decode(suffix)?) };
+    let service = lag_ms.map(|lag_ms| UnixMillis(wall.earliest.0.wrapping_sub(lag_ms.cast_unsigned())));
+    Ok(GroupTime { wall, service })
 }
 
 fn encode_record(GroupTime { wall, service }: GroupTime, command: &impl Serialize, output: &mut Vec<u8>) {

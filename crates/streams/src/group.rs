@@ -6,14 +6,14 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogPosition, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand,
-    StreamError, StreamName,
+    LogIndex, LogPosition, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag,
+    StreamCommand, StreamError, StreamName,
 };
 
 use crate::buffer::GroupBuffers;
 use crate::cache::{ENTRY_BYTES, Owner, Row, RowCache, RowMiss, Slot};
 use crate::changes::{CapturedChanges, RowWrites};
-use crate::command::{Applied, Command, LogRecord, WriteResult};
+use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
 use crate::header::GroupHeader;
 use crate::manifest::Manifest;
 use crate::read::{ReadPlan, plan_stream_read};
@@ -30,6 +30,7 @@ struct CommandSlots {
     stream: Slot,
     /// Present if the stream row is loaded and cannot hold the command's producer.
     producer: Option<Slot>,
+    /// Present if the command's session deduplicates it.
     sessions: Option<Slot>,
 }
 
@@ -50,11 +51,6 @@ pub(crate) struct Group {
     /// Whether a command that changes no cached row was accepted since the last capture.
     is_header_changed: bool,
     capture: Option<Capture>,
-}
-
-/// A producer tuple deduplicates by itself, and its answer may not be known at apply.
-fn get_session_tag(command: &StreamCommand) -> Option<&SessionTag> {
-    command.session.as_ref().filter(|_| command.operation.get_producer().is_none())
 }
 
 impl Group {
@@ -282,20 +278,52 @@ impl Group {
             _ => slots.producer,
         };
         cache.require_loaded(&[Some(slots.stream), second_slot, slots.sessions])?;
-        let session = get_session_tag(command).zip(slots.sessions);
+        let session = command.session.as_ref().zip(slots.sessions);
+        Ok(self.apply_once(cache, position.index, time, session, |group, cache| {
+            group.apply_operation(cache, &slots, time, command)
+        }))
+    }
+
+    /// Like [`Self::apply_write`], without the result and the event.
+    #[inline]
+    pub fn replay_append(
+        &mut self,
+        cache: &mut RowCache,
+        index: LogIndex,
+        &AppendRecord { time, ref name, ref session, ref append }: &AppendRecord<'_>,
+    ) -> Result<(), RowMiss> {
+        let slots = self.find_slots(cache, name, append.producer.as_ref(), session.as_ref());
+        cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
+        self.apply_once(cache, index, time, session.as_ref().zip(slots.sessions), |group, cache| {
+            group.change_stream(cache, &slots, name, time, |change, row, producer| {
+                change.apply_append(row, producer, append)
+            })
+        });
+        self.save_service_time(time);
+        Ok(())
+    }
+
+    /// Calls `apply`, unless the row of `session` has the request's outcome.
+    #[inline]
+    fn apply_once(
+        &mut self,
+        cache: &mut RowCache,
+        index: LogIndex,
+        time: GroupTime,
+        session: Option<(&SessionTag, Slot)>,
+        apply: impl FnOnce(&mut Self, &mut RowCache) -> Applied<WriteResult>,
+    ) -> Applied<WriteResult> {
         if let Some((tag, slot)) = session {
             self.mark_dirty(cache, slot);
-            if let Some(outcome) =
-                cache.get_sessions(slot).admit_request(tag, position.index, time.wall.earliest)
-            {
-                return Ok(Applied { result: WriteResult::Outcome(outcome), event: None });
+            if let Some(outcome) = cache.get_sessions(slot).admit_request(tag, index, time.wall.earliest) {
+                return Applied { result: WriteResult::Outcome(outcome), event: None };
             }
         }
-        let applied = self.apply_operation(cache, &slots, time, command);
+        let applied = apply(self, cache);
         if let (Some((tag, slot)), WriteResult::Outcome(outcome)) = (session, &applied.result) {
             cache.get_sessions(slot).record_outcome(tag, outcome.clone());
         }
-        Ok(applied)
+        applied
     }
 
     #[inline]
@@ -397,10 +425,21 @@ impl Group {
 
     #[inline]
     fn find_command_slots(&self, cache: &mut RowCache, command: &StreamCommand) -> CommandSlots {
-        let stream = self.find_stream_slot(cache, &command.name);
-        let producer =
-            command.operation.get_producer().and_then(|tuple| self.find_producer_slot(cache, stream, tuple));
-        let sessions = get_session_tag(command).map(|tag| {
+        self.find_slots(cache, &command.name, command.operation.get_producer(), command.session.as_ref())
+    }
+
+    #[inline]
+    fn find_slots(
+        &self,
+        cache: &mut RowCache,
+        name: &StreamName,
+        tuple: Option<&ProducerTuple>,
+        session: Option<&SessionTag>,
+    ) -> CommandSlots {
+        let stream = self.find_stream_slot(cache, name);
+        let producer = tuple.and_then(|tuple| self.find_producer_slot(cache, stream, tuple));
+        // A producer tuple deduplicates by itself, and its answer may not be known at apply.
+        let sessions = session.filter(|_| tuple.is_none()).map(|tag| {
             cache.find_or_load(self.owner, keys::SESSION_TAG, &[sessions::get_bucket_index(tag.session_id)])
         });
         CommandSlots { stream, producer, sessions }

@@ -6,17 +6,18 @@
 
 use smallvec::SmallVec;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Operation, StreamCommand, StreamId};
+use tailwater_types::{GroupId, Operation, StreamCommand, StreamId, StreamName};
 
 use crate::StateMachines;
-use crate::cache::{Row, Slot};
+use crate::cache::{Row, Slot, compute_stream_hash};
+use crate::command::AppendRecord;
 use crate::group::Group;
 use crate::rows::StreamRow;
 
 /// The most commands in a batch whose memory fits the first levels of the CPU cache.
 pub const WARM_UP_BATCH_LENGTH: usize = 32;
 
-type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
+pub(crate) type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 
 impl StateMachines {
     /// Prepares the CPU cache for [`Self::prefetch_rows`] of `commands`.
@@ -25,7 +26,7 @@ impl StateMachines {
             self.find_open_group(group).inspect(|group| prefetch_value(&group.owner));
             prefetch_command(command);
         }
-        self.locate_rows(commands);
+        self.locate_rows(iter_writes(commands), &mut Batch::new());
     }
 
     /// Prepares the CPU cache for [`Self::apply_record`] of `commands`. Calls `visit_stream` with their probable streams.
@@ -38,7 +39,21 @@ impl StateMachines {
             self.find_open_group(group).inspect(|group| prefetch_value(*group));
             prefetch_command(command);
         }
-        let rows = self.locate_rows(commands);
+        self.warm_up_writes(iter_writes(commands), visit_stream);
+    }
+
+    pub(crate) fn warm_up_appends(&self, group: GroupId, records: &[AppendRecord<'_>]) {
+        let writes = records.iter().map(|record| (group, &record.name, record.append.data.len()));
+        self.warm_up_writes(writes, |_, _| {});
+    }
+
+    fn warm_up_writes<'a>(
+        &self,
+        writes: impl Iterator<Item = Write<'a>>,
+        visit_stream: impl Fn(GroupId, StreamId),
+    ) {
+        let mut rows = Batch::new();
+        self.locate_rows(writes, &mut rows);
         let iter_streams = || {
             rows.iter().filter_map(|&(group, slot, byte_count)| match self.cache.get_row(slot) {
                 Row::Stream(Some(stream)) => Some((group, stream, byte_count)),
@@ -56,18 +71,28 @@ impl StateMachines {
         }
     }
 
-    /// Returns each command's group, the slot that probably holds its row, and its number of stream bytes.
-    fn locate_rows(&self, commands: &[(GroupId, &StreamCommand)]) -> Batch<(&Group, Slot, usize)> {
-        let hash_name = |&(group, command): &(GroupId, &StreamCommand)| {
+    /// Adds each write's group, the slot that probably holds its row, and its number of stream bytes to `rows`.
+    fn locate_rows<'a, 'b>(
+        &'a self,
+        writes: impl Iterator<Item = Write<'b>>,
+        rows: &mut Batch<(&'a Group, Slot, usize)>,
+    ) {
+        let mut hashes = Batch::new();
+        hashes.extend(writes.filter_map(|(group, name, byte_count)| {
             let group = self.find_open_group(group)?;
-            let hash = crate::cache::compute_stream_hash(group.owner, &command.name);
-            Some((group, hash, command.operation.get_byte_count()))
-        };
-        let hashes: Batch<_> = commands.iter().filter_map(hash_name).collect();
+            Some((group, compute_stream_hash(group.owner, name), byte_count))
+        }));
         let locate_row =
             |&(group, hash, byte_count)| Some((group, self.cache.prefetch_entry(hash)?, byte_count));
-        hashes.iter().filter_map(locate_row).collect()
+        rows.extend(hashes.iter().filter_map(locate_row));
     }
+}
+
+/// A command's group, its stream and its number of stream bytes.
+type Write<'a> = (GroupId, &'a StreamName, usize);
+
+fn iter_writes<'a>(commands: &'a [(GroupId, &StreamCommand)]) -> impl Iterator<Item = Write<'a>> {
+    commands.iter().map(|&(group, command)| (group, &command.name, command.operation.get_byte_count()))
 }
 
 #[inline]

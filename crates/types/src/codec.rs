@@ -53,6 +53,7 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
 }
 
 /// Decodes one value from the start of `input` and advances `input` past it.
+#[inline]
 pub fn decode_next<'a, T: Deserialize<'a>>(input: &mut &'a [u8]) -> Result<T, DecodeError> {
     let (value, remainder) = postcard::take_from_bytes(input)
         .map_err(|cause| DecodeError { type_name: std::any::type_name::<T>(), cause })?;

@@ -37,11 +37,11 @@ pub struct Create {
 
 /// Appends bytes, closes the stream, or does both atomically.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Append {
+pub struct Append<Data = Bytes> {
     /// Must match the stream's. Absent if `data` is empty.
     pub media_type: Option<MediaType>,
     /// The bytes, in stored form.
-    pub data: Bytes,
+    pub data: Data,
     /// Deduplicates retries.
     pub producer: Option<ProducerTuple>,
     /// `Stream-Seq`: must be greater, bytewise, than the stream's previous one.
@@ -50,7 +50,7 @@ pub struct Append {
     pub close: Option<CloseReason>,
 }
 
-impl Append {
+impl<Data: std::ops::Deref<Target = [u8]>> Append<Data> {
     /// Returns whether the append only restarts the stream's inactivity timers.
     #[inline]
     pub fn is_keep_alive(&self) -> bool {

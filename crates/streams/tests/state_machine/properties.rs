@@ -220,6 +220,12 @@ fn run_seed(seed: u64) -> [(Replica, f64); 3] {
     }
     replicas.iter_mut().for_each(|(replica, _)| replica.write_checkpoint());
     assert!(replicas.iter().all(|(replica, _)| replica.saved == replicas[0].0.saved), "seed {seed}");
+    let (mut follower, mut replayed_count) = (Replica::new(3000), 0);
+    for records in generator.log.chunks(50) {
+        replayed_count += follower.replay_records(records);
+        follower.write_checkpoint();
+    }
+    assert!(follower.saved == replicas[0].0.saved && replayed_count > 0, "seed {seed}");
     check_saved_state(&replicas[0].0.saved, &generator.model);
     replicas
 }

@@ -184,6 +184,22 @@ impl Replica {
         })
     }
 
+    /// Applies `records` as a follower does, and returns how many of them were replayed as appends.
+    pub fn replay_records(&mut self, records: &[LogRecord]) -> usize {
+        let encoded_records: Vec<_> = records.iter().map(LogRecord::encode).collect();
+        let (mut offset, mut replayed_count) = (0, 0);
+        while offset < records.len() {
+            let remaining_records = encoded_records[offset..].iter().map(|record| &record[..]);
+            let entry_count = self.machines.replay_appends(GROUP, self.applied_index + 1, remaining_records);
+            self.applied_index += entry_count as u64;
+            if entry_count == 0 {
+                self.apply_record(&records[offset]);
+            }
+            (offset, replayed_count) = (offset + entry_count.max(1), replayed_count + entry_count);
+        }
+        replayed_count
+    }
+
     fn find_receipt(&mut self, query: &ReceiptQuery) -> Outcome {
         self.stored_receipt_count += 1;
         let segment_id = locate_receipt(&self.saved.rows, query).unwrap().unwrap();
