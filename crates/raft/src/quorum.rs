@@ -60,6 +60,10 @@ pub(crate) fn get_quorum_value<T: Copy + Ord + Default>(
     get_value: impl Fn(NodeId) -> T,
 ) -> T {
     let get_majority_value = |voters: &NodeList| {
+        if let [first, second, third] = voters[..] {
+            let (first, second) = (get_value(first), get_value(second));
+            return get_value(third).clamp(first.min(second), first.max(second));
+        }
         let mut values: SmallVec<[T; 6]> = voters.iter().map(|&voter| get_value(voter)).collect();
         values.sort_unstable();
         values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or_default()

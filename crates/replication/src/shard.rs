@@ -183,14 +183,21 @@ impl Shard {
         self.context.now = now;
         self.release_waiting_writes();
         let mut ids = self.groups.take_ready_groups(std::mem::take(&mut self.flushed_groups));
-        ids.iter().for_each(|&id| self.record_group(id, wal));
+        for (index, &id) in ids.iter().enumerate() {
+            self.warm_up_later_group(&ids, index);
+            self.record_group(id, wal);
+        }
         // These go before the appends, which a replica produces last.
         self.release_raft_messages(outbox);
         self.wal.submit(wal, now);
-        ids.iter().for_each(|&id| self.replicate_group(id, outbox));
-        self.release_raft_messages(outbox);
         let max_entry_count = MIN_APPLY_ENTRIES_PER_GROUP.max(APPLY_ENTRIES_PER_FLUSH / ids.len().max(1));
-        for batch in ids.chunks(WARM_UP_BATCH_LENGTH) {
+        for (batch, first_index) in ids.chunks(WARM_UP_BATCH_LENGTH).zip((0..).step_by(WARM_UP_BATCH_LENGTH))
+        {
+            for (&id, index) in batch.iter().zip(first_index..) {
+                self.warm_up_later_group(&ids, index);
+                self.replicate_group(id, outbox);
+            }
+            self.release_raft_messages(outbox);
             self.warm_up_proposals(batch);
             batch.iter().for_each(|&id| self.advance_group(id, max_entry_count));
         }

@@ -11,6 +11,8 @@ use tailwater_types::{GroupId, Message, RaftBody, Request};
 
 use crate::Shard;
 
+const GROUP_PREFETCH_DISTANCE: usize = 3;
+
 type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 
 impl Shard {
@@ -46,6 +48,12 @@ impl Shard {
                 group.leader.proposals.prefetch_next_slot();
             }
         }
+    }
+
+    /// Starts loading a group that follows `ids[index]`. The groups of a long turn have left the CPU cache by its flush.
+    #[inline]
+    pub(crate) fn warm_up_later_group(&self, ids: &[GroupId], index: usize) {
+        ids.get(index + GROUP_PREFETCH_DISTANCE).inspect(|&&id| self.groups.prefetch_group(id));
     }
 
     /// Prepares the CPU cache for applying the first committed proposal of each of `ids`.
