@@ -132,7 +132,8 @@ impl Grant {
     pub fn authorize_action(&self, name: &str, action: Action) -> Result<(), Denial> {
         self.find_scope(action, |selector| match selector {
             Selector::Stream(allowed_name) => name == allowed_name,
-            Selector::Prefix(prefix) => name.starts_with(prefix),
+            // `memcmp` takes a slow path at the dangling address of an empty string.
+            Selector::Prefix(prefix) => prefix.is_empty() || name.starts_with(prefix),
         })
     }
 

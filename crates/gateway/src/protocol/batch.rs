@@ -14,6 +14,8 @@ use super::request_headers::{RequestHeaders, reject_header};
 use super::response::{Header, HeaderSink, ResponseHead};
 
 pub const BATCH_PATH: &str = "/v1/batch";
+/// A chat append with its line.
+const TYPICAL_ITEM_BYTES: usize = 384;
 
 /// A JSON string, borrowed unless it has escapes.
 #[derive(Deserialize)]
@@ -41,7 +43,7 @@ pub type BatchItem = Result<(AppendHead, Bytes), Problem>;
 
 /// Splits `body` into items. If it fails, no item may be executed.
 pub fn parse_batch(mut body: &[u8]) -> Result<Vec<BatchItem>, Problem> {
-    let mut items = Vec::new();
+    let mut items = Vec::with_capacity((body.len() / TYPICAL_ITEM_BYTES).min(MAX_BATCH_ITEM_COUNT));
     while let rest @ [_, ..] = body.trim_ascii_start() {
         if items.len() == MAX_BATCH_ITEM_COUNT {
             let detail = format!("the batch exceeds the limit of {MAX_BATCH_ITEM_COUNT} items");

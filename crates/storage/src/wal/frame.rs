@@ -86,6 +86,9 @@ impl FrameBody {
             let (content, padding) = sector[SECTOR_HEADER_BYTES..].split_at_mut(chunk.len());
             content.copy_from_slice(chunk);
             padding.fill(0);
+        }
+        // A checksum directly after each copy would wait for the copy's cache misses.
+        for sector in output.chunks_exact_mut(SECTOR_BYTES) {
             let checksum = compute_checksum(&sector[4..]);
             sector[..4].copy_from_slice(&checksum.to_le_bytes());
         }
