@@ -10,39 +10,9 @@ pub struct DecodeError {
     cause: postcard::Error,
 }
 
-/// The longest varint.
-const MAX_VARINT_BYTES: usize = 10;
-
-struct VectorOutput<'a>(&'a mut Vec<u8>);
-
-impl postcard::ser_flavors::Flavor for VectorOutput<'_> {
-    type Output = ();
-
-    #[inline(always)]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
-        Ok(())
-    }
-
-    #[inline(always)]
-    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // A varint was just stored byte by byte. A wider load of it would wait for all earlier stores.
-        if bytes.len() <= MAX_VARINT_BYTES {
-            bytes.iter().for_each(|&byte| self.0.push(byte));
-        } else {
-            self.0.extend_from_slice(bytes);
-        }
-        Ok(())
-    }
-
-    fn finalize(self) -> postcard::Result<()> {
-        Ok(())
-    }
-}
-
 /// Appends the encoding of `value` to `output`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, output: &mut Vec<u8>) {
-    postcard::serialize_with_flavor(value, VectorOutput(output)).expect("encoding into a vector cannot fail");
+    postcard::to_io(value, output).expect("encoding into a vector cannot fail");
 }
 
 /// Returns the encoding of `value`.
