@@ -9,7 +9,7 @@ use crate::{Job, ProposalResult};
 
 /// A follower lets its log grow to this size before it applies the entries. A checkpoint applies those of all
 /// groups, so a larger size delays requests. See `journal/follower-bursts.md`.
-const FOLLOWER_BATCH_BYTES: usize = 4 << 10;
+const FOLLOWER_BATCH_BYTES: usize = 12 << 10;
 /// How many entries after a row miss have their rows loaded with it.
 const PREFETCH_ENTRY_COUNT: u64 = 256;
 /// Prefetching stops while the shard has this many row loads pending.
