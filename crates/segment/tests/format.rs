@@ -1,6 +1,7 @@
 //! Round trips, lookups, merging and corrupt input.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -285,5 +286,36 @@ fn erase_only_the_listed_streams_and_prefixes() {
         runs.remove(1);
         let output = rewrite_in_steps(Eraser::new(input, erasures.to_vec().into()));
         assert_eq!(decode_output(output), runs, "seed {seed}");
+    }
+}
+
+#[test]
+fn merge_with_erasures_like_erasing_each_input_first() {
+    for seed in 0..100 {
+        let mut random = SmallRng::seed_from_u64(seed);
+        let first_runs = generate_runs(&mut random);
+        let continue_run = |run: &StreamRun| {
+            build_run(run.stream_id.0, run.start_offset.0 + run.data.len() as u64, &[b'z'; 200])
+        };
+        let second_runs: Vec<_> = first_runs.iter().map(continue_run).collect();
+        let draw_erasure = |run: &StreamRun| {
+            let scopes = [
+                ErasureScope::Prefix(run.start_offset + random.random_range(0..run.data.len() as u64 + 300)),
+                ErasureScope::AllButMarker(IDENTITY.first_segment),
+                ErasureScope::AllButMarker(SegmentId(99)),
+                ErasureScope::All,
+            ];
+            Erasure { stream_id: run.stream_id, scope: scopes[random.random_range(0..scopes.len())] }
+        };
+        let erasures = Arc::new(first_runs.iter().step_by(2).map(draw_erasure).collect::<Vec<_>>());
+        let inputs = vec![store_runs(&first_runs, 64), store_runs(&second_runs, 500)];
+        let erase_input =
+            |input: &StoredSegment| match rewrite_in_steps(Eraser::new(input.clone(), erasures.clone())) {
+                RewriteOutput::Unchanged => decode_runs(input.get_bytes()).unwrap(),
+                output => decode_output(output),
+            };
+        let expected_runs = merge_runs(inputs.iter().flat_map(erase_input)).unwrap();
+        let merger = Merger::new(inputs, WriterOptions::default()).with_erasures(erasures);
+        assert_eq!(decode_output(rewrite_in_steps(merger)), expected_runs, "seed {seed}");
     }
 }

@@ -50,15 +50,8 @@ impl Eraser {
         Self { input, erasures, writer, next_block: 0, is_changed: false }
     }
 
-    /// Returns the erasures of the streams `first..=last`.
-    fn find_erasures(&self, first: StreamId, last: StreamId) -> &[Erasure] {
-        let end = self.erasures.partition_point(|erasure| erasure.stream_id <= last);
-        let erasures = &self.erasures[..end];
-        &erasures[erasures.partition_point(|erasure| erasure.stream_id < first)..]
-    }
-
     fn rewrite_block(&mut self, block: BlockEntry) -> Result<(), SegmentError> {
-        if !self.find_erasures(block.start.0, block.end.0).is_empty() {
+        if !find_erasures(&self.erasures, block.start.0, block.end.0).is_empty() {
             let mut records = Vec::new();
             self.input.decode_block(&block, &mut records)?;
             let (retained_records, has_receipts) = self.filter_records(&records)?;
@@ -79,11 +72,7 @@ impl Eraser {
         let mut output = Vec::with_capacity(records.len());
         let (mut previous_stream, mut has_receipts) = (StreamId(0), false);
         visit_records(records, &mut |stream_id, record| {
-            let retained_record = match self.find_erasures(stream_id, stream_id).last() {
-                Some(erasure) => self.filter_record(record, erasure.scope)?,
-                None => Some(record),
-            };
-            if let Some(record) = retained_record {
+            if let Some(record) = filter_record(&self.erasures, &self.input, stream_id, record)? {
                 if stream_id != previous_stream {
                     let id_delta = stream_id.0 - previous_stream.0;
                     encode_stream_record(id_delta, &mut output);
@@ -95,38 +84,6 @@ impl Eraser {
             Ok(())
         })?;
         Ok((output, has_receipts))
-    }
-
-    fn filter_record<'a>(
-        &self,
-        record: Record<'a>,
-        scope: ErasureScope,
-    ) -> Result<Option<Record<'a>>, SegmentError> {
-        let identity = self.input.footer.get_identity();
-        let (first_offset, keeps_receipts) = match scope {
-            ErasureScope::Prefix(offset) => (offset, true),
-            ErasureScope::AllButMarker(segment)
-                if (identity.first_segment..=identity.last_segment).contains(&segment) =>
-            {
-                (StreamOffset::MAX, false)
-            }
-            ErasureScope::AllButMarker(_) | ErasureScope::All => return Ok(None),
-        };
-        let count_erased_bytes =
-            |offset, byte_count: u64| byte_count.min(first_offset.saturating_distance_from(offset));
-        Ok(match record {
-            Record::Data { offset, data } => {
-                let erased_count = count_erased_bytes(offset, data.len() as u64);
-                let (offset, data) = (advance_offset(offset, erased_count)?, &data[erased_count as usize..]);
-                (!data.is_empty()).then_some(Record::Data { offset, data })
-            }
-            Record::End { start_offset, byte_count, name, descriptor } => {
-                let erased_count = count_erased_bytes(start_offset, byte_count);
-                let start_offset = advance_offset(start_offset, erased_count)?;
-                Some(Record::End { start_offset, byte_count: byte_count - erased_count, name, descriptor })
-            }
-            record => keeps_receipts.then_some(record),
-        })
     }
 }
 
@@ -147,4 +104,45 @@ impl Rewriter for Eraser {
     fn finish(self) -> RewriteOutput {
         if self.is_changed { self.writer.finish_rewrite() } else { RewriteOutput::Unchanged }
     }
+}
+
+/// Returns the erasures of the streams `first..=last`.
+fn find_erasures(erasures: &[Erasure], first: StreamId, last: StreamId) -> &[Erasure] {
+    let erasures = &erasures[..erasures.partition_point(|erasure| erasure.stream_id <= last)];
+    &erasures[erasures.partition_point(|erasure| erasure.stream_id < first)..]
+}
+
+/// Returns what `erasures` leave of `record`, which is in `input`.
+pub(super) fn filter_record<'a>(
+    erasures: &[Erasure],
+    input: &StoredSegment,
+    stream_id: StreamId,
+    record: Record<'a>,
+) -> Result<Option<Record<'a>>, SegmentError> {
+    let Some(erasure) = find_erasures(erasures, stream_id, stream_id).last() else { return Ok(Some(record)) };
+    let identity = input.footer.get_identity();
+    let (first_offset, keeps_receipts) = match erasure.scope {
+        ErasureScope::Prefix(offset) => (offset, true),
+        ErasureScope::AllButMarker(segment)
+            if (identity.first_segment..=identity.last_segment).contains(&segment) =>
+        {
+            (StreamOffset::MAX, false)
+        }
+        ErasureScope::AllButMarker(_) | ErasureScope::All => return Ok(None),
+    };
+    let count_erased_bytes =
+        |offset, byte_count: u64| byte_count.min(first_offset.saturating_distance_from(offset));
+    Ok(match record {
+        Record::Data { offset, data } => {
+            let erased_count = count_erased_bytes(offset, data.len() as u64);
+            let (offset, data) = (advance_offset(offset, erased_count)?, &data[erased_count as usize..]);
+            (!data.is_empty()).then_some(Record::Data { offset, data })
+        }
+        Record::End { start_offset, byte_count, name, descriptor } => {
+            let erased_count = count_erased_bytes(start_offset, byte_count);
+            let start_offset = advance_offset(start_offset, erased_count)?;
+            Some(Record::End { start_offset, byte_count: byte_count - erased_count, name, descriptor })
+        }
+        record => keeps_receipts.then_some(record),
+    })
 }

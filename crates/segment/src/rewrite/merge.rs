@@ -1,10 +1,12 @@
 //! Merges consecutive objects record by record.
 
 use std::mem;
+use std::sync::Arc;
 
 use tailwater_types::{ReceiptRun, StreamId, StreamOffset, codec};
 
-use super::{RewriteOutput, Rewriter, StoredSegment};
+use super::erase::filter_record;
+use super::{Erasure, RewriteOutput, Rewriter, StoredSegment};
 use crate::merge::combine_receipts;
 use crate::reader::decode_receipts;
 use crate::record::{Record, advance_offset, take_stream_record};
@@ -147,6 +149,7 @@ impl RunJoiner {
 #[derive(Debug)]
 pub struct Merger {
     cursors: Vec<RecordCursor>,
+    erasures: Arc<Vec<Erasure>>,
     joiner: RunJoiner,
 }
 
@@ -163,8 +166,14 @@ impl Merger {
             |input| RecordCursor { input, next_block: 0, records: Vec::new(), position: 0, stream_id: None };
         Self {
             cursors: inputs.into_iter().map(create_cursor).collect(),
+            erasures: Arc::default(),
             joiner: RunJoiner { writer, run: None, has_data: false, input_receipts: Vec::new() },
         }
+    }
+
+    /// Merges only what an [`Eraser`](super::Eraser) with `erasures` would leave of each input.
+    pub fn with_erasures(self, erasures: Arc<Vec<Erasure>>) -> Self {
+        Self { erasures, ..self }
     }
 }
 
@@ -179,7 +188,9 @@ impl Rewriter for Merger {
                 return Ok(true);
             };
             let (record, byte_count) = cursor.peek_record()?;
-            self.joiner.add_record(stream_id, record)?;
+            if let Some(record) = filter_record(&self.erasures, &cursor.input, stream_id, record)? {
+                self.joiner.add_record(stream_id, record)?;
+            }
             processed_count += byte_count;
             cursor.position += byte_count;
             cursor.seek_record()?;

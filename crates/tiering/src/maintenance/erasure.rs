@@ -1,8 +1,9 @@
 //! Physically removes deleted, expired and trimmed bytes from the bucket, in rounds.
 //!
 //! A round takes all tombstones of the uploaded segments, so an object is rewritten once however many
-//! of its streams have gone. [`ErasurePhase`] lists the steps. Their order keeps a stream's deletion
-//! marker in the bucket until no object that a restore would use has the stream's bytes.
+//! of its streams have gone. Small adjacent objects merge in the same rewrite. [`ErasurePhase`] lists the
+//! steps. Their order keeps a stream's deletion marker in the bucket until no object that a restore would
+//! use has the stream's bytes.
 
 use std::mem;
 use std::pin::pin;
@@ -11,14 +12,15 @@ use std::sync::Arc;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tailwater_budget::Reservation;
 use tailwater_replica_store::GroupView;
-use tailwater_segment::{Eraser, StoredSegment};
+use tailwater_segment::{Eraser, Erasure, Merger, StoredSegment};
 use tailwater_streams::{
     Command, ErasurePhase, ErasureProgress, GroupHeader, Tombstone, list_garbage_keys, list_tombstones,
 };
-use tailwater_types::{Bytes, SegmentId};
+use tailwater_types::{Bytes, ObjectDescriptor, SegmentId};
 
 use super::erasure_plan::ErasurePlan;
-use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor};
+use super::merge::{WRITER_OPTIONS, partition_into_rewrites};
+use super::rewrite::{MAX_REWRITES_PER_GROUP, ManifestEditor, PreparedRewrite};
 use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::phase::get_phase_delay;
@@ -105,22 +107,24 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         let plans = stream::iter([Ok(first_plan)]).chain(later_plans);
         let rewrites = plans.map_ok(|ReservedPlan { mut plan, reservation }| {
             let (erasures, reservation) = (Arc::new(plan.take_erasures()), Arc::new(reservation));
-            stream::iter(plan.objects.into_values()).map(move |object| {
+            let objects: Vec<_> = plan.objects.into_values().collect();
+            stream::iter(partition_into_rewrites(&objects, task.limits.max_object_bytes)).map(move |inputs| {
                 let (erasures, reservation) = (erasures.clone(), reservation.clone());
                 Result::<_>::Ok(async move {
                     let _reservation = reservation;
-                    let create_eraser =
-                        |mut inputs: Vec<StoredSegment>| Eraser::new(inputs.remove(0), erasures);
-                    Ok((object, task.prepare_rewrite(&[object], create_eraser).await?))
+                    let rewrite = task.prepare_erasure(&inputs, erasures).await?;
+                    Ok((inputs, rewrite))
                 })
             })
         });
         // `next_segment` requires commits in order. After a failure, the sweep deletes the later outputs.
         let mut rewrites = pin!(rewrites.try_flatten().try_buffered(MAX_REWRITES_PER_GROUP));
-        while let Some((object, rewrite)) = rewrites.try_next().await? {
-            progress.next_segment = SegmentId(object.last_segment.0 + 1);
-            let is_changed = self.commit_rewrite(&[object], rewrite, progress.clone()).await?;
-            task.context.metrics.erased_objects.add(is_changed.into());
+        while let Some((inputs, rewrite)) = rewrites.try_next().await? {
+            progress.next_segment = SegmentId(inputs[inputs.len() - 1].last_segment.0 + 1);
+            if self.commit_rewrite(&inputs, rewrite, progress.clone()).await? {
+                task.context.metrics.erased_objects.add(inputs.len() as u64);
+                task.context.metrics.merges.add((inputs.len() > 1).into());
+            }
         }
         Ok(progress)
     }
@@ -140,6 +144,22 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
             if is_last_batch {
                 return Ok(());
             }
+        }
+    }
+}
+
+impl<Host: TieringHost> GroupTask<'_, Host> {
+    async fn prepare_erasure(
+        &self,
+        inputs: &[ObjectDescriptor],
+        erasures: Arc<Vec<Erasure>>,
+    ) -> Result<PreparedRewrite<'_>> {
+        if inputs.len() == 1 {
+            let create_eraser = |mut segments: Vec<StoredSegment>| Eraser::new(segments.remove(0), erasures);
+            self.prepare_rewrite(inputs, create_eraser).await
+        } else {
+            let create_merger = |segments| Merger::new(segments, WRITER_OPTIONS).with_erasures(erasures);
+            self.prepare_rewrite(inputs, create_merger).await
         }
     }
 }

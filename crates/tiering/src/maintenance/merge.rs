@@ -21,7 +21,8 @@ const SMALL_MERGE_BYTES: u64 = 64 << 10;
 const OBJECTS_PER_SCAN: usize = 1024;
 /// Merged objects are stored for months and rarely read, so they use larger blocks and a higher level
 /// than fresh ones. See journal/compaction-policy.md.
-const WRITER_OPTIONS: WriterOptions = WriterOptions { block_bytes: 256 << 10, compression_level: 3 };
+pub(super) const WRITER_OPTIONS: WriterOptions =
+    WriterOptions { block_bytes: 256 << 10, compression_level: 3 };
 
 /// What a leader remembers between passes, so that it does not read the whole manifest in each.
 #[derive(Default)]
@@ -86,9 +87,14 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
     }
 }
 
-/// Returns disjoint index ranges of `sizes` to merge, each the longest that qualifies at its start.
+/// Returns disjoint index ranges of `sizes` to merge.
 fn plan_merges(sizes: &[u64], max_bytes: u64) -> Vec<Range<usize>> {
-    let mut merges = Vec::new();
+    partition_sizes(sizes, max_bytes).into_iter().filter(|indexes| indexes.len() > 1).collect()
+}
+
+/// Returns index ranges that cover `sizes`: each is the longest merge that qualifies at its start, or one object.
+fn partition_sizes(sizes: &[u64], max_bytes: u64) -> Vec<Range<usize>> {
+    let mut ranges = Vec::new();
     let mut start = 0;
     while start < sizes.len() {
         let (mut total_bytes, mut largest_bytes, mut end) = (0, 0, start + 1);
@@ -100,10 +106,26 @@ fn plan_merges(sizes: &[u64], max_bytes: u64) -> Vec<Range<usize>> {
                 end = index + 1;
             }
         }
-        merges.extend((end - start > 1).then_some(start..end));
+        ranges.push(start..end);
         start = end;
     }
-    merges
+    ranges
+}
+
+/// Divides `objects`, a subset of the manifest in ascending order, into the inputs of rewrites: those that
+/// [`plan_merges`] merges, and each other object by itself.
+pub(super) fn partition_into_rewrites(
+    objects: &[ObjectDescriptor],
+    max_bytes: u64,
+) -> Vec<Vec<ObjectDescriptor>> {
+    let mut rewrites = Vec::new();
+    // An object outside the subset may lie in any gap.
+    for adjacent_objects in objects.chunk_by(|left, right| left.last_segment.0 + 1 == right.first_segment.0) {
+        let sizes: Vec<_> = adjacent_objects.iter().map(|object| object.byte_count).collect();
+        let ranges = partition_sizes(&sizes, max_bytes);
+        rewrites.extend(ranges.into_iter().map(|indexes| adjacent_objects[indexes].to_vec()));
+    }
+    rewrites
 }
 
 /// Returns how many leading objects are too far from the first merge, or from the end, to merge later.

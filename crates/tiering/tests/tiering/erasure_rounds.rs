@@ -129,3 +129,39 @@ async fn download_next_merge_during_upload() {
     assert_eq!(node.get_metrics().merges.get_value(), 12);
     node.verify_streams().await;
 }
+
+/// Returns a node with 24 objects, of which 4 fit in one merge. Those whose index satisfies `has_garbage`
+/// hold a deleted stream. Nothing is erased or merged yet.
+async fn start_with_mergeable_backlog(has_garbage: fn(u64) -> bool) -> TestNode {
+    let mut node = start_node(Duration::from_secs(1), 120 << 10);
+    node.shard.write_access.set(WriteAccess::Upload);
+    for object_index in 0..24 {
+        node.append_bytes(10 << 10);
+        if has_garbage(object_index) {
+            for operation in [build_create("secret".into()), Operation::Delete] {
+                node.shard.apply_named_operation(&format!("deleted-{object_index}"), operation);
+            }
+        }
+        node.drain_to_store().await;
+    }
+    node.shard.write_access.set(WriteAccess::Delete);
+    node
+}
+
+#[tokio::test(start_paused = true)]
+async fn upload_once_per_phase_for_each_merge_of_a_backlog() {
+    let mut node = start_with_mergeable_backlog(|_| true).await;
+    let previous_upload_count = node.get_metrics().uploads.get_value();
+    node.run_with_checkpoints(60).await;
+    assert_eq!(list_stored_names(&node).await, ["chat"; 6]);
+    assert_eq!(node.get_metrics().uploads.get_value() - previous_upload_count, 2 * 6);
+    node.verify_streams().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keep_objects_without_garbage_between_erased_ones() {
+    let mut node = start_with_mergeable_backlog(|object_index| object_index % 3 != 2).await;
+    node.run_with_checkpoints(60).await;
+    assert!(list_stored_names(&node).await.iter().all(|name| name == "chat"));
+    node.verify_streams().await;
+}
