@@ -30,7 +30,8 @@ pub struct TieringConfig {
     /// A segment is sealed early once it has this many bytes.
     pub seal_bytes: u64,
     /// Memory for objects that are being encoded or uploaded. It also sets the object size: an object
-    /// takes no further segment once it has an eighth of this, before compression.
+    /// takes no further segment once it has an eighth of this, before compression. Merging and erasure
+    /// borrow up to three quarters of it while no upload waits.
     pub upload_budget_bytes: usize,
     /// Most uploads in flight.
     pub max_concurrent_uploads: usize,

@@ -41,7 +41,7 @@ pub async fn run_tiering(host: impl TieringHost, context: Arc<TieringContext>) {
 
 async fn schedule_jobs(host: &impl TieringHost, context: &Arc<TieringContext>) {
     let uploader = Uploader::new(context.clone());
-    let maintenance = Maintenance::new(context.clone());
+    let maintenance = Maintenance::new(context.clone(), uploader.get_memory_budget().clone());
     let mut scheduler = Scheduler::new(context, host.get_time().earliest.to_duration());
     let mut running_jobs = FuturesUnordered::new();
     loop {

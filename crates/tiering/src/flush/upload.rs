@@ -23,11 +23,17 @@ const MAX_COMMIT_ATTEMPTS: u32 = 3;
 /// A group's uploads overlap, so that a hot group is not limited to one object for each round trip.
 const MAX_UPLOADS_PER_GROUP: usize = 8;
 const MIN_BUDGET_BYTES: usize = 8 << 10;
+const BUDGET_SHARES_PER_OBJECT: usize = 8;
 
 /// An encoded object, with its share of the node's limits.
 struct PendingUpload<'a> {
     object: EncodedObject,
     _permits: (SemaphorePermit<'a>, Reservation),
+}
+
+/// Returns what one upload reserves of `memory`: the input and the output of the encoder.
+pub(crate) fn get_upload_reservation_bytes(memory: &Budget) -> usize {
+    2 * (memory.get_capacity_bytes() / BUDGET_SHARES_PER_OBJECT)
 }
 
 /// Runs the uploads of all groups.
@@ -44,9 +50,14 @@ impl Uploader {
         Self {
             requests: ConcurrencyLimit::new(context.config.max_concurrent_uploads),
             memory: Budget::new(budget_bytes),
-            object_target_bytes: budget_bytes / 8,
+            object_target_bytes: budget_bytes / BUDGET_SHARES_PER_OBJECT,
             context,
         }
+    }
+
+    /// Returns the budget of the objects that are being encoded or uploaded.
+    pub fn get_memory_budget(&self) -> &Budget {
+        &self.memory
     }
 
     /// Uploads until no checkpointed segment is left or a step fails. Commits are in segment order.
@@ -108,7 +119,7 @@ impl Uploader {
     ) -> Option<PendingUpload<'_>> {
         let (context, target_bytes) = (self.context.clone(), self.object_target_bytes);
         let request_permit = self.requests.acquire_slot().await;
-        let reservation = self.memory.reserve_bytes(2 * target_bytes).await;
+        let reservation = self.memory.reserve_bytes(get_upload_reservation_bytes(&self.memory)).await;
         // The task owns the reservation, because it continues if this future is cancelled.
         let task = move || (encode_object(&context, group, first_segment, None, target_bytes), reservation);
         match self.context.executor.run(Priority::Background, task).await {

@@ -9,6 +9,7 @@ mod deletion;
 mod erasure;
 mod erasure_plan;
 mod expiry;
+mod memory;
 mod merge;
 mod references;
 mod restore;
@@ -30,6 +31,7 @@ use tokio::time::{Instant, Interval, MissedTickBehavior, interval_at, sleep};
 
 pub use self::config::LifecycleConfig;
 use self::expiry::ExpiryCursors;
+use self::memory::RewriteMemory;
 use self::merge::MergeCursor;
 use self::references::GapCursor;
 pub use self::restore::{MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
@@ -86,9 +88,7 @@ pub(crate) struct Maintenance {
     rewrites: ConcurrencyLimit,
     /// Batches of proposals. They use the workers' CPU time, which requests need.
     batches: ConcurrencyLimit,
-    /// The two halves of the memory for rewrites, so that one downloads while another uploads.
-    input_memory: Budget,
-    output_memory: Budget,
+    rewrite_memory: RewriteMemory,
     plan_memory: Budget,
     bandwidth: RateLimit,
     max_object_bytes: u64,
@@ -98,7 +98,7 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn new(context: Arc<TieringContext>) -> Self {
+    pub fn new(context: Arc<TieringContext>, upload_memory: Budget) -> Self {
         let config = &context.config;
         let plan_bytes = MIN_PLAN_BYTES.max(config.compaction_budget_bytes / 4);
         let rewrite_bytes = config.compaction_budget_bytes / 4 * 3;
@@ -106,8 +106,7 @@ impl Maintenance {
             requests: ConcurrencyLimit::new(MAX_CONCURRENT_REQUESTS),
             rewrites: ConcurrencyLimit::new(MAX_CONCURRENT_REWRITES),
             batches: ConcurrencyLimit::new(config.max_concurrent_batches),
-            input_memory: Budget::new(rewrite_bytes / 2),
-            output_memory: Budget::new(rewrite_bytes / 2),
+            rewrite_memory: RewriteMemory::new(rewrite_bytes, upload_memory),
             plan_memory: Budget::new(plan_bytes),
             bandwidth: RateLimit::new(config.lifecycle.compaction_bytes_per_second),
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),

@@ -226,7 +226,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             ..
         } = object;
         let _permit = self.limits.rewrites.acquire_slot().await;
-        let _reservation = self.limits.input_memory.reserve_bytes(byte_count as usize).await;
+        let _reservation = self.limits.rewrite_memory.reserve_input(byte_count as usize).await;
         let input = self.download_object(bucket, object).await?;
         let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
         let segment = EncodedSegment {

@@ -122,14 +122,15 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let decoded_bytes: u64 =
             inputs.iter().map(|input| MAX_DECODED_BYTES.min(DECODED_BYTES_FACTOR * input.byte_count)).sum();
         let _permit = limits.rewrites.acquire_slot().await;
-        let input_reservation = limits.input_memory.reserve_bytes(input_bytes as usize).await;
+        // A low rate must not hold memory that is borrowed from uploads.
         limits.bandwidth.wait_for_bytes(input_bytes).await;
+        let input_reservation = limits.rewrite_memory.reserve_input(input_bytes as usize).await;
         let downloads = stream::iter(inputs).map(|&input| self.download_object(&context.bucket, input));
         let segments = downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?;
-        let mut output_reservation =
-            limits.output_memory.reserve_bytes((input_bytes + decoded_bytes) as usize).await;
+        let mut output_reservation = limits.rewrite_memory.reserve_output(input_bytes as usize).await;
+        let decoded_reservation = limits.rewrite_memory.reserve_decoded_blocks(decoded_bytes as usize).await;
         let output = self.run_rewriter(create_rewriter(segments), inputs[0]).await?;
-        drop(input_reservation);
+        drop((input_reservation, decoded_reservation));
         Ok(match output {
             RewriteOutput::Unchanged => PreparedRewrite::Unchanged,
             RewriteOutput::Empty => PreparedRewrite::Changed(None),

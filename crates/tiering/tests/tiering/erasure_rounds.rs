@@ -108,10 +108,10 @@ async fn erase_everything_if_leadership_changes_between_plans() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn download_next_object_during_upload_if_objects_exceed_rewrite_memory() {
+async fn rewrite_concurrently_in_idle_upload_memory_if_objects_exceed_rewrite_memory() {
     let mut node = start_with_backlog(24, 1, 23).await;
     node.store.state.lock().latency = Duration::from_secs(1);
-    node.run_with_checkpoints(28).await;
+    node.run_with_checkpoints(10).await;
     assert_eq!(node.get_metrics().erased_objects.get_value(), 23);
 }
 
