@@ -103,6 +103,11 @@ fn heal_cluster_of_one_hundred_nodes() {
 }
 
 #[test]
+fn bound_peers_and_messages_with_routed_clients() {
+    assert_seeds_pass("48-node-traffic", 0..1);
+}
+
+#[test]
 fn move_leadership_during_uploads() {
     assert_seeds_pass("leader-change", 0..1);
 }

@@ -29,8 +29,16 @@ struct Frame {
     messages: Vec<u8>,
 }
 
+/// What a link was given to send. A frame holds the messages of one turn of the worker.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Traffic {
+    pub message_count: u64,
+    pub frame_count: u64,
+}
+
 pub(super) struct Link {
     pub path: Path,
+    pub traffic: RefCell<Traffic>,
     cluster: Rc<Cluster>,
     source: Rc<Process>,
     worker: WorkerIndex,
@@ -69,9 +77,10 @@ impl Outbox for SimulatedSender {
         }
         assert!(message.is_well_formed(), "the receiver would drop {message:?}");
         self.cluster.invariants.check_message(&self.cluster, &self.process, destination, &message);
-        let (_, messages) = self.links.entry(destination).or_insert_with(|| {
+        let (link, messages) = self.links.entry(destination).or_insert_with(|| {
             let link = Rc::new(Link {
                 path: (self.process.node_id, destination),
+                traffic: RefCell::default(),
                 cluster: self.cluster.clone(),
                 source: self.process.clone(),
                 worker: self.worker,
@@ -83,6 +92,7 @@ impl Outbox for SimulatedSender {
             spawn_local(link.clone().maintain_connection());
             (link, Vec::new())
         });
+        link.traffic.borrow_mut().message_count += 1;
         codec::encode_into(&message, messages);
     }
 }
@@ -91,6 +101,7 @@ impl PeerSender for SimulatedSender {
     fn flush(&mut self) {
         for (link, messages) in self.links.values_mut().filter(|(_, messages)| !messages.is_empty()) {
             extend_trace(messages);
+            link.traffic.borrow_mut().frame_count += 1;
             let arrival_time = Instant::now() + self.cluster.network.draw_delay(link.path);
             let mut frames = link.frames.borrow_mut();
             if frames.is_empty() {

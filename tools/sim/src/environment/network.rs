@@ -7,7 +7,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tailwater_types::{NodeId, RunId, WorkerIndex};
 
-use super::link::Link;
+use super::link::{Link, Traffic};
 use crate::cluster::Cluster;
 use crate::random::draw_range;
 use crate::signal::FaultGuard;
@@ -52,6 +52,12 @@ impl Network {
         let mut links = self.links.borrow_mut();
         links.retain(|link| link.strong_count() > 0);
         links.iter().filter_map(Weak::upgrade).collect()
+    }
+
+    /// Returns the traffic of each link that has had any since the previous call.
+    pub fn take_traffic(&self) -> Vec<(Path, Traffic)> {
+        let traffic = self.list_links().into_iter().map(|link| (link.path, link.traffic.take()));
+        traffic.filter(|(_, traffic)| traffic.message_count > 0).collect()
     }
 
     /// Makes every link look at the paths and processes again.

@@ -9,6 +9,7 @@ mod large_cluster;
 mod leader_change;
 mod lifecycle;
 mod membership;
+mod peer_traffic;
 mod slow_nodes;
 mod store_stall;
 mod swarm;
@@ -41,6 +42,10 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "membership", run: || membership::run_membership().boxed_local() },
     Scenario { name: "100-nodes", run: || large_cluster::run_large_cluster(100).boxed_local() },
     Scenario { name: "1000-nodes", run: || large_cluster::run_large_cluster(1000).boxed_local() },
+    Scenario { name: "12-node-traffic", run: || peer_traffic::run_peer_traffic(12).boxed_local() },
+    Scenario { name: "48-node-traffic", run: || peer_traffic::run_peer_traffic(48).boxed_local() },
+    Scenario { name: "192-node-traffic", run: || peer_traffic::run_peer_traffic(192).boxed_local() },
+    Scenario { name: "1000-node-traffic", run: || peer_traffic::run_peer_traffic(1000).boxed_local() },
     Scenario { name: "catch-up", run: || catch_up::run_catch_up(48).boxed_local() },
     Scenario { name: "hot-group-catch-up", run: || catch_up::run_catch_up(1).boxed_local() },
     Scenario { name: "duplicate-process", run: || duplicate::run_duplicate_process().boxed_local() },
