@@ -164,3 +164,9 @@ except those that only adopt the newtypes. Of unit tests in `src/`, and of most 
 | `slow-nodes` chooses its case by seed, and has one for an overloaded node | Its checks and limits are the same. CI's 12 seeds no longer miss a case by chance; the random case has a third of the seeds instead of half |
 | The simulator runs the startup check of the store | It now starts nodes as the server does. A required path shows that a node still runs with another bucket |
 | Replication scenarios call `assert_invariants`; the simulator has slow nodes and slow reads | Only additions. New draws change what each seed does |
+
+## Erasure in borrowed memory
+
+`download_next_object_during_upload_if_objects_exceed_rewrite_memory` expected exactly 23 rewrites after 28 s, and the round's 24th now also
+ends by then. Its successor expects the 23 after 10 s. Borrowed memory hides the overlap of the stages there, so a unit test of
+`RewriteMemory` checks that.
