@@ -117,6 +117,14 @@ impl ServerSession {
         }
     }
 
+    /// Loads the state of the request `key`, if there is one, into the CPU cache.
+    #[inline]
+    pub fn warm_up_request(&self, key: RequestKey) {
+        if let Version::Http2(session) = &self.0 {
+            session.warm_up_request(key);
+        }
+    }
+
     /// Returns whether a response has used up its own window, as opposed to the connection's.
     pub fn is_stream_blocked(&self, key: RequestKey) -> bool {
         matches!(&self.0, Version::Http2(session) if session.is_stream_blocked(key))

@@ -66,14 +66,14 @@ impl RouterHandle {
     }
 
     /// Prepares the CPU cache for [`Self::receive_message`] of `messages`.
-    pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message>) {
+    pub fn warm_up_messages<'a>(&self, messages: impl Iterator<Item = &'a Message> + Clone) {
         let router = self.0.borrow();
+        router.requests.warm_up_requests(messages.clone().filter_map(|message| {
+            let Message::Reply { request_id, reply, .. } = message else { return None };
+            prefetch_value(&**reply);
+            Some(*request_id)
+        }));
         router.tails.warm_up_pushes(messages.filter_map(|message| match message {
-            Message::Reply { request_id, reply, .. } => {
-                prefetch_value(&**reply);
-                router.requests.warm_up_request(*request_id);
-                None
-            }
             Message::Push { group, stream_id, event: TailEvent::Appended { data, .. }, .. } => {
                 prefetch_value(&data[..]);
                 Some(StreamKey { group: *group, stream_id: *stream_id })

@@ -38,6 +38,14 @@ impl Tail {
         Self { handle, slot, opened_at }
     }
 
+    /// Prepares the CPU cache for polling `tails`, which must share a router.
+    pub fn warm_up_polls<'a>(tails: impl Iterator<Item = &'a Self>) {
+        let mut tails = tails.peekable();
+        if let Some(&first) = tails.peek() {
+            first.handle.inspect_router(|router| router.tails.warm_up_readers(tails.map(|tail| tail.slot)));
+        }
+    }
+
     /// Returns the newest known metadata, at least as new as a read issued after `open_tail` was called.
     pub fn get_info(&self) -> StreamInfo {
         self.handle.inspect_router(|router| router.tails.get_reader_info(self.slot).clone())

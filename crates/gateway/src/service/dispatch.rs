@@ -167,6 +167,7 @@ impl Dispatcher {
                 if body.len() <= SMALL_BODY_BYTES =>
             {
                 let group = self.service.router.find_group(&head.name);
+                self.service.router.warm_up_route(&head.name);
                 match CompleteAppend::new(head, body) {
                     Ok(append) => {
                         return Box::pin(async move {

@@ -6,6 +6,7 @@ use std::task::{Context, Waker};
 
 use futures::task::waker_ref;
 use tailwater_http::{HeadError, Malformed, RequestHead, RequestKey, RequestSink, ServerSession};
+use tailwater_router::Tail;
 use tailwater_types::cpu_cache::prefetch_value;
 
 use super::exchange::{Exchange, Progress, RequestContext, Responder};
@@ -107,7 +108,7 @@ impl ExchangeTable {
         self.wake_queue.take_keys(&mut self.ready_keys, task);
         for poll_index in 0..MAX_TURN_POLL_COUNT {
             if poll_index % WARM_UP_BATCH_LENGTH == 0 {
-                self.warm_up_ready_exchanges();
+                self.warm_up_ready_exchanges(responder.session);
             }
             if responder.has_capacity()
                 && let Some(key) = self.capacity_keys.pop_front()
@@ -124,14 +125,19 @@ impl ExchangeTable {
     }
 
     /// Follows each pointer for the next batch of requests before the next pointer, so that their cache misses overlap.
-    fn warm_up_ready_exchanges(&self) {
-        let slots = self.ready_keys.iter().take(WARM_UP_BATCH_LENGTH).map(|&key| &self.slots[key as usize]);
+    fn warm_up_ready_exchanges(&self, session: &ServerSession) {
+        let keys = self.ready_keys.iter().take(WARM_UP_BATCH_LENGTH).map(|&key| key as usize);
+        let slots = keys.clone().map(|key| &self.slots[key]);
         slots.clone().for_each(prefetch_value);
+        keys.for_each(|key| session.warm_up_request(key));
         for slot in slots.clone() {
             prefetch_value(&*slot.waker);
             slot.exchange.prefetch_state();
         }
-        slots.filter_map(|slot| slot.exchange.find_event_stream()).for_each(|stream| stream.prefetch_timer());
+        let streams = slots.filter_map(|slot| slot.exchange.find_event_stream());
+        Tail::warm_up_polls(
+            streams.inspect(|stream| stream.prefetch_timer()).map(|stream| stream.reader.get_tail()),
+        );
     }
 
     /// Polls the responses that have waited for this bulk turn.
@@ -218,10 +224,13 @@ impl RequestSink for ExchangeTable {
             self.peak_write_count = self.peak_write_count.saturating_sub(1).max(self.write_count);
             self.write_count += 1;
         }
+        // The slot and its waker load while the head is parsed.
+        prefetch_value(&self.slots[key]);
+        prefetch_value(&*self.slots[key].waker);
+        let new_exchange = Exchange::begin(&self.shared, head, self.is_tls, self.peak_write_count.into());
         let Slot { exchange, is_write, .. } = &mut self.slots[key];
-        *is_write = !is_read;
         assert!(matches!(exchange, Exchange::Vacant), "request key {key} is in use");
-        *exchange = Exchange::begin(&self.shared, head, self.is_tls, self.peak_write_count.into());
+        (*exchange, *is_write) = (new_exchange, !is_read);
         self.active_count += 1;
         self.unpolled_count = self.unpolled_count.saturating_add(1);
         self.has_new_request = true;

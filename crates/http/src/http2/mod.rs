@@ -194,6 +194,11 @@ impl Http2Session {
         window_bytes as usize
     }
 
+    #[inline]
+    pub fn warm_up_request(&self, key: RequestKey) {
+        std::hint::black_box(self.streams.get(key).map(|stream| (stream.id, stream.send_window_bytes)));
+    }
+
     pub fn is_stream_blocked(&self, key: RequestKey) -> bool {
         self.streams[key].send_window_bytes <= 0
     }

@@ -1,4 +1,4 @@
-//! Loads the subscriptions and readers of a batch of pushes into the CPU cache, so that their misses overlap.
+//! Loads the subscriptions and readers of a batch of pushes or polls into the CPU cache, so that their misses overlap.
 
 use smallvec::SmallVec;
 use tailwater_types::cpu_cache::prefetch_value;
@@ -23,5 +23,18 @@ impl Tails {
         iter_first_readers()
             .filter_map(|reader| reader.waker.as_ref())
             .for_each(tailwater_types::cpu_cache::prefetch_waker);
+    }
+
+    /// Prepares for polling the readers in `slots`, in the same way.
+    pub fn warm_up_readers(&self, slots: impl Iterator<Item = usize>) {
+        let mut subscriptions = SmallVec::<[_; 32]>::new();
+        let find_subscription =
+            |slot| self.subscriptions.get(self.readers.get(slot)?.subscription_slot as usize);
+        subscriptions.extend(
+            slots.filter_map(find_subscription).inspect(|subscription| prefetch_value(*subscription)),
+        );
+        let iter_windows = || subscriptions.iter().filter_map(|subscription| subscription.window.as_deref());
+        iter_windows().for_each(prefetch_value);
+        iter_windows().for_each(|window| window.prefetch_last_append());
     }
 }

@@ -77,6 +77,10 @@ impl Window {
         tailwater_types::cpu_cache::prefetch_back_slot(&self.appends);
     }
 
+    pub fn prefetch_last_append(&self) {
+        self.appends.back().inspect(|(_, data)| tailwater_types::cpu_cache::prefetch_value(&data[..]));
+    }
+
     /// Adds the new part of `data`, and evicts older appends above `max_bytes`. After a gap, the window restarts
     /// at `offset`.
     pub fn add_bytes(&mut self, offset: StreamOffset, mut data: Bytes, max_bytes: usize) {
