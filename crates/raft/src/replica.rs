@@ -159,6 +159,12 @@ impl Replica {
         self.hard_state.trust == Trust::Verified
     }
 
+    /// Returns the entry at the next [`Unsaved::first_index`].
+    #[inline]
+    pub fn find_first_unsaved_entry(&self) -> Option<&tailwater_types::Entry> {
+        self.log.get_entry(self.first_unsaved_index?)
+    }
+
     /// Takes the changes since the last call. Call it before compacting or applying new entries.
     pub fn take_unsaved(&mut self) -> Option<Unsaved> {
         let hard_state = std::mem::take(&mut self.is_hard_state_unsaved).then_some(self.hard_state);

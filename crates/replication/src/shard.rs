@@ -185,6 +185,7 @@ impl Shard {
         let mut ids = self.groups.take_ready_groups(std::mem::take(&mut self.flushed_groups));
         for (index, &id) in ids.iter().enumerate() {
             self.warm_up_later_group(&ids, index);
+            self.warm_up_later_entries(&ids, index);
             self.record_group(id, wal);
         }
         // These go before the appends, which a replica produces last.

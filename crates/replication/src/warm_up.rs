@@ -7,11 +7,11 @@
 use smallvec::SmallVec;
 use tailwater_streams::WARM_UP_BATCH_LENGTH;
 use tailwater_types::cpu_cache::prefetch_value;
-use tailwater_types::{GroupId, Message, RaftBody, Request};
+use tailwater_types::{Entry, GroupId, Message, Payload, RaftBody, Request};
 
 use crate::Shard;
 
-const GROUP_PREFETCH_DISTANCE: usize = 3;
+const GROUP_PREFETCH_DISTANCE: usize = 6;
 
 type Batch<T> = SmallVec<[T; WARM_UP_BATCH_LENGTH]>;
 
@@ -54,6 +54,18 @@ impl Shard {
     #[inline]
     pub(crate) fn warm_up_later_group(&self, ids: &[GroupId], index: usize) {
         ids.get(index + GROUP_PREFETCH_DISTANCE).inspect(|&&id| self.groups.prefetch_group(id));
+    }
+
+    /// Starts loading the first unsaved entry of the groups that follow `ids[index]`, one pointer for each call.
+    #[inline]
+    pub(crate) fn warm_up_later_entries(&self, ids: &[GroupId], index: usize) {
+        let find_entry = |distance: usize| {
+            self.groups.get(*ids.get(index + distance)?)?.replica.find_first_unsaved_entry()
+        };
+        find_entry(4).inspect(|entry| prefetch_value(*entry));
+        if let Some(Entry { payload: Payload::Command(record), .. }) = find_entry(2) {
+            prefetch_value(&record[..]);
+        }
     }
 
     /// Prepares the CPU cache for applying the first committed proposal of each of `ids`.

@@ -153,6 +153,11 @@ impl GroupBuffers {
             .inspect(|buffer| prefetch_after(&buffer.receipts.end_offsets, 1));
     }
 
+    #[inline]
+    pub fn prefetch_arena_end(&self, byte_count: usize) {
+        self.open.arena.prefetch_end(byte_count);
+    }
+
     pub fn is_run_writable(&self, id: BufferId) -> bool {
         id >= self.first_writable_run
     }

@@ -292,6 +292,7 @@ impl Group {
         index: LogIndex,
         &AppendRecord { time, ref name, ref session, ref append }: &AppendRecord<'_>,
     ) -> Result<(), RowMiss> {
+        self.buffers.prefetch_arena_end(2 * append.data.len());
         let slots = self.find_slots(cache, name, append.producer.as_ref(), session.as_ref());
         cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
         self.apply_once(cache, index, time, session.as_ref().zip(slots.sessions), |group, cache| {
