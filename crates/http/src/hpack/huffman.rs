@@ -65,16 +65,6 @@ pub fn decode_string(input: &[u8], output: &mut Vec<u8>) -> Result<(), Malformed
     let (mut bits, mut bit_count) = (0u64, 0u8);
     let mut bytes = input.iter();
     loop {
-        // Four codes of the lookup table fit into one refill, which needs no branch that depends on their lengths.
-        while let Some(word) = bytes.as_slice().first_chunk() {
-            let byte_count = (63 - bit_count) / 8;
-            let next_bits = bits | u64::from_be_bytes(*word) >> bit_count;
-            let Some((symbols, length)) = decode_short_codes(next_bits) else { break };
-            output.extend_from_slice(&symbols);
-            bytes = bytes.as_slice()[byte_count.into()..].iter();
-            bit_count = bit_count + 8 * byte_count - length;
-            bits = next_bits << length & !(u64::MAX >> bit_count);
-        }
         while bit_count <= 32
             && let Some(&byte) = bytes.next()
         {
@@ -91,18 +81,6 @@ pub fn decode_string(input: &[u8], output: &mut Vec<u8>) -> Result<(), Malformed
         bits <<= length;
         bit_count -= length;
     }
-}
-
-/// Returns the first four symbols of `bits` and the total length of their codes, if all are in [`LOOKUP_TABLE`].
-#[inline]
-fn decode_short_codes(bits: u64) -> Option<([u8; 4], u8)> {
-    let (mut symbols, mut total_length) = (0u32, 0);
-    for index in 0..4 {
-        let (length, symbol) = LOOKUP_TABLE[(bits << total_length >> (64 - LOOKUP_BITS)) as usize];
-        (length != 0).then_some(())?;
-        (symbols, total_length) = (symbols | u32::from(symbol) << (8 * index), total_length + length);
-    }
-    Some((symbols.to_le_bytes(), total_length))
 }
 
 fn find_symbol(bits: u64) -> Option<(u8, u8)> {
@@ -125,11 +103,8 @@ mod tests {
     #[test]
     fn match_reference_encoder_and_round_trip() {
         let mut rng = SmallRng::seed_from_u64(1);
-        for length in 0..600 {
-            let text_ratio = if length < 300 { 0.0 } else { 0.95 };
-            let generate_byte =
-                |_| if rng.random_bool(text_ratio) { rng.random_range(b' '..=b'z') } else { rng.random() };
-            let input: Vec<u8> = (0..length % 50).map(generate_byte).collect();
+        for length in 0..300 {
+            let input: Vec<u8> = (0..length % 50).map(|_| rng.random()).collect();
             let (mut encoded, mut expected, mut decoded) = (Vec::new(), Vec::new(), Vec::new());
             encode_string(&input, &mut encoded);
             httlib_huffman::encode(&input, &mut expected).unwrap();
