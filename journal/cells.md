@@ -54,8 +54,9 @@ where a neighbor of the dead node was also [ejected](health.md#neighbors). It is
 - Nodes that give replicas away in the same order of groups move whole groups, and the old nodes stay a closed set. Each node
   uses its own pseudo-random order.
 - New nodes take their share of the cell's groups before other cells' groups arrive, for the same reason.
-- The bootstrap placement was expected to be exactly balanced. It is greedy, and the planner then moves a few replicas
-  at some sizes: up to 9 below 41 nodes, and 94 with 1,000 nodes in four zones.
+- The bootstrap placement is greedy. The planner then moved up to 9 replicas below 41 nodes, and 94 with 1,000 nodes in four zones,
+  where 10 nodes also had only five peers. `copysets.rs` now corrects the last choices, and the planner moves none. Single moves left 8
+  at 1,000 nodes; it takes pairs of moves through a third node. Calling the planner instead would make it part of the disk format.
 
 ## Changed tests
 

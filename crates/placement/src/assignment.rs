@@ -4,6 +4,7 @@
 
 use tailwater_types::{GroupId, NodeId, NodeList};
 
+use crate::copysets::Copysets;
 use crate::zones::{ZoneRule, ZonedNode, get_cell_load, interleave_zones};
 use crate::{BootstrapLayout, ClusterDescriptor};
 
@@ -93,15 +94,16 @@ fn place_in_cells(cells: &[Vec<ZonedNode>], group_count: usize, rule: ZoneRule) 
         let quota = quotas.iter_mut().min_by_key(|(count, capacity)| get_cell_load(count + 1, *capacity));
         quota.expect("there is a cell").0 += 1;
     }
-    cells
-        .iter()
-        .zip(quotas)
-        .flat_map(|(cell, (group_count, _))| place_in_cell(cell, group_count, rule))
-        .collect()
+    let mut replicas = Vec::new();
+    for (cell, (group_count, _)) in cells.iter().zip(quotas) {
+        let copysets = place_in_cell(cell, group_count, rule);
+        replicas.extend(Copysets::new(cell, rule, copysets, replicas.is_empty()).correct_followers());
+    }
+    replicas
 }
 
-/// Gives all nodes equally many replicas, and each leader as many different followers as possible.
-fn place_in_cell(nodes: &[ZonedNode], group_count: usize, rule: ZoneRule) -> Vec<NodeList> {
+/// Gives all nodes about equally many replicas, and each leader as many different followers as possible.
+fn place_in_cell(nodes: &[ZonedNode], group_count: usize, rule: ZoneRule) -> Vec<Vec<usize>> {
     let get_leader = |group| get_leader_index(group, group_count, nodes.len());
     let mut replica_counts = vec![0; nodes.len()];
     let mut follower_counts = vec![replica_counts.clone(); nodes.len()];
@@ -111,7 +113,7 @@ fn place_in_cell(nodes: &[ZonedNode], group_count: usize, rule: ZoneRule) -> Vec
     groups.sort_by_key(|&group| {
         (group * nodes.len() % group_count / nodes.len(), hash_replica(group, nodes[0].id))
     });
-    let mut replicas = vec![NodeList::new(); group_count];
+    let mut replicas = vec![Vec::new(); group_count];
     for group in groups {
         let follower_counts = &mut follower_counts[get_leader(group)];
         let get_rank = |index: usize| {
@@ -122,7 +124,7 @@ fn place_in_cell(nodes: &[ZonedNode], group_count: usize, rule: ZoneRule) -> Vec
             replica_counts[index] += 1;
             follower_counts[index] += 1;
         }
-        replicas[group] = copyset.into_iter().map(|index| nodes[index].id).collect();
+        replicas[group] = copyset;
     }
     replicas
 }
@@ -176,7 +178,11 @@ mod tests {
 
     #[test]
     fn keep_quorum_after_loss_of_any_zone() {
-        for (zones, replica_count) in [("aaabbbccc", 3), ("aaaaabc", 3), ("aaaabbc", 5), ("abcde", 5)] {
+        // Some ranges of these nodes have only one of each small zone, which is too few for a cell.
+        let uneven_zones = "aaaaaaabc".repeat(111) + "a";
+        for (zones, replica_count) in
+            [("aaabbbccc", 3), ("aaaaabc", 3), ("aaaabbc", 5), ("abcde", 5), (&uneven_zones, 5)]
+        {
             let descriptor = describe_cluster(zones, replica_count);
             for (group, nodes) in Placement::compute(&descriptor).iter() {
                 assert_eq!(nodes.iter().collect::<BTreeSet<_>>().len(), usize::from(replica_count));

@@ -7,6 +7,7 @@
 
 mod assignment;
 mod cells;
+mod copysets;
 mod descriptor;
 mod goal;
 mod leaders;

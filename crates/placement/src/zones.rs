@@ -45,8 +45,9 @@ impl ZoneRule {
     pub fn get_capacity(self, nodes: &[ZonedNode]) -> usize {
         let zones = group_by_zone(nodes);
         let can_hold = |&count: &usize| {
-            let zone_counts =
-                zones.iter().map(|zone| (zone.len() * NODE_CAPACITY).min(self.zone_limit * count));
+            let zone_counts = zones
+                .iter()
+                .map(|zone| (zone.len() * NODE_CAPACITY).min(self.zone_limit.min(zone.len()) * count));
             zone_counts.sum::<usize>() >= self.replica_count * count
         };
         (1..=nodes.len() * NODE_CAPACITY / self.replica_count).rev().find(can_hold).unwrap_or(0)

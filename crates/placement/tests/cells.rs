@@ -91,7 +91,7 @@ fn spread_each_nodes_leaders_over_six_followers() {
     for zones in [3, 4, 5, 6, 16, 64].into_iter().flat_map(|count| ["abc".repeat(count), "aaa".repeat(count)])
     {
         for (node, followers) in count_shared_groups(&create_map(&zones, BootstrapLayout::Cells), 1) {
-            let limit = followers.values().sum::<usize>() / 5 + 2;
+            let limit = followers.values().sum::<usize>().div_ceil(6) + 2;
             assert!(
                 followers.len() >= 6 && followers.values().all(|&count| count <= limit),
                 "{node} of {zones}: {followers:?}"
@@ -106,9 +106,8 @@ fn bootstrap_balanced_cells_at_any_size() {
         for pattern in ["abc", "a", "abcd"] {
             let zones: String = pattern.chars().cycle().take(node_count).collect();
             let map = create_map(&zones, BootstrapLayout::Cells);
-            assert_cell_invariants(&map, if (9..1000).contains(&node_count) { 6 } else { 2 });
-            let copy_count = apply_goal(&mut map.clone(), 1);
-            assert!(copy_count <= node_count / 2, "{zones}: the planner moves {copy_count} replicas");
+            assert_cell_invariants(&map, if node_count >= 9 { 6 } else { 2 });
+            assert_eq!(apply_goal(&mut map.clone(), 1), 0, "the planner moves replicas of {zones}");
         }
     }
 }
