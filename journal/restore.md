@@ -74,8 +74,10 @@ owner's progress, and the operator chooses. Catalog version 2, or any run record
 ## What remains
 
 If the original erased bytes after the snapshot that a cluster was rolled back to, that cluster lacks objects. Until its sweep, a restore
-uses the original's rewritten ones in their place. A snapshot with memory continues the original's branch. A restore from a cluster
-whose own restore never finished does not notice the unfinished groups.
+uses the original's rewritten ones in their place. A snapshot with memory continues the original's branch.
+
+A group reports progress only once its own restore has finished, so a heartbeat that lacks a group shows an unfinished source, which the
+command refuses. A marker object for each group would show the same, for 3,072 more objects. Release 0.1 wrote no heartbeats.
 
 A group that `cluster recover` started empty ignores its earlier objects after its first erasure round. They are not
 deleted, because they may be the only copy. The same reason keeps the sweep out of earlier epochs.

@@ -13,7 +13,7 @@ use tailwater_types::{ClusterId, RestoreSource};
 
 use crate::BranchId;
 use crate::bucket::{Bucket, RequestError, send_request};
-use crate::history::select_branch;
+use crate::history::{load_branch, select_branch};
 
 const FORMAT_VERSION: u32 = 2;
 /// Has no `source_branch`, and its cluster may never have written a heartbeat.
@@ -85,6 +85,18 @@ pub enum CatalogError {
          group's missing last objects nor the objects of another copy of the cluster"
     )]
     MissingHeartbeat(ClusterId),
+    /// The cluster was created by a restore, and its last heartbeat does not show that all groups finished it.
+    #[error(
+        "the restore that created the cluster {cluster_id} is not known to have finished in {group_count} groups; \
+         restore from its source with --from, or use --accept-loss, which loses what those groups had not copied \
+         and can bring deleted streams back"
+    )]
+    UnfinishedRestore {
+        /// The cluster that was to be restored.
+        cluster_id: ClusterId,
+        /// Its groups that have never been available.
+        group_count: usize,
+    },
     /// The catalog or a heartbeat is missing, corrupt or of an unknown version.
     #[error("cannot use {path}: {cause}")]
     Invalid {
@@ -172,6 +184,14 @@ pub async fn find_restore_source(
         load_catalog(store, cluster_id).await?;
     let bucket = Bucket::new(store.clone(), cluster_id, 0);
     let branch_id = select_branch(&bucket, version == RELEASE_0_1_VERSION, options).await?;
+    // Release 0.1, whose branch is the default, recorded no progress.
+    if let Some(branch_id) = branch_id.filter(|&id| id != BranchId::default())
+        && inherited_epoch_count > 0
+        && !options.accepts_loss
+        && let group_count @ 1.. = load_branch(&bucket, branch_id).await?.count_unreported_groups(group_count)
+    {
+        return Err(CatalogError::UnfinishedRestore { cluster_id, group_count });
+    }
     let prefix = Path::from(cluster_id.to_string());
     let epochs: Vec<u32> = list_directories(store, Some(&prefix), |name| name.parse().ok()).await?;
     let last_epoch = epochs.into_iter().max().unwrap_or(0);

@@ -179,6 +179,46 @@ async fn restore_with_delayed_object(launcher: &mut Launcher, path: &Path) -> Ve
 }
 
 #[test]
+fn refuse_source_whose_own_restore_has_not_finished() {
+    run_test(async |mut launcher| {
+        let missing_path = upload_three_objects(&mut launcher).await.remove(0);
+        launcher.object_store.delete(&missing_path).await.unwrap();
+        let cluster_id =
+            restore_cluster(&mut launcher).await[0].node.get_descriptor().map(|new| new.cluster_id);
+
+        let processes = launcher.start_nodes(&Default::default());
+        let options = RestoreOptions { cluster_id, ..Default::default() };
+        let error = processes[0].node.restore_cluster(options, None).await.unwrap_err();
+        assert!(error.to_string().contains("not known to have finished in 1 groups"), "{error}");
+        processes[0]
+            .node
+            .restore_cluster(RestoreOptions { accepts_loss: true, ..options }, None)
+            .await
+            .unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+    });
+}
+
+#[test]
+fn restore_source_soon_after_its_own_restore() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        launcher.flush_interval = Duration::from_secs(60);
+        let cluster_id =
+            restore_cluster(&mut launcher).await[0].node.get_descriptor().map(|new| new.cluster_id);
+        let processes = launcher.start_nodes(&Default::default());
+        processes[0]
+            .node
+            .restore_cluster(RestoreOptions { cluster_id, ..Default::default() }, None)
+            .await
+            .unwrap();
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        let tail_offset = get_stream_info(&processes[0], 0).await.tail_offset;
+        assert_eq!(tail_offset.0, "stream-0moremore".len() as u64);
+    });
+}
+
+#[test]
 fn wait_for_first_middle_or_last_object() {
     for index in 0..3 {
         run_test(async |mut launcher| {

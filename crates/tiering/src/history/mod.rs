@@ -60,6 +60,11 @@ impl Branch {
     pub fn get_id(&self) -> BranchId {
         self.ancestry.last().copied().unwrap_or_default()
     }
+
+    /// Counts the groups that have never been available, as during a restore.
+    pub fn count_unreported_groups(&self, group_count: u32) -> usize {
+        group_count as usize - self.progress.range(..GroupId(group_count)).count()
+    }
 }
 
 /// The part of a [`crate::Lineage`] that only a restore uses.
@@ -74,6 +79,16 @@ impl UploadHistory {
     /// Returns the current branch.
     pub fn get_branch_id(&self) -> BranchId {
         self.current.get_id()
+    }
+
+    /// Returns whether `branch_id` is the current branch or one of its ancestors.
+    pub fn contains_branch(&self, branch_id: BranchId) -> bool {
+        branch_id == BranchId::default() || self.current.ancestry.contains(&branch_id)
+    }
+
+    /// Returns whether each of `group_count` groups has been available.
+    pub fn has_all_groups(&self, group_count: u32) -> bool {
+        self.current.count_unreported_groups(group_count) == 0
     }
 
     /// Begins `branch_id`, unless it is the current branch.

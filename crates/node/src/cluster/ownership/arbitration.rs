@@ -167,7 +167,12 @@ impl Arbitration<'_> {
         self.arbiter.advance_time(MAX_COUNTED_INTERVAL.min(listing_time - self.listing_time));
         self.listing_time = listing_time;
         self.start_requested_claim(&lineage, &listing).await?;
-        let has_new_progress = self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2
+        // Until a heartbeat shows that the restore has ended, this cluster cannot be restored itself.
+        let descriptor = &service.cluster.descriptor;
+        let is_restoring =
+            descriptor.restore_source.is_some() && !lineage.history.has_all_groups(descriptor.group_count);
+        let has_new_progress = (is_restoring
+            || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
         match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
             OwnershipAction::Wait => {}
