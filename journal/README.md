@@ -41,6 +41,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Tiering model](tiering-model.md) | The exhaustive model of that order |
 | [Erasure plans](erasure-plans.md) | How erasure keeps up with little memory |
 | [Compaction policy](compaction-policy.md) | When to flush, merge and erase, and what it costs |
+| [Directory check](directory-check.md) | Old directories that no other voter can refuse, and which copies no protocol can detect |
 | [Serving permit](serving-permit.md) | Why a cluster checks the bucket after a power loss, before it answers |
 | [Bucket ownership](bucket-ownership.md) | Wrong buckets, and copies of a cluster on the original's bucket |
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |

@@ -80,7 +80,13 @@ impl Node {
     /// shows another copy of its cluster.
     pub async fn resume_serving(&self) -> bool {
         let Some(running) = self.get_running() else { return false };
-        running.ownership_service.resume_serving().await
+        if running.directory_check.is_outdated_without_permit().await
+            || !running.ownership_service.resume_serving().await
+        {
+            return false;
+        }
+        running.directory_check.trust_sole_replicas().await;
+        true
     }
 
     /// Lets the unverified replicas of `node` count toward quorums until it restarts. Returns their number.

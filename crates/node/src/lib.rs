@@ -18,6 +18,7 @@ mod commands;
 mod config;
 mod control;
 mod control_handler;
+mod directory_check;
 mod dispatch;
 mod duplicates;
 mod erasure;

@@ -35,7 +35,10 @@ pub(crate) async fn run_maintenance(
         running.disk_monitor.watch_disk(),
         running.forced_recovery.finish_earlier_recoveries().map(Ok),
         joined.duplicate_detector.watch_for_duplicate(&running.shared.incumbents),
-        running.position_publisher.publish_wal_positions().map(Ok),
+        // A publication deletes the positions that the check looks for.
+        (running.directory_check.check_directory())
+            .then(|()| running.position_publisher.publish_wal_positions())
+            .map(Ok),
         snapshot_server.run().map(Ok),
     )?;
     Ok(())

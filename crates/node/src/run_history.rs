@@ -1,4 +1,4 @@
-//! Lets `cluster trust-disk` find out whether a node has served from another data directory.
+//! Shows whether a node has served from another data directory.
 //!
 //! A serving node publishes its WAL position as a key in `<cluster ID>/positions/`, and then deletes its
 //! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
@@ -13,7 +13,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use tailwater_placement::MemberState;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
-use tailwater_tiering::{WriteAccess, get_transfer_timeout};
+use tailwater_tiering::{BranchId, WriteAccess, get_transfer_timeout};
 use tailwater_types::{NodeId, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -40,7 +40,7 @@ pub(crate) struct RunHistory(Vec<WalPosition>);
 impl RunHistory {
     /// Adds the recovered `tip` to the file. Must precede this run's first WAL frame. Blocks on disk.
     ///
-    /// A failure can only make `cluster trust-disk` refuse the directory.
+    /// A failure can only make the directory look outdated.
     pub fn record_run(disk: &dyn Disk, tip: WalPosition) -> Self {
         if tip.sequence == 0 {
             return Self(Vec::new());
@@ -57,16 +57,20 @@ impl RunHistory {
         Self(tips)
     }
 
-    pub fn contains_position(&self, position: WalPosition) -> bool {
-        self.0.iter().any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
+    /// Returns whether `position` is neither of the current `run_id` nor in an earlier run of this directory.
+    pub fn lacks_position(&self, run_id: RunId, position: WalPosition) -> bool {
+        position.run_id != run_id
+            && !self.0.iter().any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
     }
 }
 
 /// A key in `<cluster ID>/positions/`.
-struct PositionRecord {
+pub(crate) struct PositionRecord {
     path: Path,
     node: NodeId,
-    position: WalPosition,
+    pub position: WalPosition,
+    /// The default if no coordinator had announced one.
+    pub branch_id: BranchId,
 }
 
 impl PositionRecord {
@@ -74,7 +78,8 @@ impl PositionRecord {
         let mut numbers = path.filename()?.split('-').map(|text| u64::from_str_radix(text, 16).ok());
         let node = NodeId(path.parts().nth(2)?.as_ref().parse().ok()?);
         let position = WalPosition { run_id: RunId(numbers.next()??), sequence: numbers.next()?? };
-        Some(Self { path, node, position })
+        let branch_id = BranchId(numbers.next()??);
+        Some(Self { path, node, position, branch_id })
     }
 
     fn is_replaced(&self, records: &[Self]) -> bool {
@@ -104,13 +109,18 @@ impl PositionRecords {
     }
 
     /// `attempt` keeps a retry from reusing a key.
-    async fn publish_position(&self, sequence: u64, attempt: u64) -> object_store::Result<()> {
+    async fn publish_position(
+        &self,
+        sequence: u64,
+        branch_id: BranchId,
+        attempt: u64,
+    ) -> object_store::Result<()> {
         let (node, run_id, store) =
             (self.node.config.node_id, self.node.environment.run_id, &self.node.environment.object_store);
         let path = self
             .build_position_prefix()
             .join(node.to_string())
-            .join(format!("{:016x}-{sequence:016x}-{attempt:016x}", run_id.0));
+            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{attempt:016x}", run_id.0));
         store.put(&path, PutPayload::new()).await?;
         let (records, map) = (self.list_position_records().await?, self.cluster.get_map());
         let is_removed = |node| map.get_member_state(node) == MemberState::Removed;
@@ -129,14 +139,14 @@ impl PositionRecords {
     }
 
     /// Returns the positions that `node` has published, or why the bucket cannot tell.
-    pub(crate) async fn list_published_positions(&self, node: NodeId) -> Result<Vec<WalPosition>, String> {
+    pub(crate) async fn list_published_positions(&self, node: NodeId) -> Result<Vec<PositionRecord>, String> {
         if self.binding.read_catalog(READ_TIMEOUT).await != Some(true) {
             return Err("cannot read cluster.json".into());
         }
         let result =
             timeout(READ_TIMEOUT, self.list_position_records()).await.map_err(|error| error.to_string())?;
         let records = result.map_err(|error| error.to_string())?;
-        Ok(records.iter().filter(|record| record.node == node).map(|record| record.position).collect())
+        Ok(records.into_iter().filter(|record| record.node == node).collect())
     }
 }
 
@@ -171,7 +181,11 @@ impl PositionPublisher {
                 && is_voting
                 && let Ok(Ok(())) = timeout(
                     get_transfer_timeout(0),
-                    self.position_records.publish_position(sequence, poll_index),
+                    self.position_records.publish_position(
+                        sequence,
+                        self.ownership.get_branch_id().unwrap_or_default(),
+                        poll_index,
+                    ),
                 )
                 .await
             {

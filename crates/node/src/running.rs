@@ -6,6 +6,7 @@ use crate::JoinedNode;
 use crate::cluster::{
     ClusterAgent, ClusterView, CoordinatorService, OwnershipService, RejoinProgress, Reporter, RoutePublisher,
 };
+use crate::directory_check::DirectoryCheck;
 use crate::forced_recovery::ForcedRecovery;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
@@ -29,6 +30,7 @@ pub struct RunningNode {
     pub(crate) store_monitor: StoreMonitor,
     pub(crate) disk_monitor: DiskMonitor,
     pub(crate) disk_trust: DiskTrust,
+    pub(crate) directory_check: Arc<DirectoryCheck>,
     pub(crate) position_publisher: PositionPublisher,
 }
 
@@ -41,7 +43,9 @@ impl RunningNode {
     ) -> Arc<Self> {
         let routes = Arc::new(RoutePublisher::new(joined));
         let health = Arc::new(HealthMonitor::new(joined, &shared, &routes));
-        let reporter = Arc::new(Reporter::new(joined, &shared, &health, rejoin_progress));
+        let run_history = Arc::new(run_history);
+        let directory_check = Arc::new(DirectoryCheck::new(joined, &shared.tiering, &run_history));
+        let reporter = Arc::new(Reporter::new(joined, &shared, &health, &directory_check, rejoin_progress));
         let ownership_service = Arc::new(OwnershipService::new(joined, &health, &shared.tiering));
         Arc::new(Self {
             coordinator: CoordinatorService::new(joined, &routes),
@@ -49,8 +53,9 @@ impl RunningNode {
             forced_recovery: ForcedRecovery::new(joined, &shared.tiering),
             store_monitor: StoreMonitor::new(joined, &shared),
             disk_monitor: DiskMonitor::new(joined, &shared),
-            disk_trust: DiskTrust::new(joined, &shared, run_history),
+            disk_trust: DiskTrust::new(joined, &shared, &run_history),
             position_publisher: PositionPublisher::new(joined, &shared),
+            directory_check,
             health,
             reporter,
             ownership_service,

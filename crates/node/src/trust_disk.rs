@@ -83,7 +83,7 @@ impl TrustRequester {
             .call_nodes::<Vec<_>>(&peers, &ControlRequest::ListGenerations { cluster_id, node })
             .await;
         let evidence = DiskEvidence {
-            published_positions,
+            published_positions: published_positions.iter().map(|record| record.position).collect(),
             generations: answers.into_iter().flatten().flatten().collect(),
         };
         let request = ControlRequest::TrustDisk { cluster_id, node, evidence };
@@ -101,12 +101,12 @@ impl TrustRequester {
 pub(crate) struct DiskTrust {
     node: Arc<LocalNode>,
     shared: Arc<Shared>,
-    run_history: RunHistory,
+    run_history: Arc<RunHistory>,
 }
 
 impl DiskTrust {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, run_history: RunHistory) -> Self {
-        Self { node: joined.node.clone(), shared: shared.clone(), run_history }
+    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, run_history: &Arc<RunHistory>) -> Self {
+        Self { node: joined.node.clone(), shared: shared.clone(), run_history: run_history.clone() }
     }
 
     /// Returns the generation of `node` in each of this node's logs.
@@ -128,10 +128,8 @@ impl DiskTrust {
         if self.shared.has_lost_claim.load(Ordering::Relaxed) {
             return Err("another process has claimed its clean stop".into());
         }
-        let run_history = &self.run_history;
-        let is_foreign = |position: &WalPosition| {
-            position.run_id != self.node.environment.run_id && !run_history.contains_position(*position)
-        };
+        let is_foreign =
+            |position: &WalPosition| self.run_history.lacks_position(self.node.environment.run_id, *position);
         if let Some(WalPosition { sequence, run_id }) =
             evidence.published_positions.into_iter().find(is_foreign)
         {
@@ -172,7 +170,7 @@ pub(crate) fn list_remedies(nodes: &[NodeStatus]) -> Vec<String> {
                 "Node {id} cannot prove that its disk is current, as after a reboot without a clean stop, so \
                  {unverified_replica_count} of its replicas do not vote. Start the unreachable nodes {unreachable_ids:?}. \
                  If that is impossible and node {id} runs on its latest data, run `tailwater cluster trust-disk {id}`. \
-                 That loses data if node {id} has run on another directory since."
+                 If the directory is an earlier copy, that can lose acknowledged appends and give their offsets other bytes."
             ));
         }
         if *lost_replica_count > 0 {

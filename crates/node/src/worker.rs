@@ -162,7 +162,10 @@ impl Worker {
             read_budget_bytes: budgets.stored_read_bytes,
             max_raft_append_bytes: node.config.tuning.max_raft_append_bytes,
         };
-        let shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
+        let mut shard = Shard::new(shard_config, groups, shared.wal.recovered_sequence, Duration::ZERO);
+        // With one replica, the check needs a coordinator to tell a discarded copy from a later directory.
+        let metadata_group = cluster.get_map().get_metadata_group();
+        shard.require_directory_check((!cluster.has_other_replicas()).then_some(metadata_group));
         let router = RouterHandle::new(RouterConfig {
             node_id,
             worker: index,

@@ -4,7 +4,10 @@ use std::sync::Arc;
 
 use futures::channel::oneshot::{self, Sender};
 use tailwater_placement::ClusterMap;
-use tailwater_replication::{GroupStatus, ReplicaReport, ShardHealth, ShardStats, UncommittedPage, ZoneMap};
+use tailwater_replication::{
+    DependentCounts, DirectoryState, GroupStatus, ReplicaReport, ShardHealth, ShardStats, UncommittedPage,
+    ZoneMap,
+};
 use tailwater_router::RouterStats;
 use tailwater_streams::{ClusterMetadata, Command, GroupTime};
 use tailwater_tiering::ProposalResult;
@@ -38,6 +41,7 @@ pub enum WorkerRequest {
     ListGenerations(NodeId, Sender<Vec<(GroupId, MemberGeneration)>>),
     FindSupersededGroup(Vec<(GroupId, MemberGeneration)>, Sender<Option<GroupId>>),
     TrustDisk(Sender<usize>),
+    SetDirectoryState(DirectoryState, Sender<DependentCounts>),
 
     FindLedClusterMetadata(Sender<Option<(Term, ClusterMetadata)>>),
     ReportLedGroups(Sender<LedGroupReport>),
@@ -88,6 +92,7 @@ impl WorkerRequest {
                 send_reply(sender, shard.find_superseded_group(&members))
             }
             Self::TrustDisk(sender) => send_reply(sender, shard.trust_disk()),
+            Self::SetDirectoryState(state, sender) => send_reply(sender, shard.set_directory_state(state)),
 
             Self::FindLedClusterMetadata(sender) => send_reply(sender, shard.find_led_cluster_metadata()),
             Self::ReportLedGroups(sender) => send_reply(sender, report_led_groups(context)),
@@ -162,9 +167,9 @@ impl Workers {
     }
 
     /// Calls every worker, and returns the results in the order of the workers.
-    pub async fn call_all<T>(&self, build_request: fn(Sender<T>) -> WorkerRequest) -> Vec<T> {
+    pub async fn call_all<T>(&self, build_request: impl Fn(Sender<T>) -> WorkerRequest) -> Vec<T> {
         let workers = 0..self.mailboxes.get_worker_count();
-        let calls: Vec<_> = workers.map(|worker| self.call_worker(worker, build_request)).collect();
+        let calls: Vec<_> = workers.map(|worker| self.call_worker(worker, &build_request)).collect();
         futures::future::join_all(calls).await
     }
 

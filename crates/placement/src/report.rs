@@ -78,4 +78,6 @@ pub struct NodeReport {
     pub leaderless_groups: Vec<GroupId>,
     /// The led groups whose restore needs an operator, and why.
     pub restore_errors: BTreeMap<GroupId, String>,
+    /// Why the groups in which the node is the sole voter have no leader, and what an operator can do.
+    pub remedy: Option<String>,
 }

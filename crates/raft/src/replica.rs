@@ -267,7 +267,8 @@ impl Replica {
         })
     }
 
-    pub(crate) fn counts_toward_quorum(&self) -> bool {
+    /// Returns whether the replica is verified, or an operator has trusted its disk.
+    pub fn counts_toward_quorum(&self) -> bool {
         self.is_verified() || (self.is_trusted && self.hard_state.trust == Trust::Unverified)
     }
 

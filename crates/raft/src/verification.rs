@@ -72,6 +72,14 @@ impl Replica {
         self.is_trusted
     }
 
+    /// Ends this replica's verification, and with it its leadership.
+    pub fn distrust_disk(&mut self) {
+        if self.counts_toward_quorum() {
+            self.update_hard_state(|hard_state| hard_state.trust = Trust::Unverified);
+            (self.role, self.is_trusted) = (Role::Follower { leader: None }, false);
+        }
+    }
+
     /// Starts, advances or ends the verification of the follower that has sent an append response.
     /// Returns false if the response must be ignored.
     pub(crate) fn identify_follower(

@@ -122,7 +122,7 @@ impl Shard {
             last: group.replica.get_log().get_last(),
             commit_index: group.replica.get_commit_index(),
             uncommitted: group.count_uncommitted_operations(),
-            trust: group.replica.get_hard_state().trust,
+            trust: group.get_effective_trust(&self.context),
             membership: group.replica.get_log().get_membership().clone(),
             is_available: group.replica.is_established_leader(),
             is_corrupt: group.is_corrupt(self.context.now),
@@ -181,6 +181,7 @@ impl Shard {
         group.call_replica(context, |replica, _| {
             replica.force_recovery(epoch, committed_index, record.encode())
         });
+        context.directory.groups.remove(&id);
         group.timers = crate::leadership::Timers::new(context.now);
     }
 

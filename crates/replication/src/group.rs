@@ -15,6 +15,7 @@ use crate::apply::ApplyProgress;
 use crate::catch_up::ReservationSlot;
 use crate::catch_up_budget::CatchUpBudget;
 use crate::checkpoint::CheckpointState;
+use crate::directory::DirectoryDependents;
 use crate::health::FailureDetector;
 use crate::leader_state::LeaderState;
 use crate::leadership::Timers;
@@ -49,6 +50,7 @@ pub(crate) struct Context {
     pub(crate) catch_up_budget: CatchUpBudget,
     pub(crate) transfer_budget: TransferBudget,
     pub(crate) parking_budget: ParkingBudget,
+    pub(crate) directory: DirectoryDependents,
     pub(crate) output: Output,
     pub(crate) stats: ShardStats,
 }
@@ -71,6 +73,7 @@ impl Context {
             catch_up_budget: CatchUpBudget::default(),
             transfer_budget: TransferBudget::default(),
             parking_budget: ParkingBudget::default(),
+            directory: DirectoryDependents::default(),
             output: Output::default(),
             stats: ShardStats::default(),
             config,

@@ -239,6 +239,9 @@ impl Group {
         let backoff = context.health.add_disk_delay(backoff);
         self.timers.deadline = now + context.random.random_range(backoff..backoff * 2);
         self.query_removal(context);
+        if self.awaits_directory_check(context) {
+            return;
+        }
         // A leader stamps entries with the time, and its votes count only once they are on disk.
         if self.estimate_wall_time(context).is_some() && !context.health.is_disk_stalled() {
             self.timers.campaign_count = self.timers.campaign_count.saturating_add(1);

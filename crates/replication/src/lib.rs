@@ -20,6 +20,7 @@ mod catch_up;
 mod catch_up_budget;
 mod checkpoint;
 mod config;
+mod directory;
 mod forced;
 mod group;
 mod group_table;
@@ -54,6 +55,7 @@ mod writes;
 
 pub use checkpoint::{CheckpointAction, FetchedSnapshot, GroupCapture};
 pub use config::{LoadLimits, NodeCondition, ShardConfig, TICK_INTERVAL};
+pub use directory::{DependentCounts, DirectoryState};
 pub use forced::{OperationCounts, ReplicaReport, UncommittedPage};
 pub use health::{ShardHealth, ZoneMap};
 pub use job::{Job, ProposalResult, ReadTicket, ReceiptTicket, StoredReadFailure};

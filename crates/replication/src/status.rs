@@ -114,7 +114,7 @@ impl Shard {
             leader: group.replica.get_leader(),
             is_available: group.replica.is_established_leader() && !self.context.is_restoring(group.id),
             has_live_leader: !group.replica.is_leader() && group.is_leader_alive(self.context.now),
-            trust: group.replica.get_hard_state().trust,
+            trust: group.get_effective_trust(&self.context),
             is_superseded: group.replica.is_superseded(),
             membership: group.replica.get_log().get_membership().clone(),
             is_membership_committed: group.replica.get_log().get_membership_index()

@@ -33,7 +33,7 @@ pub(crate) struct Cluster {
     pub streams: RefCell<Vec<Rc<Stream>>>,
     /// Raised when all faults must end.
     pub faults_ended: Flag,
-    /// Nodes that may become a group's only voter. A second disk of one is more than a faulty minority.
+    /// Nodes that may become a group's only voter.
     pub surviving_nodes: RefCell<Vec<NodeId>>,
     /// Raised when clients must finish.
     pub clients_ended: Flag,

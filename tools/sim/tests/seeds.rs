@@ -145,7 +145,13 @@ fn restore_cluster_under_faults() {
 #[test]
 fn force_recovery_under_faults() {
     let coverage = assert_seeds_pass("forced-recovery", 0..60).coverage;
-    for path in ["recovery forced", "recovery without loss", "recovery interrupted", "discarded bytes"] {
+    for path in [
+        "recovery forced",
+        "recovery without loss",
+        "recovery interrupted",
+        "discarded bytes",
+        "old data directory of a survivor started",
+    ] {
         assert!(coverage.contains_key(path), "no seed reached {path:?}");
     }
 }

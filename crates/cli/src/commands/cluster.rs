@@ -57,7 +57,7 @@ enum Operation {
         /// Which copy of the cluster to restore. The command lists the IDs if the bucket has several
         #[arg(long, value_name = "BRANCH_ID")]
         branch: Option<String>,
-        /// Finish without missing objects, which loses their bytes. Also applies to a restore that has started
+        /// Finish without missing objects, which loses their bytes and can bring deleted streams back. Also applies to a restore that has started
         #[arg(long)]
         accept_loss: bool,
         /// Replicas of each group: 1, 3 or 5 [default: 3, or 1 on a single node]
@@ -74,10 +74,11 @@ enum Operation {
         #[arg(long)]
         json: bool,
     },
-    /// Make this cluster the owner of its objects. Any other copy of it must be stopped, and loses its data
+    /// Make this cluster the owner of its objects. Any other copy of it must be stopped. What only that copy has
+    /// acknowledged is lost, and its offsets get other bytes
     ClaimBucket,
-    /// Serve after a power loss although the bucket cannot be checked. Loses data if a copy of these disks has
-    /// run elsewhere
+    /// Serve after a power loss although the bucket cannot be checked. If a copy of these disks has run
+    /// elsewhere, what it has acknowledged is lost, and its offsets get other bytes
     Resume,
     /// Move all replicas off nodes, which stay members
     Drain(MemberArgs),
@@ -85,8 +86,12 @@ enum Operation {
     Undrain(MemberArgs),
     /// Rebuild the replicas of running or dead nodes elsewhere, and take the nodes out of the cluster
     Remove(MemberArgs),
-    /// Let a rebooted node vote although another voter is unreachable. Loses data if the node runs on an
-    /// earlier copy of its data directory, or if another copy is started later
+    /// Let a rebooted node vote although another voter is unreachable. If its data directory is an earlier copy,
+    /// or another copy is started later, acknowledged appends are lost and their offsets get other bytes
+    ///
+    /// The command refuses a copy that lacks the last WAL position which the node published in the bucket. A node
+    /// publishes every 5 s times the number of nodes, and not during an outage of the store. No later copy is
+    /// detected.
     TrustDisk {
         /// Node ID
         node: u32,

@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use super::{BucketOwnership, ClusterView, ServingPermit};
 use crate::JoinedNode;
+use crate::directory_check::DirectoryCheck;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 use crate::service::Shared;
@@ -132,6 +133,7 @@ pub(crate) struct Reporter {
     ownership: Arc<BucketOwnership>,
     shared: Arc<Shared>,
     health: Arc<HealthMonitor>,
+    directory_check: Arc<DirectoryCheck>,
     rejoin_progress: Mutex<RejoinProgress>,
     load_meter: Mutex<LoadMeter>,
 }
@@ -141,6 +143,7 @@ impl Reporter {
         joined: &JoinedNode,
         shared: &Arc<Shared>,
         health: &Arc<HealthMonitor>,
+        directory_check: &Arc<DirectoryCheck>,
         rejoin_progress: RejoinProgress,
     ) -> Self {
         Self {
@@ -149,6 +152,7 @@ impl Reporter {
             ownership: joined.ownership.clone(),
             shared: shared.clone(),
             health: health.clone(),
+            directory_check: directory_check.clone(),
             rejoin_progress: Mutex::new(rejoin_progress),
             load_meter: Mutex::default(),
         }
@@ -256,6 +260,7 @@ impl Reporter {
             groups: groups.collect(),
             leaderless_groups,
             restore_errors: shared.tiering.get_restore_errors(),
+            remedy: self.directory_check.describe_remedy(),
         }
     }
 }

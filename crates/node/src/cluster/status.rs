@@ -251,6 +251,7 @@ impl StatusCollector {
         let nodes = self.describe_nodes(map, reports);
         let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
         let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes) };
+        remedies.extend(reports.values().filter_map(|report| report.remedy.clone()));
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();
         if missing_objects > 0 {

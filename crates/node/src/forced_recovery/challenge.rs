@@ -4,42 +4,61 @@
 use std::time::Duration;
 
 use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId, Ownership};
+use tokio::time::{Instant, sleep};
 
-use super::{RecoveryError, RecoveryPlan};
-use crate::cluster::ServingPermit;
+use super::{POLL_INTERVAL, RecoveryError, RecoveryPlan};
 use crate::forced_recovery::ForcedRecovery;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
 pub const RECOVERY_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
 
 const _: () = assert!(RECOVERY_CHALLENGE_DURATION.as_millis() > 2 * Arbiter::CHECK_INTERVAL.as_millis());
+/// Covers the election of a coordinator, and its challenge.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ForcedRecovery {
     /// Fails if the bucket shows that the cluster runs elsewhere, or if `plan` has become outdated meanwhile.
     pub(super) async fn challenge_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let metadata_group = self.cluster.get_map().get_metadata_group();
+        let session_id = OwnerSessionId(self.node.generate_random_number());
         if !plan.groups.iter().any(|planned| planned.group == metadata_group) {
-            if self.ownership.get_bucket_ownership() == Some(Ownership::Unclaimed) {
-                self.require_no_legacy_writer(OwnerSessionId(self.node.generate_random_number())).await?;
-            }
-            // The own coordinator would answer a challenge, and has made one itself.
-            let is_superseded = self.ownership.get_serving_permit() == ServingPermit::Denied;
-            return if is_superseded { Err(RecoveryError::BucketInUse) } else { Ok(()) };
+            // The own coordinator would answer a challenge, and makes one itself.
+            return match self.wait_for_ownership().await? {
+                Ownership::Owner | Ownership::Waiting => Ok(()),
+                Ownership::Unclaimed => self.require_no_legacy_writer(session_id).await,
+                Ownership::Contested | Ownership::Superseded => Err(RecoveryError::BucketInUse),
+            };
         }
         let records = OwnerRecords::new(&self.tiering);
         let earlier = records.list_records().await.map_err(RecoveryError::from_store)?;
-        let session_id = OwnerSessionId(self.node.generate_random_number());
         let challenge = records.run_challenge(session_id, &earlier, RECOVERY_CHALLENGE_DURATION);
         if challenge.await.map_err(RecoveryError::from_store)? {
             return Err(RecoveryError::BucketInUse);
         }
-        if earlier.heartbeats.is_empty() {
+        // An earlier rehearsal of the upgrade leaves its heartbeat.
+        let mut is_unclaimed = true;
+        for &heartbeat in &earlier.heartbeats {
+            is_unclaimed &=
+                !records.load_heartbeat(heartbeat).await.is_ok_and(|(lineage, _)| !lineage.is_unclaimed());
+        }
+        if is_unclaimed {
             self.require_no_legacy_writer(session_id).await?;
         }
         if self.plan_recovery().await?.plan_id != plan.plan_id {
             return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
         }
         Ok(())
+    }
+
+    async fn wait_for_ownership(&self) -> Result<Ownership, RecoveryError> {
+        let deadline = Instant::now() + ANNOUNCEMENT_TIMEOUT;
+        while Instant::now() < deadline {
+            match self.ownership.get_bucket_ownership() {
+                Some(ownership) => return Ok(ownership),
+                None => sleep(POLL_INTERVAL).await,
+            }
+        }
+        Err(RecoveryError::from_store("the coordinator has not announced who owns the bucket"))
     }
 
     async fn require_no_legacy_writer(&self, session_id: OwnerSessionId) -> Result<(), RecoveryError> {

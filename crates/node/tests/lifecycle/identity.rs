@@ -14,12 +14,12 @@ use crate::ownership::disconnect_store;
 use crate::{check_streams, create_streams};
 
 /// Returns another machine with a copy of the disk of `machine`.
-fn copy_to_new_machine(machine: &Machine) -> Machine {
+pub fn copy_to_new_machine(machine: &Machine) -> Machine {
     Machine { marker: Default::default(), ..machine.copy_disk() }
 }
 
 /// Waits for several election timeouts, then asserts that `processes` lead no group.
-async fn assert_no_quorum(processes: &[&Process]) {
+pub async fn assert_no_quorum(processes: &[&Process]) {
     sleep(Duration::from_secs(15)).await;
     for process in processes {
         let statuses = process.node.list_group_statuses().await;
@@ -285,7 +285,7 @@ fn delete_late_positions_of_idle_and_dead_nodes() {
         processes.pop();
         let prefix = format!("{}/positions", processes[0].node.get_descriptor().unwrap().cluster_id);
         for (node, run_id) in [(2, 9), (3, 3)] {
-            let path = format!("{prefix}/{node}/{run_id:016x}-{:016x}-0", 0);
+            let path = format!("{prefix}/{node}/{run_id:016x}-{:016x}-0-0", 0);
             launcher.object_store.put(&path.into(), "".into()).await.unwrap();
         }
         wait_until(async || launcher.object_store.list(Some(&prefix.as_str().into())).count().await == 3)
@@ -325,5 +325,30 @@ fn stop_the_duplicate_that_peers_do_not_send_to() {
         sleep(Duration::from_secs(20)).await;
         assert_eq!((winner.task.is_finished(), loser.task.is_finished()), (false, true));
         assert!(winner.is_ready().await);
+    });
+}
+
+/// Node 2 rejoins the groups that do not need node 1, and must not replace the evidence against the others.
+#[test]
+fn refuse_to_trust_backup_that_votes_in_other_groups() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        processes.extend([4, 5].map(|id| launcher.start_node(id, &Machine::default()).unwrap()));
+        sleep(Duration::from_secs(30)).await;
+        let backup = copy_to_new_machine(&machines[1]);
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(30)).await;
+        processes.drain(..2);
+        let process = launcher.start_node(2, &backup).unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let statuses = process.node.list_group_statuses().await;
+        assert!(statuses.iter().any(|status| status.trust == Trust::Verified), "{statuses:?}");
+        let error = process.node.trust_disk(NodeId(2), false).await.unwrap_err();
+        assert!(error.to_string().contains("which the bucket records"), "{error}");
+
+        // A recovery does not assume either that the backup has every committed entry.
+        let plan = process.node.plan_recovery().await.unwrap();
+        assert!(!plan.groups.is_empty());
+        assert!(plan.groups.iter().all(|group| group.committed_index.is_some()), "{plan:?}");
     });
 }

@@ -12,6 +12,7 @@ mod ownership;
 mod pipelining;
 mod restore;
 mod restore_branches;
+mod sole_voters;
 mod store_binding;
 
 use std::time::Duration;

@@ -284,7 +284,25 @@ fn resume_only_if_reachable_bucket_shows_no_other_copy() {
         old_process.wait_for_router().await;
         assert!(!old_process.node.resume_serving().await);
 
+        // One failed request is no outage.
+        drop(old_process);
+        let store = disconnect_store(&mut launcher);
+        let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        launcher.node_stores.clear();
+        old_process.wait_for_router().await;
+        let end_outage = async {
+            sleep(Duration::from_millis(2100)).await;
+            store.state.lock().is_down = false;
+        };
+        assert!(!tokio::join!(old_process.node.resume_serving(), end_outage).0);
+
+        // The other copy has stopped, and only its WAL positions show it to a node without a coordinator.
         drop((moved, old_process));
+        let old_process = launcher.start_node(1, &copy_machines(&machines)[0]).unwrap();
+        old_process.wait_for_router().await;
+        assert!(!old_process.node.resume_serving().await);
+
+        drop(old_process);
         let old_processes = launcher.start_nodes(&copy_machines(&machines));
         old_processes[0].wait_for_router().await;
         assert!(!old_processes[0].node.resume_serving().await);
@@ -404,18 +422,42 @@ fn stay_unclaimed_after_claim_while_release_0_1_uploads() {
 
 #[test]
 fn refuse_recovery_of_copy_while_release_0_1_uploads() {
+    for follows_rehearsal in [false, true] {
+        run_test(async |mut launcher| {
+            launcher.flush_interval = Duration::from_secs(3600);
+            let machines = create_cluster_without_heartbeats(&mut launcher).await;
+            if follows_rehearsal {
+                wait_for_ownership(&launcher.start_nodes(&copy_machines(&machines)), Ownership::Unclaimed)
+                    .await;
+            }
+            let copy = launcher.start_node(3, &copy_machines(&machines)[2]).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
+            let path = put_legacy_object(&launcher, &copy).await;
+            let result = copy.node.force_recovery(&plan_id, false).await;
+            assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
+
+            launcher.object_store.delete(&path).await.unwrap();
+            copy.node.force_recovery(&plan_id, false).await.unwrap();
+        });
+    }
+}
+
+/// The copy has a coordinator, whose own challenge has not ended when the command starts.
+#[test]
+fn refuse_recovery_of_partial_copy_right_after_its_start() {
     run_test(async |mut launcher| {
-        launcher.flush_interval = Duration::from_secs(3600);
-        let snapshots = copy_machines(&create_cluster_without_heartbeats(&mut launcher).await);
-        let copy = launcher.start_node(3, &snapshots[2]).unwrap();
-        sleep(Duration::from_secs(2)).await;
+        let machines = Default::default();
+        let originals = launcher.start_nodes(&machines);
+        originals[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+        sleep(Duration::from_secs(10)).await;
+        let id = originals[0].node.get_cluster_status().await.coordinator.unwrap();
+        launcher.switch_to_new_network();
+        let copy = launcher.start_node(id, &copy_machines(&machines)[id as usize - 1]).unwrap();
+        sleep(Duration::from_millis(500)).await;
         let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
-        let path = put_legacy_object(&launcher, &copy).await;
         let result = copy.node.force_recovery(&plan_id, false).await;
         assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{result:?}");
-
-        launcher.object_store.delete(&path).await.unwrap();
-        copy.node.force_recovery(&plan_id, false).await.unwrap();
     });
 }
 

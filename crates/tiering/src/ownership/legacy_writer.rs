@@ -1,11 +1,11 @@
 //! Finds objects that a release 0.1 cluster has written after this copy of it stopped running that release.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, future, stream};
 use object_store::ObjectMeta;
 use tailwater_types::{GroupId, ObjectKey, Term};
-use tokio::time::Instant;
 
 use super::{OwnerRecords, OwnerSessionId};
 use crate::{RequestError, TieringContext, format_object_path, parse_object_path};
@@ -15,9 +15,8 @@ const MAX_LEGACY_ATTEMPT: u64 = u32::MAX as u64;
 /// Release 0.1 counts as running for this many flush intervals after an upload, and for at least the minimum.
 const ACTIVITY_FLUSH_INTERVAL_COUNT: u32 = 10;
 const MIN_ACTIVITY_DURATION: Duration = Duration::from_secs(30);
-/// A search lists no further group after this time. Only a cluster with many objects needs longer, and its uploads
-/// appear in the first groups too.
-const MAX_SEARCH_DURATION: Duration = Duration::from_secs(5);
+/// A search lists no further group after this many objects. So large a cluster uploads in its first groups too.
+const MAX_LISTED_OBJECT_COUNT: usize = 1_000_000;
 const CONCURRENT_LISTING_COUNT: usize = 64;
 
 impl TieringContext {
@@ -34,19 +33,24 @@ impl TieringContext {
         let listing = self.bucket.list_prefix(&records.build_prefix()).await?;
         let store_time = listing.iter().map(|object| SystemTime::from(object.last_modified)).max();
         let max_age = MIN_ACTIVITY_DURATION.max(flush_interval * ACTIVITY_FLUSH_INTERVAL_COUNT);
+        let listed_count = AtomicUsize::new(0);
         let is_recent_upload = |object: &ObjectMeta| {
+            listed_count.fetch_add(1, Ordering::Relaxed);
             Some(SystemTime::from(object.last_modified) + max_age) > store_time
                 && parse_object_path(&object.location)
                     .is_some_and(|(_, _, key)| key.attempt <= MAX_LEGACY_ATTEMPT)
         };
-        let deadline = Instant::now() + MAX_SEARCH_DURATION;
-        stream::iter((0..group_count).map(GroupId).take_while(|_| Instant::now() < deadline))
-            .map(|group| {
-                self.bucket.contains_object_matching(group, self.get_local_epoch(group), is_recent_upload)
-            })
-            .buffer_unordered(CONCURRENT_LISTING_COUNT)
-            .try_any(future::ready)
-            .await
+        stream::iter(
+            (0..group_count)
+                .map(GroupId)
+                .take_while(|_| listed_count.load(Ordering::Relaxed) < MAX_LISTED_OBJECT_COUNT),
+        )
+        .map(|group| {
+            self.bucket.contains_object_matching(group, self.get_local_epoch(group), is_recent_upload)
+        })
+        .buffer_unordered(CONCURRENT_LISTING_COUNT)
+        .try_any(future::ready)
+        .await
     }
 
     /// Returns zero if this node has no replica of `group`.

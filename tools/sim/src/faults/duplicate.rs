@@ -12,40 +12,58 @@ use crate::machine::Machine;
 use crate::random::draw_chance;
 use crate::run_state::count_path;
 
-fn can_duplicate(cluster: &Cluster, machine: &Machine) -> bool {
-    can_corrupt(cluster, machine) && !cluster.surviving_nodes.borrow().contains(&machine.id)
+/// The survivor of a forced recovery is a quorum by itself, so only the bucket can fence its other disks.
+fn is_survivor(cluster: &Cluster, machine: &Machine) -> bool {
+    cluster.surviving_nodes.borrow().contains(&machine.id)
+}
+
+/// Returns whether the bucket has a WAL position of the live process of `machine`.
+fn has_published_position(cluster: &Cluster, machine: &Machine) -> bool {
+    machine.get_live_process().is_some_and(|process| {
+        let part = format!("/positions/{}/{:016x}-", machine.id, process.run_id.0);
+        cluster.bucket.lock_state().objects.keys().any(|path| path.as_ref().contains(&part))
+    })
 }
 
 /// Moves a node to a copy of its disk on another server, and later starts it on the old server again.
 pub(super) async fn duplicate_disk(cluster: Rc<Cluster>) {
-    let machine = draw_victim(&cluster);
+    move_and_return(&cluster, &draw_victim(&cluster)).await;
+}
+
+pub(crate) async fn move_and_return(cluster: &Rc<Cluster>, machine: &Rc<Machine>) {
     let hold = machine.hold_down();
     if draw_chance(0.5) {
-        stop_cleanly(&machine).await;
+        stop_cleanly(machine).await;
     }
-    if !can_duplicate(&cluster, &machine) {
+    if !can_corrupt(cluster, machine) {
         return;
     }
     machine.kill_process();
     let old_server = machine.move_to_new_server(machine.get_drive().copy_contents());
     drop(hold);
-    hold_fault(&cluster).await;
+    hold_fault(cluster).await;
     let return_to_old_server = async {
-        wait_for_writes(&cluster).await;
+        wait_for_writes(cluster).await;
+        if is_survivor(cluster, machine) && !has_published_position(cluster, machine) {
+            return false;
+        }
         count_path("old data directory started");
         machine.return_to_server(old_server);
+        if is_survivor(cluster, machine) {
+            count_path("old data directory of a survivor started");
+            // Otherwise it serves if the bucket does not answer, as after a crash.
+            machine.cut_power();
+        }
         true
     };
-    offer_stale_quorum(&cluster, &machine, return_to_old_server).await;
+    offer_stale_quorum(cluster, machine, return_to_old_server).await;
 }
 
 /// Starts a replacement or a copy of a node whose process keeps running, and later stops one of the two.
 pub(super) async fn duplicate_process(cluster: Rc<Cluster>) {
     let machine = draw_victim(&cluster);
-    let Some(old_process) = machine.get_serving_process().filter(|_| can_duplicate(&cluster, &machine))
-    else {
-        return;
-    };
+    let can_duplicate = can_corrupt(&cluster, &machine) && !is_survivor(&cluster, &machine);
+    let Some(old_process) = machine.get_serving_process().filter(|_| can_duplicate) else { return };
     // Otherwise the peers refuse the new process.
     let isolation = draw_chance(0.7).then(|| cluster.isolate_node(machine.id));
     let drive = if draw_chance(0.7) { machine.get_drive().copy_contents() } else { Drive::default() };

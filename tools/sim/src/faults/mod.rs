@@ -20,6 +20,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 
 pub(crate) use self::disk::hang_disk;
+pub(crate) use self::duplicate::move_and_return;
 pub(crate) use self::membership::{change_membership_randomly, find_member_state, request_change};
 pub(crate) use self::object_store::set_store_faults;
 pub(crate) use self::process::pause_process;

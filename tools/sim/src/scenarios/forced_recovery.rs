@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::client::{Client, build_append, build_create};
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
 use crate::environment::Drive;
-use crate::faults::inject_matching_faults;
+use crate::faults::{inject_matching_faults, move_and_return};
 use crate::machine::Machine;
 use crate::model::DURABILITY;
 use crate::random::{draw_chance, draw_duration, draw_element, draw_range, draw_seed};
@@ -130,10 +130,11 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
         if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
             continue;
         }
-        let lossy_groups = plan
-            .groups
-            .iter()
-            .filter(|group| group.committed_index.is_some() || group.last_entry.index == LogIndex::ZERO);
+        let lossy_groups = plan.groups.iter().filter(|group| {
+            group.committed_index.is_some()
+                || group.last_entry.index == LogIndex::ZERO
+                || group.missing_voters == [group.survivor]
+        });
         let lossy_groups: Vec<_> = lossy_groups.map(|planned| planned.group).collect();
         // An interrupted command does not tell its epoch.
         history.lossy_epochs.borrow_mut().extend(lossy_groups.iter().map(|&group| (group, u32::MAX)));
@@ -191,6 +192,10 @@ async fn lose_quorum(cluster: &Rc<Cluster>, history: &History) {
         biased;
         () = run_operator(cluster, history, &lost_nodes) => {}
         () = end_faults_later => {}
+    }
+    if draw_chance(0.5) {
+        let cluster = cluster.clone();
+        cluster.clone().spawn_fault(async move { move_and_return(&cluster, &survivor).await });
     }
     sleep(draw_duration(10, 8000)).await;
     if let Some(machine) = draw_element(&lost_machines).filter(|_| is_majority && draw_chance(0.3)) {

@@ -153,7 +153,10 @@ fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
     lines.push(
         "\nAcknowledged appends, creations and deletions in these groups may be lost permanently, and all of\n\
          their open streams will be closed. Stop the unreachable nodes first. If they return, they erase\n\
-         their replicas of these groups. If they can be started now, do that instead: it loses nothing.\n"
+         their replicas of these groups. If they can be started now, do that instead: it loses nothing.\n\n\
+         A survivor becomes a quorum by itself, so never run it on a copy of its data directory, now or later.\n\
+         Offsets can get other bytes if it runs twice, if the copy has the last WAL position that the node\n\
+         published in the bucket, or if its old machine starts without a reboot and without the bucket.\n"
             .into(),
     );
     lines.join("\n")

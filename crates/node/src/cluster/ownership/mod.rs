@@ -18,7 +18,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub(super) use self::permit::PENDING_PERMIT_REMEDY;
-pub(crate) use self::permit::ServingPermit;
+pub(crate) use self::permit::{ServingPermit, retry_request};
 use self::session_file::LocalSessions;
 use super::ClusterMessage;
 use crate::JoinedNode;
@@ -123,6 +123,11 @@ impl BucketOwnership {
     /// Returns the last announced branch, by which `cluster restore` names this copy of the cluster.
     pub(crate) fn get_branch_id(&self) -> Option<BranchId> {
         Some(self.knowledge.lock().announced_heartbeat?.2)
+    }
+
+    /// Returns the last heartbeat that a coordinator has announced while the cluster was not superseded.
+    pub(crate) fn get_announced_heartbeat(&self) -> Option<Heartbeat> {
+        Some(self.knowledge.lock().announced_heartbeat?.1)
     }
 
     /// Asks the coordinator to discard all other copies of the cluster. Returns false if none is known.

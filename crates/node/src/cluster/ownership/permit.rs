@@ -39,6 +39,16 @@ pub(crate) enum ServingPermit {
     Denied,
 }
 
+/// Repeats a request to the bucket until it succeeds, so that one error does not count as an outage.
+pub(crate) async fn retry_request<T, E, F: Future<Output = Result<T, E>>>(send_request: impl Fn() -> F) -> T {
+    loop {
+        match send_request().await {
+            Ok(response) => return response,
+            Err(_) => sleep(RETRY_INTERVAL).await,
+        }
+    }
+}
+
 impl BucketOwnership {
     pub(crate) fn get_serving_permit(&self) -> ServingPermit {
         self.knowledge.lock().permit
@@ -82,12 +92,15 @@ impl OwnershipService {
     pub(crate) async fn resume_serving(&self) -> bool {
         let records = OwnerRecords::new(&self.tiering);
         let run_challenge = async {
-            let earlier = timeout(LISTING_TIMEOUT, records.list_records()).await.ok()?.ok()?;
+            let earlier = timeout(LISTING_TIMEOUT, retry_request(|| records.list_records())).await.ok()?;
             let session_id = OwnerSessionId(self.node.generate_random_number());
-            records.run_challenge(session_id, &earlier, RESUME_CHALLENGE_DURATION).await.ok()
+            Some(
+                retry_request(|| records.run_challenge(session_id, &earlier, RESUME_CHALLENGE_DURATION))
+                    .await,
+            )
         };
         if self.ownership.get_serving_permit() == ServingPermit::Pending
-            && timeout(2 * RESUME_CHALLENGE_DURATION, run_challenge).await == Ok(Some(true))
+            && timeout(3 * RESUME_CHALLENGE_DURATION, run_challenge).await == Ok(Some(true))
         {
             // If the own coordinator wrote the heartbeat, its next listing grants the permit.
             sleep(LISTING_TIMEOUT).await;
@@ -144,14 +157,8 @@ impl OwnershipService {
     /// Returns whether the bucket answers, and its last heartbeat is of a session that this directory does not know.
     async fn find_unknown_session(&self) -> bool {
         let records = OwnerRecords::new(&self.tiering);
-        let find_last_heartbeat = async {
-            loop {
-                match records.list_records().await {
-                    Ok(listing) => return listing.heartbeats.into_iter().max(),
-                    Err(_) => sleep(RETRY_INTERVAL).await,
-                }
-            }
-        };
+        let find_last_heartbeat =
+            async { retry_request(|| records.list_records()).await.heartbeats.into_iter().max() };
         let Ok(Some(heartbeat)) = timeout(LISTING_TIMEOUT, find_last_heartbeat).await else { return false };
         !self.ownership.knowledge.lock().local.sessions.contains(&heartbeat.session_id)
     }

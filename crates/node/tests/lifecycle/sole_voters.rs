@@ -1,0 +1,156 @@
+//! Old data directories of a node that is a quorum by itself: with one replica, or after `cluster recover`.
+
+use std::time::Duration;
+
+use tailwater_tiering::Ownership;
+use tailwater_types::{CloseReason, NodeId};
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::forced_recovery::{STREAM_COUNT, get_stream_info, lose_majority, recover_groups};
+use crate::identity::{assert_no_quorum, copy_to_new_machine};
+use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
+use crate::{check_streams, create_streams};
+
+/// Exceeds the pause between two publications of a WAL position by one of three nodes.
+const PUBLICATION_DELAY: Duration = Duration::from_secs(18);
+
+/// Returns three nodes with one replica of each group, and the index of one without the metadata group.
+async fn create_unreplicated_cluster(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>, usize) {
+    let machines = Default::default();
+    let processes = launcher.start_nodes(&machines);
+    processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+    create_streams(&processes[0], 0..STREAM_COUNT).await;
+    sleep(Duration::from_secs(3)).await;
+    let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+    (machines, processes, coordinator as usize % 3)
+}
+
+fn restart_node(launcher: &mut Launcher, processes: &mut Vec<Process>, index: usize, machine: &Machine) {
+    drop(processes.remove(index));
+    processes.insert(index, launcher.start_node(index as u32 + 1, machine).unwrap());
+}
+
+async fn assert_remedy(process: &Process, expected_text: &str) {
+    let remedies = process.node.get_cluster_status().await.remedies.concat();
+    assert!(remedies.contains(expected_text), "{remedies}");
+}
+
+#[test]
+fn lead_no_group_on_old_directory_beside_running_nodes() {
+    for (is_moved, stops_cleanly) in [(true, true), (true, false), (false, false)] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+            if stops_cleanly {
+                processes[index].node.record_clean_stop(launcher.store_url, None).await;
+            }
+            let (mut old, mut latest) = (machines[index].clone(), copy_to_new_machine(&machines[index]));
+            if is_moved {
+                restart_node(&mut launcher, &mut processes, index, &latest);
+            } else {
+                std::mem::swap(&mut old, &mut latest);
+            }
+            create_streams(&processes[index], STREAM_COUNT..2 * STREAM_COUNT).await;
+            sleep(PUBLICATION_DELAY).await;
+
+            restart_node(&mut launcher, &mut processes, index, &old);
+            assert_no_quorum(&[&processes[index]]).await;
+            assert!(!processes[index].is_ready().await);
+            assert_remedy(&processes[0], "has served from a later data directory").await;
+            processes[0].node.trust_disk(NodeId(index as u32 + 1), true).await.unwrap_err();
+
+            disconnect_store(&mut launcher);
+            restart_node(&mut launcher, &mut processes, index, &old);
+            assert_no_quorum(&[&processes[index]]).await;
+
+            launcher.node_stores.clear();
+            restart_node(&mut launcher, &mut processes, index, &latest);
+            check_streams(&processes[0], 2 * STREAM_COUNT).await;
+        });
+    }
+}
+
+#[test]
+fn close_streams_of_old_directory_in_recovery() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        sleep(Duration::from_secs(3)).await;
+
+        let plan = processes[0].node.plan_recovery().await.unwrap();
+        assert_eq!(plan.groups.len(), processes[index].node.list_group_statuses().await.len());
+        processes[0].node.force_recovery(&plan.plan_id, false).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        // The recovered directory has replaced the lost one's position.
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        check_streams(&processes[0], STREAM_COUNT).await;
+        for stream_index in 0..STREAM_COUNT {
+            let group = crate::build_name(stream_index).get_group(8);
+            let is_recovered = plan.groups.iter().any(|planned| planned.group == group);
+            let close_reason = get_stream_info(&processes[0], stream_index).await.close_reason;
+            assert_eq!(close_reason, is_recovered.then_some(CloseReason::Failed));
+        }
+    });
+}
+
+#[test]
+fn serve_without_bucket_after_crash_and_wait_for_operator_after_reboot() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let store = disconnect_store(&mut launcher);
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+
+        machines[index].marker.clear_position();
+        restart_node(&mut launcher, &mut processes, index, &machines[index]);
+        assert_no_quorum(&[&processes[index]]).await;
+        assert_remedy(&processes[0], "--skip-bucket-check").await;
+        processes[0].node.trust_disk(NodeId(index as u32 + 1), true).await.unwrap();
+        create_streams(&processes[0], 2 * STREAM_COUNT..3 * STREAM_COUNT).await;
+        store.state.lock().is_down = false;
+        check_streams(&processes[0], 3 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn ignore_positions_of_drill_after_claim() {
+    run_test(async |mut launcher| {
+        let (machines, processes, _) = create_unreplicated_cluster(&mut launcher).await;
+        drop(processes);
+        let copies = launcher.start_nodes(&copy_machines(&machines));
+        sleep(PUBLICATION_DELAY).await;
+        drop(copies);
+
+        let originals = launcher.start_nodes(&machines);
+        wait_for_ownership(&originals, Ownership::Superseded).await;
+        assert!(originals[0].node.claim_bucket());
+        wait_for_ownership(&originals, Ownership::Owner).await;
+        check_streams(&originals[0], STREAM_COUNT).await;
+    });
+}
+
+/// The copy is from the time in which the survivor was the only voter.
+#[test]
+fn rejoin_with_old_directory_of_survivor() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        recover_groups(&launcher, &survivor).await;
+        let backup = copy_to_new_machine(&machines[2]);
+        let others = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        create_streams(&survivor, STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+        drop(survivor);
+
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (2, 3), (3, 1), (3, 2)]));
+        let copy = launcher.start_node(3, &backup).unwrap();
+        assert_no_quorum(&[&copy]).await;
+        launcher.clear_faults();
+        wait_until(async || copy.is_ready().await).await;
+        let [first, _second] = others;
+        drop(first);
+        check_streams(&copy, 2 * STREAM_COUNT).await;
+    });
+}
