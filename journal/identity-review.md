@@ -79,7 +79,7 @@ six more restores at `35dab6b`.
 ### Found and fixed
 
 The reviewer wrote these fixes, and repeated the steps with them. Each has a test in `lifecycle/ownership.rs` that fails without it.
-Nobody else has reviewed them.
+The third review covers them.
 
 | Steps | Effect | Now |
 |---|---|---|
@@ -100,4 +100,19 @@ heartbeats, or a real upgrade after a rehearsal would stay `superseded` for ten 
 | `cluster trust-disk` on a snapshot that is 4 s old (24 of 24 streams lost appends) | Unavoidable unless each append waits for a PUT. More PUTs, such as one at a clean stop, would only shorten the window |
 | Snapshots of all disks that are as new as the last heartbeat replace a stopped cluster (24 of 24 streams lost an append) | The same |
 | A release 0.1 cluster that has uploaded nothing for 10 flush intervals | It writes nothing that could show it |
-| One replica on three nodes: one node starts on its old directory (10 of 24 streams unreadable, under a healthy status) | A majority is replaced by a copy, which the promises exclude. Avoidable while the bucket answers, through the published position, but that needs a new state and an override, and is not built |
+
+## Third review
+
+A third model read the second review's fixes, and found these holes. It also wrote the fixes, which nobody else has reviewed. The last
+row is from reading only; each other has a test that fails without its fix.
+
+| Steps | Effect | Now |
+|---|---|---|
+| Five nodes: one starts on an old backup beside a dead one, then `cluster trust-disk` | The node rejoined its other groups, and its first publication deleted the position that showed the backup's age. The command accepted it | The node publishes nothing while a replica depends on an outdated directory |
+| The same, then `cluster recover` | The plan counted the backup as intact, and so kept uncommitted entries | It counts as lost |
+| A rehearsal of the upgrade, then `cluster recover` on a snapshot beside release 0.1 | The rehearsal's heartbeat turned off the search for 0.1's uploads | Only a claimed heartbeat does |
+| `cluster recover` on a partial copy with a coordinator, in its first seconds | It did not wait for the coordinator's challenge, and fenced production | It waits, and also refuses if `contested` |
+| `cluster resume` meets one failed request, or the later copy has stopped and there is no coordinator | The old disks served | It retries, and compares the WAL positions |
+| `cluster claim-bucket` with a slow store | The search for 0.1's uploads ended after 5 s, and then reported none | It ends after a million objects |
+
+The [directory check](directory-check.md) closes the old directory of a node with one replica.

@@ -102,7 +102,7 @@ No check of release 0.1 is lost here, but each leaves a case untested.
 
 | Change | Not tested |
 |---|---|
-| The `forced-recovery` scenario copies the cluster and the disks of the lost nodes, but not a survivor's | A survivor becomes an only voter, so its copy is a copy of the majority. With such copies, 16 of the first 1,027 seeds failed: 6 lost or diverged entries, and 10 recoveries did not finish (in those that were read, the survivor's disk had been replaced). Without them, 3,000 seeds pass. Wipes and rollbacks stay excluded |
+| The `forced-recovery` scenario gives a survivor only the second disks that the bucket can reveal | A survivor moves, and returns to its old machine after a reboot, once it has published a position. [No protocol detects](directory-check.md#what-no-protocol-can-detect) the other copies. Wipes and rollbacks stay excluded |
 | CI runs the promise check with `--short` | Faults other than six brief ones, and the mutations of the history. The full run keeps them |
 
 ### As strict, or stricter
@@ -170,3 +170,15 @@ except those that only adopt the newtypes. Of unit tests in `src/`, and of most 
 `download_next_object_during_upload_if_objects_exceed_rewrite_memory` expected exactly 23 rewrites after 28 s, and the round's 24th now also
 ends by then. Its successor expects the 23 after 10 s. Borrowed memory hides the overlap of the stages there, so a unit test of
 `RewriteMemory` checks that.
+
+## The soak's run records, and the tests of cells
+
+A model that wrote neither checked them.
+
+| Change | Verdict |
+|---|---|
+| The soak allows one run record for each process (`5a3718a`) | As strict as possible. The bound is the number of nodes plus the number of restarts, and one node never restarts, so there is one branch |
+| `bootstrap_balanced_cells_at_any_size` let the planner move half as many replicas as there are nodes, and required two peers instead of six at 1,000 nodes* | Weaker. The [placement was fixed](cells.md#details-that-matter), and the test requires no move and six peers. A follower's share of a leader's groups is now bounded by a sixth, not a fifth |
+
+The `forced-recovery` scenario now also counts a plan as announcing a loss if its survivor is the only missing voter, which is how an
+outdated sole voter appears. No second model has checked that.
