@@ -22,12 +22,10 @@ impl StageReservation {
     }
 }
 
-/// Each stage has its own budget, so that one rewrite downloads and another decodes while a third uploads.
-/// A rewrite reserves in the order input, output, decoded blocks.
+/// Each stage has half of the budget, so that one rewrite downloads while another uploads.
 pub(super) struct RewriteMemory {
     inputs: Budget,
     outputs: Budget,
-    decoded_blocks: Budget,
     uploads: Budget,
     /// Leaves room for one upload in `uploads`, so that stalled rewrites cannot stop tiering.
     borrowed_shares: Budget,
@@ -37,8 +35,7 @@ impl RewriteMemory {
     pub fn new(budget_bytes: usize, uploads: Budget) -> Self {
         Self {
             inputs: Budget::new(budget_bytes / 2),
-            outputs: Budget::new(budget_bytes / 3),
-            decoded_blocks: Budget::new(budget_bytes / 6),
+            outputs: Budget::new(budget_bytes / 2),
             borrowed_shares: Budget::new(
                 uploads.get_capacity_bytes() - get_upload_reservation_bytes(&uploads),
             ),
@@ -52,10 +49,6 @@ impl RewriteMemory {
 
     pub async fn reserve_output(&self, byte_count: usize) -> StageReservation {
         self.reserve_or_borrow(&self.outputs, byte_count).await
-    }
-
-    pub async fn reserve_decoded_blocks(&self, byte_count: usize) -> Reservation {
-        self.decoded_blocks.reserve_bytes(byte_count).await
     }
 
     async fn reserve_or_borrow(&self, budget: &Budget, byte_count: usize) -> StageReservation {
@@ -84,13 +77,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reserve_each_stage_while_the_others_and_uploads_are_full() {
+    fn reserve_one_input_while_outputs_and_uploads_are_full() {
         let uploads = Budget::new(1000);
         let memory = RewriteMemory::new(100, uploads.clone());
         let _upload = uploads.reserve_bytes(1000);
         let _output = memory.reserve_output(200).now_or_never().unwrap();
         let _input = memory.reserve_input(200).now_or_never().unwrap();
-        assert!(memory.reserve_decoded_blocks(200).now_or_never().is_some());
         assert!(memory.reserve_input(1).now_or_never().is_none());
     }
 

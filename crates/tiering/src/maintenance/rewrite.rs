@@ -127,10 +127,10 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let input_reservation = limits.rewrite_memory.reserve_input(input_bytes as usize).await;
         let downloads = stream::iter(inputs).map(|&input| self.download_object(&context.bucket, input));
         let segments = downloads.buffered(MAX_CONCURRENT_DOWNLOADS).try_collect().await?;
-        let mut output_reservation = limits.rewrite_memory.reserve_output(input_bytes as usize).await;
-        let decoded_reservation = limits.rewrite_memory.reserve_decoded_blocks(decoded_bytes as usize).await;
+        let mut output_reservation =
+            limits.rewrite_memory.reserve_output((input_bytes + decoded_bytes) as usize).await;
         let output = self.run_rewriter(create_rewriter(segments), inputs[0]).await?;
-        drop((input_reservation, decoded_reservation));
+        drop(input_reservation);
         Ok(match output {
             RewriteOutput::Unchanged => PreparedRewrite::Unchanged,
             RewriteOutput::Empty => PreparedRewrite::Changed(None),
