@@ -92,11 +92,11 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
       () => new Response("<html>\n"),
       () => new Response("", { status: 520 }),
     ];
-    const damageResponse = async (url, request) => {
+    const corruptResponse = async (url, request) => {
       const response = await fetch(url, request);
       return isBatch(url) && faults.length > 0 ? faults.shift()(await response.text()) : response;
     };
-    const { streams, producers } = await createProducers("damage", 20, { fetch: damageResponse });
+    const { streams, producers } = await createProducers("corrupt", 20, { fetch: corruptResponse });
     await Promise.all(producers.map((producer) => producer.pipeFrom("abc")));
     assert.equal(faults.length, 0);
     await expectTexts(streams, "abc");

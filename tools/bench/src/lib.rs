@@ -14,7 +14,6 @@ mod report;
 mod report_text;
 mod retry;
 mod run;
-mod sse;
 mod stream_key;
 mod worker;
 

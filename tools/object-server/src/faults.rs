@@ -1,16 +1,16 @@
-//! Injected latency, errors and corruption.
+//! The faults that `PUT /_faults` sets.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rand::Rng;
-use rand_distr::StandardNormal;
+use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 use s3s::{S3Result, s3_error};
 use serde::Deserialize;
-use tokio::sync::watch;
+use tailwater_faulty_store::{Fault, FaultInjector, RequestKind, StoreState};
 
-/// The 99th percentile of the standard normal distribution.
-const NORMAL_P99: f64 = 2.326_347_874;
+const STALL_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_LATENCY_MS: f64 = 3_600_000.0;
 
 /// The body of `PUT /_faults`.
@@ -60,81 +60,78 @@ impl Faults {
         (p50, self.latency_p99_ms.unwrap_or(p50))
     }
 
-    fn sample_latency(&self, random: &mut impl Rng) -> Duration {
+    fn build_state(&self) -> StoreState {
         let (p50, p99) = self.get_percentiles_ms();
-        if p99 == 0.0 {
-            return Duration::ZERO;
-        }
         // A log-normal distribution needs a positive median.
-        let median = p50.max(p99 / 1000.0);
-        let deviation: f64 = random.sample(StandardNormal);
-        let latency_ms = median * (p99 / median).powf(deviation / NORMAL_P99);
-        Duration::from_secs_f64(latency_ms.min(MAX_LATENCY_MS) / 1000.0)
+        let median_ms = p50.max(p99 / 1000.0);
+        StoreState {
+            latency: Duration::from_secs_f64(median_ms / 1000.0),
+            latency_p99_factor: (median_ms > 0.0).then(|| p99 / median_ms),
+            error_probability: self.error_rate,
+            ambiguous_probability: self.ambiguous_error_rate,
+            corrupt_probability: self.corrupt_read_rate,
+            is_paused: self.stall,
+            is_down: self.outage,
+            ..StoreState::default()
+        }
     }
 }
 
-/// Applies the active faults to operations.
-#[derive(Default)]
-pub struct FaultInjector {
-    faults: watch::Sender<Faults>,
+/// Applies the last [`Faults`] to operations.
+pub struct ActiveFaults {
+    injector: FaultInjector,
+    max_put_bytes: Mutex<BTreeMap<String, u64>>,
 }
 
-impl FaultInjector {
+impl Default for ActiveFaults {
+    fn default() -> Self {
+        let injector = FaultInjector::new(SmallRng::from_os_rng(), STALL_POLL_INTERVAL);
+        Self { injector, max_put_bytes: Mutex::default() }
+    }
+}
+
+impl ActiveFaults {
     pub fn replace_faults(&self, faults: Faults) {
-        self.faults.send_replace(faults);
+        *self.injector.lock() = faults.build_state();
+        *self.max_put_bytes.lock() = faults.max_put_bytes;
     }
 
     /// Delays `operation`, and fails before or after it, according to the active faults.
-    pub async fn run_operation<T>(&self, operation: impl Future<Output = S3Result<T>>) -> S3Result<T> {
-        let mut receiver = self.faults.subscribe();
-        let faults = receiver.wait_for(|faults| !faults.stall).await.expect("self holds the sender").clone();
-        if faults.outage {
-            return Err(s3_error!(ServiceUnavailable, "injected outage"));
-        }
-        let latency = faults.sample_latency(&mut rand::rng());
-        if !latency.is_zero() {
-            tokio::time::sleep(latency).await;
-        }
-        if rand::random_bool(faults.error_rate) {
-            return Err(s3_error!(InternalError, "injected error"));
-        }
-        let output = operation.await?;
-        if rand::random_bool(faults.ambiguous_error_rate) {
-            return Err(s3_error!(InternalError, "injected error"));
-        }
-        Ok(output)
+    pub async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = S3Result<T>> + Send + 'static,
+    ) -> S3Result<T> {
+        let convert_fault = |fault| match fault {
+            Fault::Unavailable => s3_error!(ServiceUnavailable, "injected outage"),
+            _ => s3_error!(InternalError, "injected error"),
+        };
+        // Every operation is subject to the faults of a GET, which are the same here as those of a PUT.
+        self.injector.run_request(RequestKind::Get, operation, convert_fault).await
     }
 
     /// Returns whether `max_put_bytes` refuses a PUT of `byte_count` bytes with this `Authorization` header.
     pub fn is_put_too_large(&self, authorization: &str, byte_count: u64) -> bool {
         let key_id = authorization.split_once("Credential=").and_then(|(_, scope)| scope.split('/').next());
         key_id.is_some_and(|key_id| {
-            self.faults.borrow().max_put_bytes.get(key_id).is_some_and(|&max_bytes| byte_count > max_bytes)
+            self.max_put_bytes.lock().get(key_id).is_some_and(|&max_bytes| byte_count > max_bytes)
         })
     }
 
     /// Inverts one bit of `content` with probability `corrupt_read_rate`.
     pub fn corrupt_read(&self, content: &mut [u8]) {
-        if !content.is_empty() && rand::random_bool(self.faults.borrow().corrupt_read_rate) {
-            content[rand::random_range(..content.len())] ^= 1 << rand::random_range(0..8);
-        }
+        self.injector.corrupt_content(content);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use rand::SeedableRng;
-
     use super::*;
 
     #[test]
-    fn sample_latencies_with_the_requested_percentiles() {
+    fn convert_percentiles_to_median_and_factor() {
         let faults = Faults::parse_json(br#"{"latency_p50_ms":30,"latency_p99_ms":200}"#).unwrap();
-        let random = &mut rand::rngs::StdRng::seed_from_u64(1);
-        let mut samples: Vec<_> = (0..100_000).map(|_| faults.sample_latency(random)).collect();
-        samples.sort_unstable();
-        assert!((29..31).contains(&samples[50_000].as_millis()));
-        assert!((190..210).contains(&samples[99_000].as_millis()));
+        let StoreState { latency, latency_p99_factor, .. } = faults.build_state();
+        assert_eq!((latency, latency_p99_factor), (Duration::from_millis(30), Some(200.0 / 30.0)));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use s3s::{Body, S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::faults::FaultInjector;
+use crate::faults::ActiveFaults;
 use crate::listing::ListQuery;
 use crate::object_file::{self, ObjectInfo, ObjectName};
 use crate::store::Store;
@@ -47,7 +47,7 @@ pub struct RequestCounts {
 #[derive(Clone)]
 pub struct Operations {
     pub store: Arc<Store>,
-    pub faults: Arc<FaultInjector>,
+    pub faults: Arc<ActiveFaults>,
     pub counts: Arc<RequestCounts>,
     upload_budget: Arc<Semaphore>,
 }
@@ -68,7 +68,7 @@ impl Operations {
         action: impl FnOnce(&Store) -> S3Result<T> + Send + 'static,
     ) -> S3Result<T> {
         let store = Arc::clone(&self.store);
-        let operation = async {
+        let operation = async move {
             tokio::task::spawn_blocking(move || action(&store)).await.map_err(S3Error::internal_error)?
         };
         self.faults.run_operation(operation).await
@@ -132,7 +132,7 @@ fn write_object(store: &Store, input: PutObjectInput, content: &[u8]) -> S3Resul
     Ok(PutObjectOutput { e_tag: Some(build_etag(&info)), ..Default::default() })
 }
 
-fn read_object(store: &Store, faults: &FaultInjector, input: GetObjectInput) -> S3Result<GetObjectOutput> {
+fn read_object(store: &Store, faults: &ActiveFaults, input: GetObjectInput) -> S3Result<GetObjectOutput> {
     let object = store.open_object(&(input.bucket, input.key)).map_err(convert_io_error)?;
     let (file, info) = object.ok_or_else(|| s3_error!(NoSuchKey))?;
     check_read_conditions(input.if_match.as_ref(), input.if_none_match.as_ref(), info)?;

@@ -1,13 +1,13 @@
 //! Starts and restarts a machine's node, as the server and a process supervisor do.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, StopClaim, WalCommitter, Worker};
-use tailwater_types::{Trust, UnixMillis};
+use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, PeerSender, StopClaim};
+use tailwater_node_host::{Platform, START_TIME, Wal, start_node};
+use tailwater_types::{Trust, UnixMillis, WorkerIndex};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -18,8 +18,6 @@ use crate::process::{Process, Sample};
 use crate::random::{draw_chance, draw_duration, draw_range, draw_seed};
 use crate::run_state::{add_path_count, count_path, get_elapsed_time, verify};
 
-/// The true time at the start of every run.
-const START_TIME: UnixMillis = UnixMillis(1_800_000_000_000);
 pub(crate) const STORE_URL: &str = "s3://simulated";
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -70,7 +68,12 @@ fn start_process(cluster: &Rc<Cluster>, machine: &Rc<Machine>) -> Rc<Process> {
     machine.process.replace(Some(process.clone()));
     machine.is_powered.set(true);
     cluster.network.wake_links();
-    let host = Rc::new(Host { cluster: cluster.clone(), machine: machine.clone(), process: process.clone() });
+    let host = Rc::new(Host {
+        cluster: cluster.clone(),
+        machine: machine.clone(),
+        process: process.clone(),
+        wal_submission: Rc::default(),
+    });
     host.spawn_fallible(host.clone().run_node());
     process
 }
@@ -79,6 +82,50 @@ struct Host {
     cluster: Rc<Cluster>,
     machine: Rc<Machine>,
     process: Rc<Process>,
+    /// Notified when a worker has submitted a batch to the WAL.
+    wal_submission: Rc<Notify>,
+}
+
+impl Platform for Host {
+    fn get_store_address(&self) -> (&str, Option<&str>) {
+        (STORE_URL, None)
+    }
+
+    fn connect_worker(&self, worker: WorkerIndex, wal: &Rc<Wal>) -> impl PeerSender + use<> {
+        let (wal, submission) = (wal.clone(), self.wal_submission.clone());
+        SimulatedSender::new(&self.cluster, &self.process, worker, move || {
+            if wal.has_pending_batches() {
+                submission.notify_one();
+            }
+        })
+    }
+
+    async fn wait_for_wal_sync(&self) {
+        self.wal_submission.notified().await;
+        self.machine.wait_for_disk().await;
+    }
+
+    fn prepare_startup_checks(&self) {
+        if self.machine.move_count.get() > 0 {
+            // The operator lets a refused directory start again.
+            tailwater_storage::Disk::remove_file(&*self.process.drive.files, tailwater_node::DUPLICATE_PATH)
+                .ok();
+        }
+    }
+
+    async fn prepare_recovery(&self, claim: StopClaim) {
+        self.inherit_trust(claim);
+        self.machine.wait_for_disk().await;
+    }
+
+    fn record_recovery(&self, trust: Trust) {
+        self.check_trust(trust);
+        self.record_wal_sync();
+    }
+
+    fn record_wal_sync(&self) {
+        self.machine.last_sync_time.set(Instant::now());
+    }
 }
 
 impl Host {
@@ -118,43 +165,20 @@ impl Host {
     }
 
     async fn run_node(self: Rc<Self>) -> Result<(), NodeError> {
-        let Self { cluster, machine, process } = &*self;
+        let Self { cluster, machine, process, .. } = &*self;
         machine.wait_for_disk().await;
         let node = Node::open(self.build_config(), self.build_environment())?;
         process.node.get_or_init(|| node.clone());
-        let joined = node.wait_for_cluster().await?;
-        if machine.move_count.get() > 0 {
-            // The operator lets a refused directory start again.
-            tailwater_storage::Disk::remove_file(&*process.drive.files, tailwater_node::DUPLICATE_PATH).ok();
-        }
-        let claim = joined.run_startup_checks(STORE_URL, None).await?;
-        self.inherit_trust(claim);
-        machine.wait_for_disk().await;
-        let parts = node.recover(joined, claim)?;
-        self.check_trust(parts.trust);
-        machine.last_sync_time.set(Instant::now());
-        parts.node.fence_outdated_replicas().await;
-        let wal =
-            Rc::new(WalDriver { committer: RefCell::new(parts.wal_committer), submitted: Notify::new() });
-        let mut routers = Vec::new();
-        for worker_parts in parts.workers {
-            let wal = wal.clone();
-            let sender = SimulatedSender::new(cluster, process, worker_parts.get_index(), move || {
-                wal.wake_if_pending()
-            });
-            let worker = Worker::new(worker_parts);
-            routers.push(worker.get_router());
-            process.spawn(worker.run(sender));
-        }
-        parts.services.into_iter().for_each(|service| self.spawn_fallible(service.run()));
-        self.spawn_fallible(wal.clone().commit_batches(machine.clone()));
-        process.routers.get_or_init(|| routers);
+        let started = start_node(&node, &self).await?;
+        let tasks = started.workers.into_iter().chain(started.services).chain([started.wal_writer]);
+        tasks.for_each(|task| self.spawn_fallible(task));
+        process.routers.get_or_init(|| started.routers);
         count_path("node recovered");
         if cluster.bucket.lock_state().other_buckets.contains_key(&machine.id) {
             count_path("node runs with another bucket");
         }
         loop {
-            self.sample_node(&node, &wal).await;
+            self.sample_node(&node, &started.wal).await;
             sleep(cluster.settings.sample_interval).await;
         }
     }
@@ -201,7 +225,7 @@ impl Host {
     }
 
     fn build_environment(&self) -> Environment {
-        let Self { cluster, machine, process } = self;
+        let Self { cluster, machine, process, .. } = self;
         let clock_offset_ms = machine.clock_offset_ms.clone();
         Environment {
             disk: process.drive.files.clone(),
@@ -219,7 +243,7 @@ impl Host {
         }
     }
 
-    async fn sample_node(&self, node: &Node, wal: &WalDriver) {
+    async fn sample_node(&self, node: &Node, wal: &Wal) {
         let time = Instant::now();
         let (stats, groups) = futures::join!(node.get_stats(), node.list_group_statuses());
         let sample = Rc::new(Sample { stats, groups, time });
@@ -234,7 +258,8 @@ impl Host {
             && is_verified(&sample.stats)
             && !self.process.drive.has_corrupt_hot_file()
         {
-            let sync_count = wal.get_next_sync_count(&sample.stats);
+            // At this count, everything that happened before the sample is durable.
+            let sync_count = if wal.has_pending_batches() { sample.stats.wal_sync_count + 2 } else { 0 };
             let stats = node.get_stats().await;
             if is_verified(&stats)
                 && !self.process.replaced.is_raised()
@@ -252,34 +277,6 @@ impl Host {
 /// Returns whether the node holds a verified replica of every group that is placed on it.
 pub(crate) fn is_verified(stats: &NodeStats) -> bool {
     stats.missing_voter_count == 0 && stats.shards.iter().all(|shard| shard.unverified_replica_count == 0)
-}
-
-/// Stands in for the WAL's writer thread.
-struct WalDriver {
-    committer: RefCell<WalCommitter>,
-    submitted: Notify,
-}
-
-impl WalDriver {
-    fn wake_if_pending(&self) {
-        if self.committer.borrow().has_pending_batches() {
-            self.submitted.notify_one();
-        }
-    }
-
-    /// Returns a sync count at which everything that happened before `stats` is durable.
-    fn get_next_sync_count(&self, stats: &NodeStats) -> u64 {
-        if self.committer.borrow().has_pending_batches() { stats.wal_sync_count + 2 } else { 0 }
-    }
-
-    async fn commit_batches(self: Rc<Self>, machine: Rc<Machine>) -> Result<(), NodeError> {
-        loop {
-            self.submitted.notified().await;
-            machine.wait_for_disk().await;
-            self.committer.borrow_mut().commit_pending()?;
-            machine.last_sync_time.set(Instant::now());
-        }
-    }
 }
 
 /// Adds the node's own counters, as of its last sample, to the run's coverage.

@@ -2,10 +2,27 @@
 
 use std::time::Duration;
 
-use rand::Rng;
 use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::{Rng, RngCore};
 
 use crate::run_state::with_state;
+
+/// The run's generator, for code outside this crate.
+pub(crate) struct RunRandom;
+
+impl RngCore for RunRandom {
+    fn next_u32(&mut self) -> u32 {
+        with_state(|state| state.random.next_u32())
+    }
+
+    fn next_u64(&mut self) -> u64 {
+        with_state(|state| state.random.next_u64())
+    }
+
+    fn fill_bytes(&mut self, bytes: &mut [u8]) {
+        with_state(|state| state.random.fill_bytes(bytes));
+    }
+}
 
 pub(crate) fn draw_seed() -> u64 {
     with_state(|state| state.random.random())
@@ -32,8 +49,7 @@ pub(crate) fn draw_element<T>(elements: impl IntoIterator<Item = T>) -> Option<T
 
 /// Returns a number from `min` through `max` whose logarithm is roughly uniform.
 pub(crate) fn draw_magnitude(min: u64, max: u64) -> u64 {
-    let bit_count = draw_range(min.max(1).ilog2()..=max.max(1).ilog2());
-    draw_range(min.max((1 << bit_count) - 1)..=max.min((2 << bit_count) - 1))
+    tailwater_faulty_store::draw_magnitude(&mut RunRandom, min, max)
 }
 
 /// Like [`draw_magnitude`], in milliseconds.

@@ -14,20 +14,17 @@
 
 mod census;
 mod cluster;
-mod faulty_store;
 mod http;
 mod ports;
 mod process;
-mod sse;
 
 use std::time::{Duration, Instant};
 
 pub use census::BucketCensus;
 pub use cluster::{ClusterOptions, StoreStats, TestCluster};
-pub use faulty_store::{FaultyStore, StoreState, take_fault};
 pub use http::{HttpResponse, send_request};
 pub use ports::PortRange;
-pub use sse::{SseEvent, SseParser};
+pub use tailwater_faulty_store::{FaultyStore, StoreState, take_fault};
 
 /// Only detects a hang; it is not a statement about speed.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(120);

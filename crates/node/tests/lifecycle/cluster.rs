@@ -1,10 +1,11 @@
 //! Runs whole nodes on one thread, over memory disks and a paused clock.
 //!
-//! Tests script each fault here, whereas `tools/sim` draws faults and delays from a seed.
+//! Tests script each fault of this [`Platform`], whereas `tools/sim` draws faults and delays from a seed.
 //! The fuzz target `peer_message` also compiles this file, so it must use no other test module.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
@@ -14,10 +15,11 @@ use futures::future::{BoxFuture, poll_fn, try_join_all};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use tailwater_node::*;
+use tailwater_node_host::{Platform, START_TIME, Wal, start_node};
 use tailwater_router::RouterHandle;
 use tailwater_storage::{MemoryDisk, MemoryMarker, MemoryRowStore};
 use tailwater_tiering::LifecycleConfig;
-use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId, UnixMillis};
+use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId, WorkerIndex};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
 use tokio::time::{Instant, sleep, timeout};
@@ -220,22 +222,19 @@ impl Launcher {
             object_store: self.node_stores.get(&id).cloned().unwrap_or(self.object_store.clone()),
             executor: Arc::new(FaultyExecutor { node_id: id, network: self.network.clone() }),
             control_transport: Arc::new(self.network.clone()),
-            wall_clock: Arc::new(move || {
-                UnixMillis(1_800_000_000_000) + start_time.elapsed().as_millis() as u64
-            }),
+            wall_clock: Arc::new(move || START_TIME + start_time.elapsed().as_millis() as u64),
             run_id: RunId(self.run_count),
             seed: self.run_count,
         };
         let node = Node::open(config, environment)?;
         self.network.nodes.lock().insert(address.into(), node.clone());
         let (router_sender, router) = oneshot::channel();
-        let task = spawn_local(run_node(
-            node.clone(),
-            self.network.clone(),
-            self.store_url,
-            self.store_endpoint,
-            router_sender,
-        ));
+        let platform = ScriptedPlatform {
+            node: node.clone(),
+            network: self.network.clone(),
+            store_address: (self.store_url, self.store_endpoint),
+        };
+        let task = spawn_local(run_node(Rc::new(platform), router_sender));
         Ok(Process { node, task, router: router.shared(), network: self.network.clone() })
     }
 
@@ -267,38 +266,39 @@ impl Launcher {
     }
 }
 
-async fn run_node(
+struct ScriptedPlatform {
     node: Arc<Node>,
     network: Network,
-    store_url: &str,
-    store_endpoint: Option<&str>,
+    store_address: (&'static str, Option<&'static str>),
+}
+
+impl Platform for ScriptedPlatform {
+    fn get_store_address(&self) -> (&str, Option<&str>) {
+        self.store_address
+    }
+
+    fn connect_worker(&self, _: WorkerIndex, _: &Rc<Wal>) -> impl PeerSender + use<> {
+        MemorySender { source: self.node.clone(), network: self.network.clone() }
+    }
+
+    async fn wait_for_wal_sync(&self) {
+        sleep(WAL_SYNC_DURATION).await;
+        while self.network.faults.lock().hung_wal_nodes.contains(&self.node.get_config().node_id.0) {
+            sleep(WAL_SYNC_DURATION).await;
+        }
+    }
+}
+
+async fn run_node(
+    platform: Rc<ScriptedPlatform>,
     router_sender: oneshot::Sender<RouterHandle>,
 ) -> Result<(), NodeError> {
-    let joined = node.wait_for_cluster().await?;
-    let claim = joined.run_startup_checks(store_url, store_endpoint).await?;
-    let NodeParts { node: running, workers, services, mut wal_committer, .. } =
-        node.recover(joined, claim)?;
-    running.fence_outdated_replicas().await;
-    let workers: Vec<_> = workers.into_iter().map(Worker::new).collect();
-    router_sender.send(workers[0].get_router()).ok();
-    let mut tasks: Vec<_> = services.into_iter().map(|service| service.run().boxed_local()).collect();
-    for worker in workers {
-        tasks.push(
-            worker.run(MemorySender { source: node.clone(), network: network.clone() }).map(Ok).boxed_local(),
-        );
-    }
-    let (node_id, faults) = (node.get_config().node_id.0, &network.faults);
-    let commit_batches = async move {
-        loop {
-            sleep(WAL_SYNC_DURATION).await;
-            if !faults.lock().hung_wal_nodes.contains(&node_id) {
-                wal_committer.commit_pending()?;
-            }
-        }
-    };
-    tasks.push(commit_batches.boxed_local());
-    let mut tasks = try_join_all(tasks);
-    let is_paused = || faults.lock().paused_nodes.contains(&node_id);
+    let started = start_node(&platform.node, &platform).await?;
+    router_sender.send(started.routers[0].clone()).ok();
+    let mut tasks =
+        try_join_all(started.services.into_iter().chain(started.workers).chain([started.wal_writer]));
+    let is_paused =
+        || platform.network.faults.lock().paused_nodes.contains(&platform.node.get_config().node_id.0);
     loop {
         let run_until_paused =
             poll_fn(

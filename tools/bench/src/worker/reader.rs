@@ -2,6 +2,7 @@
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use rand::Rng;
+use tailwater_sse::{SseParser, Syntax};
 
 use super::stream::{Stream, get_traffic_report};
 use super::verification::ReadCursor;
@@ -10,7 +11,6 @@ use super::{Attempt, MAINTENANCE_INTERVAL, RequestKind, SECOND, Timer, Worker};
 use crate::http::{Event, ReceiveMode, Request, RequestHandle, ResponseHead};
 use crate::options::{ReaderKind, Routing, Workload};
 use crate::record::RecordEntry;
-use crate::sse::SseParser;
 use crate::stream_key::{StreamKey, StreamKind};
 
 const QUERY_ESCAPES: &AsciiSet = &NON_ALPHANUMERIC.remove(b'_').remove(b'-').remove(b'.');
@@ -300,7 +300,7 @@ impl Worker<'_> {
         reader.state = if is_catch_up || self.run.workload.readers == ReaderKind::LongPoll {
             ReadState::Body(Box::new(head))
         } else {
-            ReadState::Events(SseParser::new(head.is_base64))
+            ReadState::Events(SseParser::new(head.is_base64, Syntax::Lenient))
         };
         if reader.first_byte == FirstByte::ResponseHead {
             self.record_first_byte(index);

@@ -3,6 +3,7 @@
 use std::num::NonZeroU64;
 
 use smallvec::SmallVec;
+use tailwater_sse::SseItem;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Worker;
@@ -11,7 +12,6 @@ use super::stream::{Append, get_traffic_report};
 use crate::content::{ContentFormat, InterleavedVerifier};
 use crate::http::{HeaderValue, ResponseHead, parse_decimal};
 use crate::options::OffsetFormat;
-use crate::sse::SseItem;
 use crate::stream_key::{StreamKey, StreamKind};
 
 /// A reader's position. Bytes are committed when the offset that follows them arrives; after a disconnect,
@@ -100,8 +100,9 @@ impl Worker<'_> {
             return self.verify_content(index, bytes);
         };
         let mut parser = std::mem::take(parser);
-        let result = parser.parse_events(bytes, &mut |item| match item {
+        let result = parser.parse_items(bytes, &mut |item| match item {
             SseItem::Data(content) => self.verify_content(index, content),
+            SseItem::End => Ok(()),
             SseItem::Control(control) => {
                 let cache_cursor = control.stream_cursor.unwrap_or_default().as_bytes();
                 self.commit_read(

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
-use tailwater_testkit::{SseEvent, SseParser};
+use tailwater_sse::{EventParser, SseEvent};
 use tokio::time::timeout;
 
 use super::http::{get_header, parse_offset};
@@ -16,7 +16,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(45);
 
 #[derive(Default)]
 struct EventReader {
-    parser: SseParser,
+    parser: EventParser,
     is_json: bool,
     stream_bytes: Vec<u8>,
     /// The prefix of `stream_bytes` that a control event has followed. A client discards the rest.
@@ -26,7 +26,9 @@ struct EventReader {
 
 impl EventReader {
     fn add_input(&mut self, input: &[u8], time_us: u64) -> anyhow::Result<()> {
-        self.parser.parse_events(input, |event| {
+        let mut events = Vec::new();
+        let result = self.parser.parse_events(input, &mut events);
+        for event in events {
             match event {
                 SseEvent::Data(data) if self.is_json => self.stream_bytes.extend(decode_messages(&data)?),
                 SseEvent::Data(data) => self.stream_bytes.extend(data),
@@ -37,8 +39,8 @@ impl EventReader {
                     self.confirmed_length = self.stream_bytes.len();
                 }
             }
-            Ok(())
-        })
+        }
+        result.map_err(anyhow::Error::msg)
     }
 }
 
@@ -52,7 +54,7 @@ pub async fn read_events(
 ) -> Response {
     let is_base64 = get_header(response.headers(), "stream-sse-data-encoding") == Some("base64");
     let (mut reader, mut body) = (
-        EventReader { parser: SseParser::new(is_base64), is_json, ..EventReader::default() },
+        EventReader { parser: EventParser::new(is_base64), is_json, ..EventReader::default() },
         response.into_body(),
     );
     let mut response = Response { status: 200, ..Response::default() };

@@ -1,54 +1,28 @@
-//! An object store whose requests are slow, fail, or take effect after their sender has given up.
+//! The cluster's bucket. Each node reaches it through a [`FaultyStore`], whose requests it records and checks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
-use object_store::{
-    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
-};
+use object_store::{ObjectStore, PutOptions, PutPayload};
 use parking_lot::{Mutex, MutexGuard};
+use tailwater_faulty_store::{Fault, FaultInjector, FaultyStore, StoreObserver, StoreState};
 use tailwater_types::{Bytes, NodeId};
-use tokio::time::sleep;
 
-use crate::random::{draw_chance, draw_duration, draw_range, sleep_up_to};
+use crate::random::RunRandom;
 use crate::run_state::{count_path, extend_trace, verify};
 
 pub(crate) const CORRUPT_GET_PATH: &str = "store: corrupt GET";
-const STALL_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_LATE_REQUEST_DELAY_MS: u64 = 6000;
-
-#[derive(Debug, Clone, Default)]
-pub(crate) struct StoreFaults {
-    /// Each request also waits for up to this long.
-    pub extra_delay: Duration,
-    /// Applies `extra_delay` only to this share of the requests.
-    pub slow_probability: f64,
-    /// The request fails without effect.
-    pub error_probability: f64,
-    /// The request takes effect and fails.
-    pub ambiguous_probability: f64,
-    /// The request fails and takes effect seconds later.
-    pub late_probability: f64,
-    pub corrupt_probability: f64,
-    /// Requests wait, and take effect when the stall ends.
-    pub is_stalled: bool,
-    /// Larger PUTs fail without effect.
-    pub max_put_bytes: Option<usize>,
-    /// Limits the faults to one node's requests.
-    pub only_node: Option<NodeId>,
-}
+const PAUSE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(crate) struct BucketState {
-    pub faults: StoreFaults,
+    faults: StoreState,
+    /// Limits `faults` to one node's requests.
+    only_node: Option<NodeId>,
+    injectors: BTreeMap<NodeId, FaultInjector>,
     /// What the next processes of these nodes use instead of this bucket.
     pub other_buckets: BTreeMap<NodeId, Arc<dyn ObjectStore>>,
     pub objects: BTreeMap<Path, Bytes>,
@@ -77,75 +51,41 @@ impl Bucket {
     }
 
     pub fn connect(self: &Arc<Self>, node: NodeId) -> Arc<dyn ObjectStore> {
-        let other_bucket = self.lock_state().other_buckets.get(&node).cloned();
-        other_bucket.unwrap_or_else(|| Arc::new(BucketClient { bucket: self.clone(), node }))
+        let mut state = self.lock_state();
+        if let Some(other_bucket) = state.other_buckets.get(&node) {
+            return other_bucket.clone();
+        }
+        let create_injector = || FaultInjector::new(RunRandom, PAUSE_POLL_INTERVAL);
+        let injector = state.injectors.entry(node).or_insert_with(create_injector).clone();
+        self.publish_faults(&state);
+        Arc::new(FaultyStore {
+            objects: self.contents.clone(),
+            state: injector,
+            spawns_requests: true,
+            observer: Some(Arc::new(RequestChecker { bucket: self.clone(), node })),
+        })
+    }
+
+    /// Replaces the faults of all nodes. With `only_node`, the others have none.
+    pub fn set_faults(&self, faults: StoreState, only_node: Option<NodeId>) {
+        let mut state = self.lock_state();
+        (state.faults, state.only_node) = (faults, only_node);
+        self.publish_faults(&state);
+    }
+
+    fn publish_faults(&self, state: &BucketState) {
+        for (&node, injector) in &state.injectors {
+            let is_affected = state.only_node.is_none_or(|only_node| only_node == node);
+            let faults = if is_affected { state.faults.clone() } else { StoreState::default() };
+            *injector.lock() = StoreState { max_round_trip_time: self.max_delay, ..faults };
+        }
     }
 }
 
-#[derive(Debug, Clone)]
-struct BucketClient {
+#[derive(Debug)]
+struct RequestChecker {
     bucket: Arc<Bucket>,
     node: NodeId,
-}
-
-fn build_error(cause: &'static str) -> Error {
-    count_path(cause);
-    Error::Generic { store: "simulated", source: cause.into() }
-}
-
-impl BucketClient {
-    fn get_faults(&self) -> StoreFaults {
-        let faults = self.bucket.lock_state().faults.clone();
-        if faults.only_node.is_none_or(|node| node == self.node) { faults } else { StoreFaults::default() }
-    }
-
-    /// Runs `effect` under the active faults, in a task that outlives the caller.
-    async fn send_request<T: Send + 'static>(
-        &self,
-        effect: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        let client = self.clone();
-        let request = async move {
-            let faults = client.get_faults();
-            sleep_up_to(client.bucket.max_delay / 2).await;
-            if draw_chance(faults.slow_probability) {
-                sleep_up_to(faults.extra_delay).await;
-            }
-            while client.get_faults().is_stalled {
-                sleep(STALL_POLL_INTERVAL).await;
-            }
-            if draw_chance(faults.error_probability) {
-                return Err(build_error("store: failed request"));
-            }
-            if draw_chance(faults.late_probability) {
-                tokio::spawn(sleep(draw_duration(10, MAX_LATE_REQUEST_DELAY_MS)).then(|()| effect));
-                return Err(build_error("store: late request"));
-            }
-            let result = effect.await;
-            sleep_up_to(client.bucket.max_delay / 2).await;
-            if draw_chance(faults.ambiguous_probability) {
-                Err(build_error("store: ambiguous request"))
-            } else {
-                result
-            }
-        };
-        tokio::spawn(request).await.expect("requests are never cancelled")
-    }
-
-    async fn delete_object(self, path: Path) -> Result<Path> {
-        let bucket = self.bucket.clone();
-        self.send_request(async move {
-            tracing::debug!(%path, "DELETE takes effect");
-            extend_trace(path.as_ref().as_bytes());
-            count_path("store: DELETE");
-            bucket.contents.delete(&path).await?;
-            let mut state = bucket.lock_state();
-            state.objects.remove(&path);
-            state.deleted_paths.insert(path.clone());
-            Ok(path)
-        })
-        .await
-    }
 }
 
 /// Lists a PUT as pending until it is dropped.
@@ -157,15 +97,8 @@ impl Drop for PendingPut {
     }
 }
 
-impl fmt::Display for BucketClient {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "simulated bucket of node {}", self.node)
-    }
-}
-
-#[async_trait]
-impl ObjectStore for BucketClient {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+impl StoreObserver for RequestChecker {
+    fn begin_put(&self, path: &Path, payload: &PutPayload, options: &PutOptions) -> Box<dyn FnOnce() + Send> {
         extend_trace(path.as_ref().as_bytes());
         payload.iter().for_each(|chunk| extend_trace(chunk));
         let is_new = self.bucket.lock_state().put_paths.insert(path.clone());
@@ -188,59 +121,34 @@ impl ObjectStore for BucketClient {
         );
         self.bucket.lock_state().pending_puts.insert(path.clone(), self.node);
         let pending_put = PendingPut(self.bucket.clone(), path.clone());
-        let max_bytes = self.get_faults().max_put_bytes.unwrap_or(usize::MAX);
-        self.send_request(async move {
-            if payload.content_length() > max_bytes {
-                return Err(build_error("store: large PUT failed"));
-            }
-            let (PendingPut(bucket, path), bytes) = (&pending_put, Bytes::from(payload.clone()));
+        let bytes = Bytes::from(payload.clone());
+        Box::new(move || {
+            let PendingPut(bucket, path) = &pending_put;
             tracing::debug!(%path, byte_count = bytes.len(), "PUT takes effect");
-            let result = bucket.contents.put_opts(path, payload, options).await?;
             bucket.lock_state().objects.insert(path.clone(), bytes);
-            Ok(result)
         })
-        .await
     }
 
-    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+    fn record_get(&self, path: &Path) {
         extend_trace(path.as_ref().as_bytes());
-        let (bucket, path) = (self.bucket.clone(), path.clone());
-        let mut result =
-            self.send_request(async move { bucket.contents.get_opts(&path, options).await }).await?;
-        if !result.range.is_empty() && draw_chance(self.get_faults().corrupt_probability) {
-            count_path(CORRUPT_GET_PATH);
-            let empty_payload = GetResultPayload::Stream(stream::empty().boxed());
-            if let GetResultPayload::Stream(chunks) = std::mem::replace(&mut result.payload, empty_payload) {
-                let mut bytes = chunks.try_collect::<Vec<_>>().await?.concat();
-                let index = draw_range(0..bytes.len());
-                bytes[index] ^= 1 << draw_range(0..8);
-                result.payload = GetResultPayload::Stream(stream::iter([Ok(bytes.into())]).boxed());
-            }
-        }
-        Ok(result)
     }
 
-    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        let client = self.clone();
-        paths.map_ok(move |path| client.clone().delete_object(path)).try_buffered(1000).boxed()
+    fn record_deletion(&self, path: &Path) {
+        tracing::debug!(%path, "DELETE takes effect");
+        extend_trace(path.as_ref().as_bytes());
+        count_path("store: DELETE");
+        let mut state = self.bucket.lock_state();
+        state.objects.remove(path);
+        state.deleted_paths.insert(path.clone());
     }
 
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        let (client, bucket, prefix) = (self.clone(), self.bucket.clone(), prefix.cloned());
-        let list_objects = async move { Ok(bucket.contents.list(prefix.as_ref())) };
-        async move { client.send_request(list_objects).await }.try_flatten_stream().boxed()
-    }
-
-    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        let (bucket, prefix) = (self.bucket.clone(), prefix.cloned());
-        self.send_request(async move { bucket.contents.list_with_delimiter(prefix.as_ref()).await }).await
-    }
-
-    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
-        Err(Error::NotSupported { source: "the simulated bucket has no multipart uploads".into() })
-    }
-
-    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
-        Err(Error::NotSupported { source: "the simulated bucket has no copies".into() })
+    fn record_fault(&self, fault: Fault) {
+        count_path(match fault {
+            Fault::Unavailable | Fault::Forbidden | Fault::Failed => "store: failed request",
+            Fault::TooLarge => "store: large PUT failed",
+            Fault::Late => "store: late request",
+            Fault::Ambiguous => "store: ambiguous request",
+            Fault::Corrupt => CORRUPT_GET_PATH,
+        });
     }
 }

@@ -7,7 +7,7 @@ mod executor;
 mod link;
 mod network;
 
-pub(crate) use bucket::{Bucket, CORRUPT_GET_PATH, StoreFaults};
+pub(crate) use bucket::{Bucket, CORRUPT_GET_PATH};
 pub(crate) use control::start_control_transport;
 pub(crate) use drive::{Drive, HOT_DIRECTORY};
 pub(crate) use executor::start_executor;

@@ -3,10 +3,10 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tailwater_faulty_store::StoreState;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, RECOVERY_TIMEOUT};
-use crate::environment::StoreFaults;
 use crate::faults::{pause_process, set_store_faults};
 use crate::random::{draw_element, draw_range};
 use crate::run_state::{count_path, get_path_count, verify};
@@ -30,12 +30,12 @@ pub(super) async fn run_leader_change() {
     let cluster = Cluster::bootstrap(settings).await;
     start_steady_workloads(&cluster, CLIENTS_PER_WORKLOAD);
     // A twentieth of the requests waits for up to 2.5 s, so one in a hundred takes over 2 s.
-    let faults = StoreFaults {
+    let faults = StoreState {
         slow_probability: 0.05,
         extra_delay: Duration::from_millis(2500),
-        ..StoreFaults::default()
+        ..StoreState::default()
     };
-    let slow_store = set_store_faults(&cluster, faults);
+    let slow_store = set_store_faults(&cluster, faults, None);
     for round in 0..4 {
         sleep(Duration::from_millis(draw_range(4000..6000))).await;
         interrupt_upload(&cluster, round).await;

@@ -3,13 +3,13 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tailwater_faulty_store::StoreState;
 use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_types::{Expiry, NodeId, OffsetToken, Outcome, ReadStart};
 use tokio::time::{Instant, sleep};
 
 use crate::client::{Client, HOT_BUDGET_PATH};
 use crate::cluster::Cluster;
-use crate::environment::StoreFaults;
 use crate::faults::set_store_faults;
 use crate::model::{REFUSAL, Stream};
 use crate::run_state::{get_path_count, verify};
@@ -37,13 +37,13 @@ pub(super) async fn run_store_stall(stall_duration: Duration) {
         cluster.spawn_client(run_producer(client.clone()));
     }
     let slow =
-        StoreFaults { slow_probability: 1.0, extra_delay: Duration::from_secs(5), ..StoreFaults::default() };
-    let slow_store = set_store_faults(&cluster, slow);
+        StoreState { slow_probability: 1.0, extra_delay: Duration::from_secs(5), ..StoreState::default() };
+    let slow_store = set_store_faults(&cluster, slow, None);
     sleep(Duration::from_secs(10)).await;
     drop(slow_store);
 
     let stalled_store =
-        set_store_faults(&cluster, StoreFaults { is_stalled: true, ..StoreFaults::default() });
+        set_store_faults(&cluster, StoreState { is_paused: true, ..StoreState::default() }, None);
     let isolation = cluster.isolate_node(LAGGING_NODE);
     sleep(Duration::from_secs(3)).await;
     let stall_end = Instant::now() + stall_duration;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::Read;
 use std::time::Duration;
 
-use tailwater_testkit::{SseEvent, SseParser};
+use tailwater_sse::{EventParser, SseEvent};
 use tailwater_types::OffsetToken;
 use ureq::{Agent, BodyReader};
 
@@ -14,7 +14,7 @@ use super::assert_bytes_equal;
 pub struct EventReader {
     url: String,
     body: BodyReader<'static>,
-    parser: SseParser,
+    parser: EventParser,
     events: VecDeque<SseEvent>,
     start_offset: usize,
     received: Vec<u8>,
@@ -29,7 +29,7 @@ impl EventReader {
         let response = Agent::from(config.build()).get(&url).call().expect(&url);
         assert_eq!(response.headers()["stream-sse-data-encoding"], "base64");
         let (body, parser, events) =
-            (response.into_body().into_reader(), SseParser::new(true), VecDeque::new());
+            (response.into_body().into_reader(), EventParser::new(true), VecDeque::new());
         Self { url, body, parser, events, start_offset, received: Vec::new(), is_closed: false }
     }
 
@@ -72,10 +72,6 @@ impl EventReader {
         let mut buffer = [0; 64 << 10];
         let length = self.body.read(&mut buffer).expect(&self.url);
         assert!(length > 0, "{} ended early", self.url);
-        let add_event = |event| {
-            self.events.push_back(event);
-            Ok(())
-        };
-        self.parser.parse_events(&buffer[..length], add_event).expect(&self.url);
+        self.parser.parse_events(&buffer[..length], &mut self.events).expect(&self.url);
     }
 }
