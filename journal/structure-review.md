@@ -29,19 +29,24 @@ Swarm seeds 5000 to 6499 passed and reached it 839 times.
 
 ## What stays, and why
 
-- **Four `unreachable!` on the router's `Reply`.** Writes, reads and queries share one table, because they share retries
-  and their order. Callers get a typed result, and `receive_reply` retries after a reply of another kind. Types inside the
-  table would need a channel for each request or a result table for each kind, on the append path. Neither was built.
-- **One on `ApplyResult`, and one on `Operation` in `streams/transition.rs`.** A log holds every kind of command, so some
-  function must pair commands with results. Splitting the types would move these assertions.
-- **Two in-memory hosts.** The lifecycle tests need fixed delays and scripted faults, so that a regression test does not
-  depend on a seed. The simulator draws every delay, and checks invariants in its disk and network.
-- **`#[path]` in two fuzz targets and one example.** It shares test code without a copy, and CI compiles each use. A crate
-  for the node's test host would depend on the crate that it tests.
-- **Faulty object stores.** `FaultyStore` fails exactly the requests that a test names. The simulator's bucket draws from
-  the run's seed, applies requests late and checks keys. `object-server` injects faults over HTTP, under the real S3 client.
-- **Two SSE parsers.** The load generator's is incremental and part of the binary. The one in `testkit` is short and
-  strict, and keeps the history checkers independent of the binary's code.
+- **`#[path]` in the fuzz targets and one example.** It shares test code without a copy, and CI compiles each use.
+- **Two platforms under one in-memory host.** The lifecycle tests need fixed delays and scripted faults, so that a regression
+  test does not depend on a seed. The simulator draws every delay, and checks invariants in its disk and network.
+- **Seven `unreachable!` in `streams/cache.rs` and `router/tails/join.rs`.** They assert the states of private slots.
+
+## What the review kept, and a later change removed
+
+| Kept | Now | Rejected |
+|---|---|---|
+| Four `unreachable!` on the router's `Reply` | One table of results for each kind of request, by slot | A shared cell for each request, which adds an allocation to each append. It was not built |
+| One on `ApplyResult` | A proposal is a write or a maintenance command. `apply_write` returns a `WriteResult`, and `apply_record` whether the command was accepted | An optional answer in one result type, which would hide the mismatch |
+| One on `Operation` | One `match` calls a function for each operation | |
+| Three faulty object stores | `tools/faulty-store`. Counts serve tests, and probabilities serve the simulator and the object server | One kind of stall: tests of timeouts need a request that never finishes, and the others one that resumes |
+| Two SSE parsers | `tools/sse`, strict for tests and lenient for the load generator, which also reads from other servers | |
+| Two in-memory hosts | `tools/node-host` has the startup, the tasks and the WAL's loop | Running the lifecycle tests inside the simulator, which would change the timing of each |
+
+The tooling has more lines than before, because each shared crate documents its interface and has its own tests.
+[Changes to fault tests](test-changes.md#one-faulty-store-one-sse-parser-and-one-in-memory-host) lists the effects on tests.
 
 ## Weak points
 
@@ -49,4 +54,5 @@ Swarm seeds 5000 to 6499 passed and reached it 839 times.
   can call any of that type's parts.
 - `Shared` in `node/service.rs` gives several services all storage, queues and flags of a running node, although each
   uses only some.
-- A host must still call `fence_outdated_replicas` before it starts the workers. All three do, but no type requires it.
+- A host must still call `fence_outdated_replicas` before it starts the workers. The server and `start_node` do, but no type
+  requires it.

@@ -182,3 +182,21 @@ A model that wrote neither checked them.
 
 The `forced-recovery` scenario now also counts a plan as announcing a loss if its survivor is the only missing voter, which is how an
 outdated sole voter appears. No second model has checked that.
+
+## One faulty store, one SSE parser and one in-memory host
+
+The model that made this change also wrote this section. No test's limits, seeds or workload changed. For 72 simulator seeds
+(`swarm` 0 to 59, `restore` 0 to 7, `store-stall` and `leader-change` 0 and 1), the simulated time and the count of every path are
+the same before and after it.
+
+| Tests | What differs |
+|---|---|
+| Every simulator scenario | The bucket is a `FaultyStore`, and nodes start through `start_node`. The draws and their order are the same |
+| Every lifecycle test, and the fuzz target `peer_message` | Nodes start through `start_node`. The steps, the order of tasks and the WAL's delay are the same |
+| Lifecycle tests with a `FaultyStore`: in `identity.rs`, `ownership.rs`, `restore.rs` and `store_binding.rs` | `is_down` also fails DELETEs and listings with a delimiter, which is stricter. `max_put_bytes` is read when a PUT starts. A latency of zero no longer sleeps |
+| Tiering tests with a `FaultyStore`: in `erasure_rounds.rs`, `lifecycle.rs`, `read.rs` and `upload.rs` | As above. Latency and stalls still apply only to PUTs and GETs, a stalled request still never finishes, and the counts fail the same requests |
+| Users of `PUT /_faults`: `s3_client.rs`; the cluster tests in `catch_up.rs`, `forks.rs`, `lifecycle.rs`, `monitoring.rs` and `tiering.rs`; the harness, the promise check and the soak | A stall or an outage also reaches a request that is within its latency. A stalled request resumes up to 5 ms later, with the latency and error rates of its start instead of those at the end of the stall |
+| `sample_latencies_with_the_requested_percentiles` | It moved to the injector with the same bounds. A new test covers the conversion of the percentiles |
+| The harness's SSE readers, and the cluster tests that use `EventReader` | Every input that was an error still is one, and `reject_malformed_events` lists them. New errors: an event without data, data before the event's type, a control event of several lines, and a flag that is not a boolean |
+| The tests of `streams`, `tiering` and `gateway` that apply commands | Writes go through `apply_write`, with the same expected results. The property test also compares both encodings of each write |
+| The fuzz target `http_session` | It is now `http1_session` and `http2_session`, each with the runs that both had together. Both also send response bodies |
