@@ -80,6 +80,7 @@ mod tests {
             b"event: data\nevent: data\ndata:a\n\n",
             b"event: control\n\n",
             b"event: control\ndata:{}\n\n",
+            b"event: control\ndata:[\"1\"]\n\n",
             b"event: control\ndata:{\"streamNextOffset\":\"1\"}\ndata:{\"streamNextOffset\":\"2\"}\n\n",
         ] {
             assert!(parse_response(input).is_err(), "{} was accepted", input.escape_ascii());

@@ -159,6 +159,7 @@ impl SseParser {
             }
             EventKind::Control => {
                 self.require_if_strict(!is_continuation, "a control event has two data lines")?;
+                self.require_if_strict(value.starts_with(b"{"), "a control event is not a JSON object")?;
                 let control = serde_json::from_slice(value)
                     .map_err(|error| format!("invalid control event: {error}"))?;
                 handle_item(SseItem::Control(control))?;
