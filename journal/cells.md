@@ -49,6 +49,31 @@ where a neighbor of the dead node was also [ejected](health.md#neighbors). It is
 `533cea0` makes it the default for 9, 12 and 15 nodes; only 12 was measured. With other counts from 7 to 17 over three zones, the planner would move
 589-1,022 replicas of a new ring. A cluster that grows to 12 nodes still becomes a cell.
 
+## Up to 1,000 nodes in the simulator
+
+`tailwater-sim 0 --scenario 1000-node-traffic --log tailwater_sim::scenarios=info`, shortly before `8410e6a`; that size takes 14 minutes
+and 18 GB. Each cluster has 3,072 groups and one worker for each node. It runs for 5 s each without load, with 100 routed appends/s for each node, and
+with as many unrouted ones. A node's peers are the nodes that it sent to. Messages and frames are what an append adds to the idle traffic.
+
+| Nodes | Idle messages/s from a node | Routed: peers (median / most) | Messages | Frames | Unrouted: peers (median / most) | Messages | Frames |
+|---|---|---|---|---|---|---|---|
+| 12 | 2,246 | 8 / 9 | 4.0 | 3.8 | 11 / 11 | 8.4 | 7.8 |
+| 48 | 658 | 7 / 9 | 4.0 | 3.8 | 47 / 47 | 8.8 | 7.6 |
+| 192 | 229 | 7 / 9 | 4.0 | 3.8 | 190 / 191 | 9.0 | 7.5 |
+| 1,000 | 91 | 7 / 8 | 4.0 | 3.8 | 663 / 853 | 9.3 | 7.6 |
+
+**With routed clients, peers and messages are bounded,** and CI checks that at 48 nodes. The exception is the coordinator, which "most"
+omits: it answers every node's reports, so it has 999 peers even when idle.
+
+**With unrouted clients, peers are not bounded.** A node forwards directly to every leader, and had not reached all 999 only because
+it forwarded about 500 appends. Forwarding over two levels is not built. The request and its reply add two messages. At 12 nodes, most of
+the rest was leader searches, because the routers had not used most groups before; warm routers were not measured.
+
+The simulator cannot show packets at the peak. A frame is one turn's messages to one peer, without the server's worker cycle and
+[write delay](write-delay.md), and this rate leaves little to merge. By calculation, routed batches stay as large as at 12 nodes, because
+the peers are as few. At the peak's 33,000 unrouted appends/s for each node, one of 999 links would carry 66 requests and replies a second,
+so nearly each would be a packet. Connections from clients are not simulated.
+
 ## Details that matter
 
 - Nodes that give replicas away in the same order of groups move whole groups, and the old nodes stay a closed set. Each node
