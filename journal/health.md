@@ -52,3 +52,28 @@ becomes slow itself. The lower threshold therefore needs healthy peers. These ar
 | No peer is ejected either (`bd6e25e`) | The whole peak | 0.22 | 16.6 | 102 |
 
 A moderately slow node now first gets [fewer leaderships](leader-weights.md).
+
+## Unrouted clients on 12 machines
+
+260,000 single appends/s to nodes that pass `/readyz`, at `19a923d`, one run of 550 s with each fault for 25 s. The median second had a p99 of 47 ms, and
+the whole run one of 66 ms. Every byte was verified, and no write failed.
+
+| Fault on one node | Worst second's p99 (ms) | From 10 s after the onset |
+|---|---|---|
+| 100 ms of delay | 1,303 | 60-154 for 7 s, then 45-87 |
+| 3% packet loss | 264 | **150-200** |
+| Disk capped at 12 IOPS | 1,057 | **45-1,057** |
+| A quarter of the CPU | 918 | 41-62 |
+| `kill -9`; restart after 30 s | 79; 103 | 46-152 |
+| Wipe | 94 | 45-69 |
+| Drain; return | 102; 136 | |
+
+The delay ejects its node within a second, and clients leave within two. The rest is backlog: an append takes 22 ms, so a producer with an interval of 25 ms
+gains only 3 ms on each. The two rows in bold were faults of the server.
+
+**Loss.** The node's mean delays rose by a tenth, but a few packets a second waited for TCP's 200 ms timeout. It retransmitted 230-250 segments a
+second, and the others under 10. Each peer connection now reads its retransmissions from `TCP_INFO`, heartbeats carry the rate, and `e752bbe` adds it to the acknowledgement delay, at
+40 ms for each percent. The existing votes then decide, so a network that is lossy everywhere ejects nobody. The machine's own counters were rejected, because they include phones.
+
+**The disk.** The node was ejected at once, and then exhausted its memory budget as a follower. A router learns of a new leader only from a reply, so for many seconds
+a few writes still came to that node, where they waited 2 s for the budget before it redirected them. `a02cfe3` redirects them at the next tick.

@@ -46,8 +46,7 @@ takes under 2. Slowness that only load causes is covered by a test of the contro
 
 The guess was that 3% loss causes stalls of 200 ms, which a quantile of the acknowledgement delay would show. With BBR in the emulated
 network, the lossy node's delay was 8-31 ms beside 7-31 ms for the others, and the p99 did not rise. On 12 machines, 15 s of it gave a p99 of
-33-81 ms for each second, against 39-53 ms just before. An earlier run had 76-655 ms, for an unknown reason. So there is no detector of loss.
-TCP's retransmission counters would be the direct signal.
+33-81 ms for each second, against 39-53 ms just before. An earlier run had 76-655 ms. Unrouted clients later showed that the conclusion, to build no detector, [was wrong](health.md#unrouted-clients-on-12-machines).
 
 ## Flaws of ejection
 

@@ -52,3 +52,22 @@ Single runs of `3e9727c` or a commit shortly before it, without the profile-guid
 - The fastest producers append every 25 ms. Where acknowledgements take longer on average, their backlog grows for a whole response,
   so one slow machine turns the p99 into seconds.
 - Latency follows the number of packets.
+
+## Twelve machines of four cores
+
+The tunnels take 1.1-1.4 of the four cores. A run with the whole peak and three polling workers was stopped after three minutes, because the machines were
+saturated and appends took 20-36 ms on average. These runs of 28-76 s have only the 400,000 appends/s, on one set of machines with a plain release build:
+
+| Workers | Stolen cores, least and most | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| 3, polling | 0.31-0.42 | 20.1 | 442 |
+| 2, polling | 0.16-0.30 | 17.3 | 279 |
+| 3, sleeping | 0.05-0.33 | 18.3 | 395 |
+| 2, sleeping | 0.02-0.23; 0.01-0.49 | 16.6; 16.0 | 516; 148 |
+| The same with `node.max_batch_delay=2ms` | 0.03-0.49 | 20.4 | 4,555 |
+| 2, sleeping, without the credit's target for quiet clients | 0.01-0.52 | 18.6 | 1,090 |
+| The same, and credit follows the mean queue delay instead of the longest | 0.01-0.82 | 16.6 | 124 |
+
+The hosts' load decides more than any of these options, so none was adopted. One effect did repeat. Where a worker's mean queue delay passed 1.1 ms, the
+[target for quiet clients](overload-fairness.md) cut the credit although the node was not overloaded, and writes waited 10-54 ms for it. Without that target they
+did not wait. Applying it only in a lasting overload is untried.

@@ -115,24 +115,31 @@ six cores. They were not measured with 20 million streams.
 
 ### A full node
 
-One node with two cores, one replica and `node.memory_budget=512MiB` held 43 million streams in 5.3 GB of rows. While `tailwater bench
---streams` filled it, its resident size grew from 347 MB at 5 million streams to 376 MB at 35 million. Three runs of `tailwater bench --rate
-20000 --turns 1 --duration 25s` then alternated with an empty node. A merge of the full store ran during each.
+One node with one replica and `node.memory_budget=2GiB` held 193 million empty streams in 23 GB of rows and about 800 tables, which filled
+its virtual machine's disk. `tailwater bench --streams` created 134,000 a second at first and 85,000 at the end, and the resident size stayed at
+1.0-1.2 GB from 15 million on. It then ran with two workers and 3 GB of page cache. Three runs of `tailwater bench --rate 20000 --turns 1
+--duration 30s` on the same machine alternated with an empty node. A merge of the full store used one of the eight cores during each.
 
 | | Full | Empty |
 |---|---|---|
-| Chat p99 (ms) | 6.7, 5.4, 6.5 | 7.6, 4.6, 4.2 |
-| Create p99 (ms) | 8.6, 6.8, 7.1 | 7.4, 4.2, 5.4 |
-| Ready after a clean stop (s) | 1.2-1.5 | 0.4-0.6 |
-| Resident size (MB) | 321-347 | 244-258 |
+| Chat p50 (ms) | 1.6, 1.5, 1.6 | 1.5, 1.5, 1.5 |
+| Chat p99 (ms) | 9.9, 8.2, 9.0 | 4.7, 3.7, 3.4 |
+| Create p99 (ms) | 11.6, 7.9, 10.6 | 5.2, 4.5, 3.8 |
+| Ready after a kill or a clean stop, without page cache (s) | 1.0 | |
+| Resident size (MB) | 520-550 | 270 |
 
-The data was on tmpfs. Lookups made 400 to 1,000 file reads a second, which a node without page cache would wait for.
+That is 1.8-2.8 times the empty node's p99, where the goal is 1.5. With 43 million streams on tmpfs it was 0.9-1.6 times, so the disk is the likely cause: the
+merge writes beside the WAL, and lookups wait for reads. The two were not separated. From another machine, the network's noise hid the difference: 48-61 ms against 28-70.
+
+Ninety days are 4 billion replicas on each of twelve nodes, which is 480 GB of rows and 17,000 tables. That fits a local SSD, and neither memory nor the start grew
+with the count so far. What grows is the full merge, which erasure needs once in each deadline, and the copy of a whole node: 80 minutes at 100 MiB/s. So rows of
+long-idle streams need not move to the bucket for capacity. Moving them would make creation depend on the bucket, since it must prove that a name is unused.
 
 ### What remains
 
 - If the cores stay saturated, small merges can starve the full one. Erasure is then late, and no metric reports that.
 - A commit that merges delays its checkpoint by at least one step, about half a second on an idle core.
-- Each table's top-level indexes stay in memory, and a start opens every table. Neither was measured beyond 140 tables.
+- Each table's top-level indexes stay in memory, and a start opens every table. Neither was measured beyond 800 tables.
 
 ## Testing lost unsynced writes
 
