@@ -21,33 +21,40 @@ impl ForcedRecovery {
     pub(super) async fn challenge_running_cluster(&self, plan: &RecoveryPlan) -> Result<(), RecoveryError> {
         let metadata_group = self.cluster.get_map().get_metadata_group();
         let session_id = OwnerSessionId(self.node.generate_random_number());
-        if !plan.groups.iter().any(|planned| planned.group == metadata_group) {
+        let ownership = if plan.groups.iter().any(|planned| planned.group == metadata_group) {
+            self.find_ownership_without_coordinator(session_id).await?
+        } else {
             // The own coordinator would answer a challenge, and makes one itself.
-            return match self.wait_for_ownership().await? {
-                Ownership::Owner | Ownership::Waiting => Ok(()),
-                Ownership::Unclaimed => self.require_no_legacy_writer(session_id).await,
-                Ownership::Contested | Ownership::Superseded => Err(RecoveryError::BucketInUse),
-            };
-        }
-        let records = OwnerRecords::new(&self.tiering);
-        let earlier = records.list_records().await.map_err(RecoveryError::from_store)?;
-        let challenge = records.run_challenge(session_id, &earlier, RECOVERY_CHALLENGE_DURATION);
-        if challenge.await.map_err(RecoveryError::from_store)? {
-            return Err(RecoveryError::BucketInUse);
-        }
-        // An earlier rehearsal of the upgrade leaves its heartbeat.
-        let mut is_unclaimed = true;
-        for &heartbeat in &earlier.heartbeats {
-            is_unclaimed &=
-                !records.load_heartbeat(heartbeat).await.is_ok_and(|(lineage, _)| !lineage.is_unclaimed());
-        }
-        if is_unclaimed {
-            self.require_no_legacy_writer(session_id).await?;
+            self.wait_for_ownership().await?
+        };
+        match ownership {
+            Ownership::Owner | Ownership::Waiting => {}
+            Ownership::Unclaimed => self.require_no_legacy_writer(session_id).await?,
+            Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
         }
         if self.plan_recovery().await?.plan_id != plan.plan_id {
             return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
         }
         Ok(())
+    }
+
+    async fn find_ownership_without_coordinator(
+        &self,
+        session_id: OwnerSessionId,
+    ) -> Result<Ownership, RecoveryError> {
+        let records = OwnerRecords::new(&self.tiering);
+        let earlier = records.list_records().await.map_err(RecoveryError::from_store)?;
+        let challenge = records.run_challenge(session_id, &earlier, RECOVERY_CHALLENGE_DURATION);
+        if challenge.await.map_err(RecoveryError::from_store)? {
+            return Ok(Ownership::Contested);
+        }
+        // A rehearsal of the upgrade from release 0.1 leaves an unclaimed heartbeat.
+        for heartbeat in earlier.heartbeats {
+            if records.load_heartbeat(heartbeat).await.is_ok_and(|(lineage, _)| !lineage.is_unclaimed()) {
+                return Ok(Ownership::Owner);
+            }
+        }
+        Ok(Ownership::Unclaimed)
     }
 
     async fn wait_for_ownership(&self) -> Result<Ownership, RecoveryError> {
