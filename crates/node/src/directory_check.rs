@@ -29,8 +29,8 @@ pub(crate) struct DirectoryCheck {
     position_records: Arc<PositionRecords>,
     tiering: Arc<TieringContext>,
     run_history: Arc<RunHistory>,
-    /// Present while sole voters do not campaign.
-    suspension_cause: Mutex<Option<DirectoryState>>,
+    /// The state, and whether it keeps sole voters from campaigning.
+    progress: Mutex<(DirectoryState, bool)>,
 }
 
 impl DirectoryCheck {
@@ -46,7 +46,7 @@ impl DirectoryCheck {
             position_records: joined.position_records.clone(),
             tiering: tiering.clone(),
             run_history: run_history.clone(),
-            suspension_cause: Mutex::default(),
+            progress: Mutex::default(),
         }
     }
 
@@ -72,9 +72,15 @@ impl DirectoryCheck {
     async fn set_state(&self, state: DirectoryState) -> usize {
         let counts =
             self.node.workers.call_all(|sender| WorkerRequest::SetDirectoryState(state, sender)).await;
-        *self.suspension_cause.lock() =
-            counts.iter().any(|counts| counts.suspended_count > 0).then_some(state);
-        counts.iter().map(|counts| counts.replica_count).sum()
+        let replica_count = counts.iter().map(|counts| counts.replica_count).sum();
+        let state = if replica_count > 0 { state } else { DirectoryState::Current };
+        *self.progress.lock() = (state, counts.iter().any(|counts| counts.suspended_count > 0));
+        replica_count
+    }
+
+    /// Returns whether a replica depends on an answer that the bucket has not given yet.
+    pub(crate) fn is_pending(&self) -> bool {
+        matches!(self.progress.lock().0, DirectoryState::Unchecked | DirectoryState::Unknown)
     }
 
     /// Waits until the bucket answers.
@@ -108,17 +114,17 @@ impl DirectoryCheck {
 
     pub(crate) fn describe_remedy(&self) -> Option<String> {
         let id = self.node.config.node_id;
-        match (*self.suspension_cause.lock())? {
-            DirectoryState::Outdated => Some(format!(
+        match *self.progress.lock() {
+            (DirectoryState::Outdated, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."
             )),
-            DirectoryState::Unknown => Some(format!(
+            (DirectoryState::Unknown, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and only the bucket can show whether its directory is \
                  outdated. If the object store stays unavailable, and node {id} runs on its latest data, run \
                  `tailwater cluster trust-disk {id} --skip-bucket-check`."
             )),
-            DirectoryState::Unchecked | DirectoryState::Current => None,
+            _ => None,
         }
     }
 }

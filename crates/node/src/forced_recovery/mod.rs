@@ -32,6 +32,7 @@ pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView};
 use crate::control::ControlRequest;
+use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
 use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;
@@ -43,7 +44,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
     /// A running node cannot report its replicas yet. Retry.
-    #[error("node {0} has not opened its replicas yet")]
+    #[error("node {0} is starting, or cannot reach the bucket to check its data directory")]
     NodeStarting(NodeId),
     /// The cluster has changed since the plan was shown. Nothing was done.
     #[error("the cluster has changed since plan {0:?} was made; review the new plan")]
@@ -116,18 +117,24 @@ pub(crate) struct ForcedRecovery {
     ownership: Arc<BucketOwnership>,
     recovery_records: Arc<RecoveryRecords>,
     tiering: Arc<TieringContext>,
+    directory_check: Arc<DirectoryCheck>,
     /// Whether the bucket's record of forced recoveries has been applied.
     are_fences_applied: AtomicBool,
 }
 
 impl ForcedRecovery {
-    pub(crate) fn new(joined: &JoinedNode, tiering: &Arc<TieringContext>) -> Self {
+    pub(crate) fn new(
+        joined: &JoinedNode,
+        tiering: &Arc<TieringContext>,
+        directory_check: &Arc<DirectoryCheck>,
+    ) -> Self {
         Self {
             node: joined.node.clone(),
             cluster: joined.cluster.clone(),
             ownership: joined.ownership.clone(),
             recovery_records: joined.recovery_records.clone(),
             tiering: tiering.clone(),
+            directory_check: directory_check.clone(),
             are_fences_applied: AtomicBool::new(false),
         }
     }
@@ -253,6 +260,10 @@ impl ForcedRecovery {
     }
 
     pub(crate) async fn handle_recovery_request(&self, request: RecoveryRequest) -> RecoveryResponse {
+        // A plan must not count a replica as intact that the check is about to find outdated.
+        if self.directory_check.is_pending() {
+            return RecoveryResponse::Starting;
+        }
         let RecoveryRequest { epoch, forced_groups, .. } = request;
         let group_count = self.cluster.descriptor.group_count;
         for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= group_count) {

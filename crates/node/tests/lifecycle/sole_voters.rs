@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tailwater_node::RecoveryError;
 use tailwater_tiering::Ownership;
 use tailwater_types::{CloseReason, NodeId};
 use tokio::time::sleep;
@@ -108,6 +109,8 @@ fn serve_without_bucket_after_crash_and_wait_for_operator_after_reboot() {
         restart_node(&mut launcher, &mut processes, index, &machines[index]);
         assert_no_quorum(&[&processes[index]]).await;
         assert_remedy(&processes[0], "--skip-bucket-check").await;
+        let result = processes[0].node.plan_recovery().await;
+        assert!(matches!(result, Err(RecoveryError::NodeStarting(_))), "{result:?}");
         processes[0].node.trust_disk(NodeId(index as u32 + 1), true).await.unwrap();
         create_streams(&processes[0], 2 * STREAM_COUNT..3 * STREAM_COUNT).await;
         store.state.lock().is_down = false;
