@@ -40,7 +40,8 @@ loop iterations of 10 ms, and a full garbage collection takes 70 ms every 2.4 s.
 **On an idle machine,** the same code had a p99 of 138, 99 and 113 ms (15 s each), against 274-1,545 ms on the shared one. That benchmark
 created no streams while it measured, so the producers moved to the TypeScript benchmark's workload. It showed that each `with` block
 had a task, and sent a needless renewal after 250 ms. With a timer instead, p99 fell from 177 to 122 ms, and the longest garbage
-collection from 104 to 69 ms (one run of 11 s each).
+collection from 104 to 69 ms (one run of 11 s each). Five minutes beside the TypeScript benchmark had a p99 of 202 ms, and 190 ms with a
+node's death. Alone, and with a later server, the latter had 149 ms.
 
 ## Other decisions
 

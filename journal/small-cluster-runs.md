@@ -110,6 +110,7 @@ for chat, with 86%, or 72% with immediate retries.
 
 One client process should sustain 5,000 conversations at p99 ≤ 100 ms in TypeScript, and 2,000 at 250 ms in Python.
 Both **missed** that on a busy machine; with 2,000 conversations, p99 was 58-110 ms in TypeScript and 274-1,545 ms in Python.
+On an idle one, [TypeScript](typescript-batching.md#the-spikes) and [Python](python-client.md) later met it.
 [Capacity and cost](cost-model.md#measurements) measures disk use and object-store costs.
 
 ## Other features, in release 0.1

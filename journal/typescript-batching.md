@@ -66,7 +66,43 @@ These are single runs of 11 s at 5,000 conversations, on two idle virtual machin
 - The first five-minute runs had a p99 of 136 ms, and 199 ms with a node's death. The Python benchmark ran beside them, and together they
   used 25-27 of 32 cores. The process also grew to 2.6 GB: the benchmark kept each closure's offset, which was a slice of a batch's whole
   response. No short run had shown this. With copied offsets, five minutes end at 489 MiB; that run, beside builds and tests, had a p99 of 943 ms.
-- Those two runs, and the README's runs with `--method append`, `--timer-per-token` and `--one-endpoint`, still had the slices and the further
-  10 ms. During the last three, the virtual CPUs waited 125 s in all for their host.
+- Those two runs, and runs of 11 s with `--method append` (p99 34 ms), `--timer-per-token` (257 ms) and `--one-endpoint` (483 ms), still had
+  the slices and the further 10 ms. During the last three, the virtual CPUs waited 125 s in all for their host.
 - Alone on an idle machine, five minutes with a node's death then had a p99 of 103 ms, against the goal of 100. Most seconds had 25-50 ms.
-  Spikes of 60-395 ms recur every few seconds, also before the death. Whether the client or the nodes cause them is unknown.
+  Spikes of 60-395 ms recurred every few seconds, also before the death.
+
+## The spikes
+
+A run of 120 s with a node's death (p99 212 ms) logged every thread's pauses and garbage collections, and each batch's round trip as the
+worker thread saw it.
+
+| Suspect | Evidence |
+|---|---|
+| The nodes | Six round trips exceeded 40 ms, and the longest took 49 ms |
+| The failover | Its second had a p99 of 198 ms, but eight others were worse |
+| Garbage collection | The longest pause was 21 ms |
+| The readers | Their threads were 28% busy, and paused four times for over 30 ms |
+| **The producers' thread** | 92% busy in the median second, and 93-100% in 19 of the 22 worst. 531 iterations of its event loop took 30-176 ms |
+
+So there was no periodic event. The work is bound by memory latency, and its cost varied between 72% and 100% of the thread from second to
+second, probably with the host's other load. At 100%, the loop's iterations grow until merging sheds enough work.
+
+These runs used a mock server, and all variants ran at once on one machine, three times for 10 s. Each row adds to the one above. The host
+was busy, so the absolute figures are high.
+
+| Change | Thread's CPU time for each append, µs |
+|---|---|
+| Before (saturated, so it merged 10-37% of the tokens) | 10.6, 11.2, 14.7 |
+| `abf75fb`: items are encoded on arrival, in strings of 32 KiB; results are parsed as bytes; a producer keeps counters and two integers instead of pointers to new objects | 8.2, 8.3, 9.1 |
+| `af07f4c`: one closure fewer in `pipeFrom` | 8.0, 8.2, 8.9 |
+| `7ba50e7`: a short loop touches a response's producers first | 7.9, 7.9, 9.5 |
+| `51890d2`: idle monitors share timers | 7.6, 8.0, 8.0 |
+| The token source with a client that does nothing | 3.0, 3.2, 3.2 |
+
+- Only the first step's gain clearly exceeds the noise. Its parts were not measured alone. In the profile, write barriers fell from 5.6% to
+  2.3%, and the kernel from 9.6% to 2.1%, because a joined batch no longer needs pages of its own.
+- With real nodes and a death, in the order new, old, new (50, 30 and 50 s), the thread was 70%, 91% and 63% busy, and p99 was 42, 129 and 27 ms.
+  Three runs of five minutes then had 40, 32 and 38 ms.
+- Batch intervals of 1 ms and 8 ms instead of 3 ms cost 7.9 and 7.5 µs, against 7.3 (one run). Neither a semi-space of 64 MiB nor disabled
+  pretenuring helped the old code (8.4 and 9.1 µs, against 7.8-8.0).
+- Not built: holding each token for its successor. It would save about a fifth of the thread, but add a whole token interval to p99.
