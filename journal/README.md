@@ -76,6 +76,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Forks](forks.md) | Forks across groups, listing and writer timeouts |
 | [Service clock](service-clock.md) | Inactivity timers that ignore outages and wall-clock steps |
 | [Tokens and TLS](access.md) | The cost of verifying tokens, and fuzzing |
+| [Fuzzing](fuzzing.md) | An hour for each hand-written parser, with executions and coverage |
 | [Client libraries](client-libraries.md) | Why there are TypeScript and Python clients beside the official ones |
 | [TypeScript batching](typescript-batching.md) | Thousands of conversations in one Node.js process |
 | [Python client](python-client.md) | The HTTP library, and batching under chat load |
@@ -101,5 +102,5 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Review of identity and ownership](identity-review.md) | Operator mistakes on real processes: what held, and what was fixed |
 | [Changes to fault tests](test-changes.md) | Whether each changed test is as strict as before |
 | [Phases of a node](node-phases.md) | Why `Node` became three phases and twenty services, and how its behaviour was compared |
-| [Review of the structure](structure-review.md) | The path from the README to an append, one structural fault, and the duplicates that stay |
+| [Review of the structure](structure-review.md) | The path from the README to an append, one structural fault, and the duplicates that were removed or stay |
 | [Assumptions](assumptions-review.md) | What the code assumed about its libraries and the bucket, and where that was wrong |
