@@ -28,8 +28,35 @@ instead of rewriting objects. Its CPU time was not measured.
 | A floor for the rewrite memory | The smallest real node has 2 MB, so it would only override the simulator's limit |
 | Removing a round's markers in the next round's rewrites | It needs a second cursor in the header, and does not help a single backlog |
 
+## Small objects and idle upload memory
+
+Two later seeds were still erasing after 120 s, on stores with delays of up to 0.5 s. Both rewrote three or four objects a second, after
+their clients had filled 13 a second.
+
+- 32024860 had 280 objects of 800 bytes and a budget of 7 KB. Each object was rewritten by itself, then downloaded again for a merge, and
+  rewritten again for its markers. Erasure now merges adjacent small objects in the same rewrite (`04e6801`). In the direct test, that
+  takes 12 PUTs instead of 36.
+- 52002576 had objects of 4 KB and a budget of 847 bytes, while the upload budget was idle. Rewrites now borrow up to three quarters of
+  that budget, if no upload waits (`e04b040`).
+
+Seconds until the cluster had settled, with the limit lifted. The 80 seeds were restricted to budgets below 8 KiB, store delays from 0.4 s,
+fast clients with deletions, at most two groups, and one cluster copy.
+
+| Design | 32024860 | 52002576 | 80 seeds: p50 | p90 | Longest |
+|---|---|---|---|---|---|
+| Before | 137 | 152 | 17 | 52 | 103 |
+| Merging in the rewrite | 99 | 152 | 17 | 52 | 103 |
+| Borrowing | 85 | 98 | 8 | 24 | 41 |
+| **Both** | **64** | **98** | **8** | **24** | **41** |
+| Merging, and a separate budget for decoded blocks | 99 | 152 | 17 | 52 | 103 |
+| Both, and that budget | 63 | 98 | 8 | 24 | 37 |
+
+The first guess was that the decoded blocks, which are reserved with the output, made each rewrite wait for the previous PUT. A separate budget
+for them gained nothing, and `a14ff88` removed it. Borrowing half of the upload budget, at each object's full size, gave 52002576 only one
+more request in flight, and it still failed. A borrowed object therefore counts for at most a quarter, as it did during its upload.
+The effect on real nodes was not measured. It needs a node whose own budget holds fewer than its 16 concurrent rewrites.
+
 ## What remains
 
-A budget below one object's size allows one GET and one PUT at a time, and an object with a deletion marker is rewritten twice.
-At 0.3 s for each rewrite, a backlog of over 200 such objects cannot finish in 120 s. The rates above predict that for
-0.2 to 1 of 100,000 swarm seeds.
+With both budgets below a few objects, five requests are in flight, and an object with a deletion marker takes four. A backlog that
+was uploaded at the full rate for a minute can therefore still outlast the 120 s.
