@@ -159,7 +159,8 @@ impl JoinedNode {
         })
         .map_err(NodeError::wrap_io_error("open the WAL"))?;
         replay_result?;
-        let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip);
+        let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip)
+            .map_err(NodeError::wrap_io_error("update the file `runs`"))?;
 
         let trust = self.decide_trust(identity, &outcome, claim);
         let loss_reason = outcome.loss_reason.filter(|_| trust == Trust::Lost);

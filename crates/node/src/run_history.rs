@@ -4,6 +4,7 @@
 //! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
 //! lacks a published position is outdated.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -27,6 +28,11 @@ const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
+/// A [`FORMAT`] value of two fixed-width numbers.
+const RECORD_BYTES: usize = 28;
+/// Divides the sector size, so that no record spans two sectors.
+const SLOT_BYTES: usize = 32;
+const FILE_BYTES: usize = MAX_RUN_COUNT * SLOT_BYTES;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// The pause between a node's PUTs is this multiplied by the number of nodes, which bounds the cluster's cost.
 const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
@@ -34,27 +40,48 @@ const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The last WAL position of each earlier run of the data directory, newest first.
+/// The last WAL position of each earlier run of the data directory.
 pub(crate) struct RunHistory(Vec<WalPosition>);
 
+fn encode_slot(tip: WalPosition) -> Vec<u8> {
+    FORMAT.encode(&[tip.run_id.0, tip.sequence].map(u64::to_le_bytes))
+}
+
+/// Returns `None` for an unused or damaged slot.
+fn decode_slot(slot: &[u8]) -> Option<WalPosition> {
+    let [run_id, sequence] =
+        FORMAT.decode::<[[u8; 8]; 2]>(&slot[..RECORD_BYTES]).ok()?.map(u64::from_le_bytes);
+    Some(WalPosition { run_id: RunId(run_id), sequence })
+}
+
 impl RunHistory {
-    /// Adds the recovered `tip` to the file. Must precede this run's first WAL frame. Blocks on disk.
+    /// Adds the recovered `tip` to the file. Blocks on disk.
     ///
-    /// A failure can only make the directory look outdated.
-    pub fn record_run(disk: &dyn Disk, tip: WalPosition) -> Self {
+    /// It must succeed before this run's first WAL frame, or the directory would look outdated at its next start.
+    /// The file has a fixed size and is overwritten in place, so that a node can start on a full disk.
+    pub fn record_run(disk: &dyn Disk, tip: WalPosition) -> io::Result<Self> {
+        let mut slots: Vec<_> = match disk.read_file(PATH)? {
+            Some(content) if content.len() == FILE_BYTES => {
+                content.chunks(SLOT_BYTES).map(decode_slot).collect()
+            }
+            _ => {
+                disk.replace_file(PATH, &vec![0; FILE_BYTES])?;
+                vec![None; MAX_RUN_COUNT]
+            }
+        };
         if tip.sequence == 0 {
-            return Self(Vec::new());
+            return Ok(Self(Vec::new()));
         }
-        let content = disk.read_file(PATH).ok().flatten();
-        let mut tips: Vec<WalPosition> =
-            content.and_then(|content| FORMAT.decode(&content).ok()).unwrap_or_default();
-        tips.retain(|earlier| earlier.run_id != tip.run_id);
-        tips.truncate(MAX_RUN_COUNT - 1);
-        tips.insert(0, tip);
-        if let Err(error) = disk.replace_file(PATH, &FORMAT.encode(&tips)) {
-            tracing::warn!(%error, "cannot save the file `{PATH}`");
-        }
-        Self(tips)
+        // The slot of the same run, else an unused one, else the oldest.
+        let get_rank = |&index: &usize| match slots[index] {
+            Some(earlier) if earlier.run_id == tip.run_id => (0, 0),
+            None => (1, 0),
+            Some(earlier) => (2, earlier.sequence),
+        };
+        let index = (0..MAX_RUN_COUNT).min_by_key(get_rank).expect("the file has slots");
+        disk.open_file(PATH)?.write_and_sync(&encode_slot(tip), (index * SLOT_BYTES) as u64)?;
+        slots[index] = Some(tip);
+        Ok(Self(slots.into_iter().flatten().collect()))
     }
 
     /// Returns whether `position` is neither of the current `run_id` nor in an earlier run of this directory.
@@ -200,5 +227,46 @@ impl PositionPublisher {
         statuses
             .iter()
             .any(|status| status.trust == Trust::Verified && (status.is_available || status.has_live_leader))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_storage::MemoryDisk;
+
+    use super::*;
+
+    const CURRENT_RUN: RunId = RunId(u64::MAX);
+
+    fn build_tip(run_index: u64) -> WalPosition {
+        WalPosition { run_id: RunId(run_index), sequence: 10 * run_index }
+    }
+
+    #[test]
+    fn record_runs_on_a_full_disk() {
+        let disk = MemoryDisk::new();
+        RunHistory::record_run(&disk, build_tip(0)).unwrap();
+        disk.set_capacity(disk.get_used_bytes());
+        RunHistory::record_run(&disk, build_tip(1)).unwrap();
+        let history = RunHistory::record_run(&disk, build_tip(2)).unwrap();
+        let lacks_tip = |run_index| history.lacks_position(CURRENT_RUN, build_tip(run_index));
+        assert_eq!([1, 2, 3].map(lacks_tip), [false, false, true]);
+        assert!(history.lacks_position(CURRENT_RUN, WalPosition { sequence: 11, ..build_tip(1) }));
+    }
+
+    #[test]
+    fn replace_the_oldest_run_once_all_slots_are_used() {
+        let disk = MemoryDisk::new();
+        let mut content = vec![0; FILE_BYTES];
+        for (slot, run_index) in content.chunks_mut(SLOT_BYTES).rev().zip(1..) {
+            slot[..RECORD_BYTES].copy_from_slice(&encode_slot(build_tip(run_index)));
+        }
+        disk.replace_file(PATH, &content).unwrap();
+        let last_index = MAX_RUN_COUNT as u64 + 1;
+        RunHistory::record_run(&disk, build_tip(last_index)).unwrap();
+        // A run without a WAL frame recovers the same tip again.
+        let history = RunHistory::record_run(&disk, build_tip(last_index)).unwrap();
+        let lacks_tip = |run_index| history.lacks_position(CURRENT_RUN, build_tip(run_index));
+        assert_eq!([1, 2, last_index].map(lacks_tip), [true, false, false]);
     }
 }

@@ -10,6 +10,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
+use crate::ownership::disconnect_store;
 use crate::restore::copy_objects;
 use crate::{build_name, check_streams, create_streams};
 
@@ -215,6 +216,31 @@ fn refuse_appends_on_full_disks_drain_and_resume() {
         machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
         sleep(Duration::from_millis(300)).await;
         create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+    });
+}
+
+/// The bucket keeps the first run's WAL position, so the third run must still know the first.
+#[test]
+fn lead_as_sole_voter_after_a_run_on_a_full_disk() {
+    run_test(async |mut launcher| {
+        let machines = Default::default();
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(8, Some(1)).await.unwrap();
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(18)).await;
+        drop(processes);
+
+        machines.iter().for_each(|machine| machine.disk.set_capacity(machine.disk.get_used_bytes()));
+        disconnect_store(&mut launcher);
+        let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(5)).await;
+        drop(processes);
+
+        machines.iter().for_each(|machine| machine.disk.set_capacity(u64::MAX));
+        launcher.node_stores.clear();
+        let processes = launcher.start_nodes(&machines);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        check_streams(&processes[0], 2 * STREAM_COUNT).await;
     });
 }
 
