@@ -61,7 +61,6 @@ impl WorkClass {
     }
 }
 
-fn is_pushed_back(class: WorkClass) -> bool { class == WorkClass::Append && tailwater_types::QUEUED.get() > tailwater_types::knob!("PUSH", 1 << 40) }
 /// One task's position in the queue of a class, while it waits.
 #[derive(Default, Clone, Copy)]
 pub struct Ticket(Option<(WorkClass, u64)>);
@@ -156,7 +155,7 @@ impl Scheduler {
             return ticket.0.take_if(|_| number < first_number).is_some();
         }
         let queue = &mut *self.0.queues[class as usize].borrow_mut();
-        let must_wait = !queue.waiting_tasks.is_empty() || queue.used_time >= queue.slice_time || is_pushed_back(class);
+        let must_wait = !queue.waiting_tasks.is_empty() || queue.used_time >= queue.slice_time;
         if must_wait {
             ticket.0 = Some((class, queue.first_number + queue.waiting_tasks.len() as u64));
             queue.waiting_tasks.push_back(task.clone());
@@ -180,7 +179,7 @@ impl Scheduler {
         let slice_time = class.get_min_slice_time();
         match class {
             // The excess of an overload must not stay in the sockets, where the router cannot measure it.
-            WorkClass::Append => other_time.clamp(Duration::from_micros(tailwater_types::knob!("MINSL", 2000)), Duration::from_micros(tailwater_types::knob!("MAXSL", 10000))),
+            WorkClass::Append => other_time.clamp(slice_time, MAX_SLICE_TIME),
             WorkClass::Bulk if !self.has_live_traffic() => IDLE_BULK_FACTOR * slice_time,
             _ => slice_time,
         }
@@ -243,7 +242,7 @@ impl Scheduler {
         }
         let now = Instant::now();
         queue.borrow_mut().begin_slice(self.compute_slice_time(class, now - previous_end), now);
-        while !is_pushed_back(class) && queue.borrow_mut().grant_next() {
+        while queue.borrow_mut().grant_next() {
             run_queued_tasks().await;
         }
     }

@@ -93,12 +93,12 @@ impl Admission {
                 self.credit - self.credit / 4
             } else if !is_loaded || self.quiet_tick_count == 0 {
                 self.credit + self.credit / 8
-            } else if load.total_queue_delay > Duration::from_micros(tailwater_types::knob!("QUIET", 1000)) * load.turn_count {
+            } else if load.total_queue_delay > QUIET_TARGET_QUEUE_DELAY * load.turn_count {
                 self.credit - self.credit / 16
             } else {
                 self.credit + self.credit / 16
             };
-        self.credit = credit.clamp(LeaderFeedback::MIN_CREDIT, tailwater_types::knob!("MAXC", 4096) as u16);
+        self.credit = credit.clamp(LeaderFeedback::MIN_CREDIT, LeaderFeedback::MAX_CREDIT);
     }
 
     /// Returns whether the first waiting write must now be proposed or refused.

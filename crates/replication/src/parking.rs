@@ -171,12 +171,12 @@ impl Group {
         if parked.writes.len() >= MAX_PARKED_COUNT
             || parked.byte_count > MAX_PARKED_BYTES
             || context.parking_budget.parked_bytes
-                > context.config.unsaved_budget_bytes / tailwater_types::knob!("PARKDIV", 6) as usize
+                > context.config.unsaved_budget_bytes / SHARD_BUDGET_DIVISOR
         {
             return context
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Unavailability::GroupOverloaded)));
         }
-        let deadline = context.now + Duration::from_millis(tailwater_types::knob!("PARK", 1000));
+        let deadline = context.now + PARK_TIMEOUT;
         parked.insert_write(
             ParkedWrite { command, requester, deadline, rejection },
             &mut context.parking_budget,

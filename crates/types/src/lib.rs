@@ -47,9 +47,3 @@ pub use routes::*;
 pub use segment::*;
 pub use short_string::*;
 pub use stream::*;
-
-/// EXPERIMENT
-#[macro_export]
-macro_rules! knob { ($n:literal, $d:expr) => {{ static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new(); *V.get_or_init(|| std::env::var($n).ok().and_then(|v| v.parse().ok()).unwrap_or($d)) }} }
-thread_local! { /// x
- pub static QUEUED: std::cell::Cell<u64> = const { std::cell::Cell::new(0) }; }

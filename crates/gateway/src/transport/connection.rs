@@ -252,7 +252,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let max_input_bytes = if self.input_class.is_none_or(|class| class == WorkClass::Read) {
             READ_TURN_INPUT_BYTES
         } else {
-            tailwater_types::knob!("TURNIN", 65536) as usize
+            TURN_INPUT_BYTES
         };
         let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
         // Reading continues during a response, in order to notice a client that has gone.

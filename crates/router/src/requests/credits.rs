@@ -3,7 +3,7 @@
 //! In the peer connections they would delay Raft. See `journal/flow-control.md`.
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{LeaderFeedback, NodeId, knob};
+use tailwater_types::{LeaderFeedback, NodeId};
 
 use super::fair_queue::FairQueue;
 use super::route::WaitingRequest;
@@ -99,13 +99,13 @@ impl Account {
         self.monitors[entry.client_class as usize].record_sent_write();
     }
 
-    fn pop_sendable_write(&mut self, current: u64) -> Option<QueuedWrite> {
+    fn pop_sendable_write(&mut self) -> Option<QueuedWrite> {
         let indexes = [self.next_queue_index, self.next_queue_index ^ 1];
         indexes
             .into_iter()
             .filter(|&index| self.balance.has_credit([ClientClass::Quiet, ClientClass::Busy][index]))
             .find_map(|index| {
-                let write = self.queues[index].pop_item(current,
+                let write = self.queues[index].pop_item(
                     |write| self.balance.blocks_bulk_write(write.unit_count),
                     |write| self.clock - write.arrival_time > MAX_CREDIT_WAIT,
                 )?;
@@ -186,13 +186,7 @@ impl Requests {
             let write = QueuedWrite { request, unit_count, arrival_time: account.clock };
             self.credits.has_sendable_writes |= account.balance.has_credit(entry.client_class);
             let stream = hash_name(&super::get_stream_name(&entry.request));
-            let slice = match knob!("MODE", 0) {
-                _ if !account.monitors[entry.client_class as usize].is_slicing() => None,
-                0 => None,
-                1 => Some(u64::from(entry.group.0) * knob!("SLICES", 64) / u64::from(self.config.group_count)),
-                _ => Some((stream >> 20) % knob!("SLICES", 64)),
-            };
-            return account.queues[entry.client_class as usize].push_item(stream, slice, write);
+            return account.queues[entry.client_class as usize].push_item(stream, write);
         }
         account.spend_credit(entry, unit_count);
         self.send_attempt(slot, node);
@@ -214,7 +208,7 @@ impl Requests {
     /// Returns `None` if no queued write can leave.
     fn send_next_write(&mut self, node: NodeId) -> Option<()> {
         let account = self.credits.accounts.get_mut(&node)?;
-        let QueuedWrite { request, unit_count, arrival_time } = account.pop_sendable_write(self.wall_time.0 % knob!("PERIOD", 1280) * knob!("SLICES", 64) / knob!("PERIOD", 1280))?;
+        let QueuedWrite { request, unit_count, arrival_time } = account.pop_sendable_write()?;
         let wait = account.clock - arrival_time;
         if !self.is_waiting(request) {
             return Some(());

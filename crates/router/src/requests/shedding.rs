@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use tailwater_types::{StreamName, knob};
+use tailwater_types::StreamName;
 
 use super::credits::MAX_CREDIT_WAIT;
 use super::route::Route;
@@ -57,14 +57,13 @@ pub(super) struct QueueMonitor {
 impl QueueMonitor {
     /// A hot group delays no other stream, so its waits do not widen the scope to them.
     pub fn record_wait(&mut self, wait: Millis, is_hot_group: bool) {
-        if wait > knob!("ONSET", ONSET_WAIT) && !is_hot_group {
+        if wait > ONSET_WAIT && !is_hot_group {
             self.scope = SheddingScope::AllStreams;
         } else if wait > HOT_GROUP_ONSET_WAIT {
             self.scope = self.scope.max(SheddingScope::HotGroups);
         }
     }
 
-    pub fn is_slicing(&self) -> bool { self.scope == SheddingScope::AllStreams }
     pub fn record_sent_write(&mut self) {
         self.sent_count += 1;
     }
@@ -99,9 +98,9 @@ impl QueueMonitor {
         } else if self.scope != SheddingScope::AllStreams {
             return false;
         } else if rank < RESERVE_RANK {
-            interpolate_rank(rank, 0..RESERVE_RANK, knob!("QLO", 100)..knob!("QHI", 400))
+            interpolate_rank(rank, 0..RESERVE_RANK, QUEUE_DELAY_RANGE)
         } else {
-            interpolate_rank(rank, RESERVE_RANK..ROTATION_PERIOD, knob!("QHI", QUEUE_DELAY_RANGE.end)..MAX_CREDIT_WAIT)
+            interpolate_rank(rank, RESERVE_RANK..ROTATION_PERIOD, QUEUE_DELAY_RANGE.end..MAX_CREDIT_WAIT)
         };
         self.predict_delay(queue_length) > tolerated_delay
     }
