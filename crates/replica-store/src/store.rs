@@ -36,21 +36,26 @@ pub(crate) struct CommittedState {
     pub rows: Arc<dyn RowSnapshot>,
     /// In ascending order of group.
     pub groups: Vec<(GroupId, Arc<GroupRecord>)>,
-    pub _file_pins: Vec<FilePin>,
+    pub file_pins: Arc<[FilePin]>,
     pub stats: StoreStats,
 }
 
 impl CommittedState {
-    pub(crate) fn get_group(&self, group: GroupId) -> Option<&GroupRecord> {
+    pub(crate) fn get_group(&self, group: GroupId) -> Option<&Arc<GroupRecord>> {
         let index = self.groups.binary_search_by_key(&group, |(group, _)| *group).ok()?;
         Some(&self.groups[index].1)
     }
+}
 
-    pub(crate) fn get_row(&self, group: GroupId, key: &[u8]) -> std::io::Result<Option<Bytes>> {
-        match self.get_group(group).and_then(|record| record.machine.as_ref()) {
-            Some(machine) => self.rows.get(&build_replicated_key(machine.row_generation, key)),
-            None => Ok(None),
-        }
+/// Returns the row with the local `key` of the group that has `record`.
+pub(crate) fn get_replicated_row(
+    rows: &dyn RowSnapshot,
+    record: Option<&GroupRecord>,
+    key: &[u8],
+) -> std::io::Result<Option<Bytes>> {
+    match record.and_then(|record| record.machine.as_ref()) {
+        Some(machine) => rows.get(&build_replicated_key(machine.row_generation, key)),
+        None => Ok(None),
     }
 }
 
@@ -122,12 +127,17 @@ impl ReplicaStore {
     /// Returns the checkpointed value of each row in `loads`.
     pub fn load_rows(&self, loads: &[RowLoad]) -> Result<Vec<Option<Bytes>>, StoreError> {
         let state = self.committed.lock().clone();
-        loads.iter().map(|load| Ok(state.get_row(load.group, &load.key)?)).collect()
+        loads
+            .iter()
+            .map(|load| {
+                Ok(get_replicated_row(&*state.rows, state.get_group(load.group).map(Arc::as_ref), &load.key)?)
+            })
+            .collect()
     }
 
     /// Returns a view of the last checkpoint of `group`. Does not block.
     pub fn open_view(&self, group: GroupId) -> GroupView {
-        GroupView::new(group, self.committed.lock().clone(), self.hot_files.clone())
+        GroupView::new(group, &self.get_committed_state(), self.hot_files.clone())
     }
 
     /// Returns the space usage. Does not block.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tailwater_segment::{Footer, SegmentIdentity, merge_runs};
+use tailwater_storage::RowSnapshot;
 use tailwater_streams::{GroupHeader, RowSource};
 use tailwater_types::{
     Bytes, GroupId, ProducerTuple, ReceiptRun, SegmentId, StreamId, StreamOffset, StreamRun, codec,
@@ -16,8 +17,9 @@ use crate::layout::{
     FragmentRecord, GENERATION_PREFIX_BYTES, Generation, GroupRecord, MachineRecord, build_replicated_key,
     get_fragment_range,
 };
-use crate::store::CommittedState;
+use crate::store::{CommittedState, get_replicated_row};
 use crate::transaction::visit_rows_until;
+use crate::writer::FilePin;
 
 /// The result of [`GroupView::find_hot_receipt`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -36,13 +38,22 @@ pub enum HotReceipt {
 #[derive(Clone)]
 pub struct GroupView {
     pub(crate) group: GroupId,
-    pub(crate) state: Arc<CommittedState>,
+    /// Not the other groups' records: their Raft states can hold the node's whole log, once for each checkpoint.
+    record: Option<Arc<GroupRecord>>,
+    pub(crate) rows: Arc<dyn RowSnapshot>,
+    _file_pins: Arc<[FilePin]>,
     pub(crate) hot_files: Arc<HotFiles>,
 }
 
 impl GroupView {
-    pub(crate) fn new(group: GroupId, state: Arc<CommittedState>, hot_files: Arc<HotFiles>) -> Self {
-        Self { group, state, hot_files }
+    pub(crate) fn new(group: GroupId, state: &CommittedState, hot_files: Arc<HotFiles>) -> Self {
+        Self {
+            group,
+            record: state.get_group(group).cloned(),
+            rows: state.rows.clone(),
+            _file_pins: state.file_pins.clone(),
+            hot_files,
+        }
     }
 
     /// Returns the header, or `None` if the state machine is empty or removed.
@@ -133,7 +144,7 @@ impl GroupView {
     }
 
     pub(crate) fn get_record(&self) -> Option<&GroupRecord> {
-        self.state.get_group(self.group)
+        self.record.as_deref()
     }
 
     pub(crate) fn get_machine(&self) -> Option<&MachineRecord> {
@@ -155,7 +166,7 @@ impl GroupView {
         mut visit: impl FnMut(&FragmentRecord) -> Result<bool, StoreError>,
     ) -> Result<(), StoreError> {
         let range = get_fragment_range(generation, segment_id..SegmentId(segment_id.0 + 1));
-        visit_rows_until(&*self.state.rows, range, |_, value| visit(&codec::decode(&value)?))
+        visit_rows_until(&*self.rows, range, |_, value| visit(&codec::decode(&value)?))
     }
 
     fn load_fragment(
@@ -176,14 +187,14 @@ fn get_slice<'a>(data: &'a [u8], range: &Range<u64>) -> &'a [u8] {
 
 impl RowSource for GroupView {
     fn get(&self, key: &[u8]) -> io::Result<Option<Bytes>> {
-        self.state.get_row(self.group, key)
+        get_replicated_row(&*self.rows, self.get_record(), key)
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
         let Some(machine) = self.get_machine() else { return Ok(Vec::new()) };
         let start = build_replicated_key(machine.row_generation, range.start);
         let end = build_replicated_key(machine.row_generation, range.end);
-        let rows = self.state.rows.scan(&start[..]..&end[..], limit)?;
+        let rows = self.rows.scan(&start[..]..&end[..], limit)?;
         Ok(rows.into_iter().map(|(key, value)| (key.slice(GENERATION_PREFIX_BYTES..), value)).collect())
     }
 }

@@ -315,7 +315,7 @@ impl Writer {
         CommittedState {
             rows: self.transaction.committed.clone(),
             groups: self.groups.iter().map(|(group, record)| (*group, record.clone())).collect(),
-            _file_pins: self.files.values().map(|file| file.pin.clone()).collect(),
+            file_pins: self.files.values().map(|file| file.pin.clone()).collect(),
             stats: StoreStats {
                 untiered_bytes: machines.map(|machine| machine.untiered_bytes).sum(),
                 live_bytes: self.get_live_bytes(),

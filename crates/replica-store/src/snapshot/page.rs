@@ -44,7 +44,7 @@ impl Cursor {
     pub(super) fn create_first(view: &GroupView, base: Option<DeltaBase>) -> Result<Self, StoreError> {
         let mut cursor = Self::default();
         if let Some((machine, base)) = view.get_machine().zip(base)
-            && build_query(base, &[], 1).find_keys(&*view.state.rows, machine)?.is_some()
+            && build_query(base, &[], 1).find_keys(&*view.rows, machine)?.is_some()
         {
             cursor.base = Some(base);
         }
@@ -78,7 +78,7 @@ impl Page {
         let segments = machine.header.first_uncommitted_segment..SegmentId(u64::MAX);
         let mut range = get_fragment_range(machine.generation, segments);
         range.start = range.start.max(cursor.start_key.clone());
-        visit_rows_until(&*view.state.rows, range, |key, value| {
+        visit_rows_until(&*view.rows, range, |key, value| {
             let record: FragmentRecord = codec::decode(&value)?;
             let segment_id = FragmentId::parse_segment_id(&key)?;
             let data = Bytes::from(view.hot_files.read_fragment(machine.generation, segment_id, &record)?);
@@ -93,7 +93,7 @@ impl Page {
             range.start = range.start.max(cursor.start_key.clone());
             match cursor.base {
                 Some(base) => page.add_changed_rows(view, machine, base, &range.start, page_bytes)?,
-                None => visit_rows_until(&*view.state.rows, range, |key, value| {
+                None => visit_rows_until(&*view.rows, range, |key, value| {
                     Ok(page.add_row(key, Some(value), page_bytes))
                 })?,
             }
@@ -111,8 +111,7 @@ impl Page {
         page_bytes: usize,
     ) -> Result<(), StoreError> {
         let start_key = start_key.get(GENERATION_PREFIX_BYTES..).unwrap_or_default();
-        let keys =
-            build_query(base, start_key, MAX_CHANGED_ROW_COUNT).find_keys(&*view.state.rows, machine)?;
+        let keys = build_query(base, start_key, MAX_CHANGED_ROW_COUNT).find_keys(&*view.rows, machine)?;
         let keys = keys.ok_or_else(|| StoreError::Corrupt("a view has lost a change record".into()))?;
         for (index, key) in keys.iter().enumerate() {
             let page_bytes = if index + 1 == MAX_CHANGED_ROW_COUNT { 0 } else { page_bytes };

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_replica_store::{Checkpoint, ReplicaStore, StoreConfig, StoreStats};
-use tailwater_types::{GroupId, SegmentId, UnixMillis};
+use tailwater_replica_store::{Checkpoint, GroupCheckpoint, ReplicaStore, StoreConfig, StoreStats};
+use tailwater_types::{Bytes, GroupId, SegmentId, UnixMillis};
 
 use crate::harness::*;
 use crate::model::GroupModel;
@@ -93,6 +93,18 @@ fn keep_files_until_their_views_are_dropped() {
     drop(view);
     finish_maintenance(&store, 61_000);
     assert!(storage.list_hot_files().is_empty());
+}
+
+#[test]
+fn free_the_raft_states_of_other_groups_while_a_view_is_open() {
+    let store = Storage::default().open(build_config());
+    let raft_state = Bytes::from(vec![1; 1000]);
+    let other_group = GroupCheckpoint { raft_state: raft_state.clone(), ..build_removal(GroupId(1)) };
+    write_groups(&store, vec![other_group, build_removal(GROUP)], 0);
+    let view = store.open_view(GROUP);
+    assert!(!raft_state.is_unique());
+    write_groups(&store, vec![build_removal(GroupId(1))], 0);
+    assert!(raft_state.is_unique() && view.get_raft_state().is_some());
 }
 
 #[test]
