@@ -24,8 +24,9 @@ pub fn configure_allocator() {
     }
 }
 
-/// Returns the free pages to the system now, instead of after [`PURGE_DELAY_MS`].
+/// Returns the shared free pages and those of the calling thread to the system now, instead of after [`PURGE_DELAY_MS`].
 pub fn release_free_memory() {
+    ALLOCATOR.empty_thread_cache();
     // SAFETY: Any thread may collect at any time.
     unsafe { mi_collect(true) };
 }

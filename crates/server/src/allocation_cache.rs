@@ -106,6 +106,19 @@ impl<A> CachingAllocator<A> {
     }
 }
 
+impl<A: GlobalAlloc> CachingAllocator<A> {
+    /// Frees the calling thread's cached blocks. After an overload, each can keep a whole page of the allocator resident.
+    pub fn empty_thread_cache(&self) {
+        let Some(cache) = THREAD_CACHE.get() else { return };
+        for class_index in 0..CLASS_BYTES.len() {
+            while let Some(block) = cache.pop_block(class_index) {
+                // SAFETY: The block is free, and the inner allocator allocated it with its class's layout.
+                unsafe { self.0.dealloc(block, get_class_layout(class_index)) };
+            }
+        }
+    }
+}
+
 // SAFETY: On every thread, a layout that has a class is allocated and freed with the class's layout, so
 // any block of a class fits any such request. A cached block is in exactly one stack until it is popped.
 unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
@@ -239,6 +252,8 @@ mod tests {
         }
         let cached_bytes: usize = allocator.0.0.lock().values().map(Layout::size).sum();
         assert!((1 << 20..4 << 20).contains(&cached_bytes), "{cached_bytes} bytes are cached");
+        allocator.empty_thread_cache();
+        assert_eq!(allocator.0.0.lock().len(), live_blocks.len());
     }
 
     #[test]

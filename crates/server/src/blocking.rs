@@ -19,20 +19,32 @@ pub(crate) const BACKGROUND_NICENESS: i32 = 10;
 /// Wakes one thread for each task. Threads that share a channel's receiver through a mutex need two wake-ups.
 #[derive(Default)]
 struct TaskQueue {
-    tasks: Mutex<VecDeque<Task>>,
+    tasks: Mutex<PendingTasks>,
     task_added: Condvar,
+}
+
+#[derive(Default)]
+struct PendingTasks {
+    shared: VecDeque<Task>,
+    /// For each thread, a function that only it may run.
+    by_thread: Vec<Option<fn()>>,
 }
 
 impl TaskQueue {
     fn push_task(&self, task: Task) {
-        self.tasks.lock().push_back(task);
+        self.tasks.lock().shared.push_back(task);
         self.task_added.notify_one();
     }
 
-    fn wait_for_task(&self) -> Task {
+    fn wait_for_task(&self, thread_index: usize) -> Task {
         let mut tasks = self.tasks.lock();
-        self.task_added.wait_while(&mut tasks, |tasks| tasks.is_empty());
-        tasks.pop_front().expect("the queue is not empty")
+        self.task_added.wait_while(&mut tasks, |tasks| {
+            tasks.shared.is_empty() && tasks.by_thread[thread_index].is_none()
+        });
+        match tasks.by_thread[thread_index].take() {
+            Some(function) => Box::new(function),
+            None => tasks.shared.pop_front().expect("the queue is not empty"),
+        }
     }
 }
 
@@ -55,6 +67,15 @@ impl ThreadPools {
             compaction: start_pool("compaction", 1, BACKGROUND_NICENESS)?,
         })
     }
+
+    /// Makes each thread run `function` before its next task, instead of the function of an earlier call.
+    pub fn run_on_each_thread(&self, function: fn()) {
+        let Self { foreground, checkpoint, background, compaction, cold_read } = self;
+        for pool in [foreground, checkpoint, background, compaction, cold_read] {
+            pool.tasks.lock().by_thread.fill(Some(function));
+            pool.task_added.notify_all();
+        }
+    }
 }
 
 impl BlockingExecutor for ThreadPools {
@@ -72,6 +93,7 @@ impl BlockingExecutor for ThreadPools {
 
 fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<Arc<TaskQueue>> {
     let queue = Arc::new(TaskQueue::default());
+    queue.tasks.lock().by_thread.resize(thread_count, None);
     for index in 0..thread_count {
         let queue = queue.clone();
         std::thread::Builder::new().name(format!("{name}-{index}")).spawn(move || {
@@ -80,7 +102,7 @@ fn start_pool(name: &str, thread_count: usize, niceness: i32) -> io::Result<Arc<
                 enable_allocation_cache();
             }
             loop {
-                queue.wait_for_task()();
+                queue.wait_for_task(index)();
             }
         })?;
     }
@@ -93,5 +115,22 @@ pub(crate) fn lower_thread_priority(niceness: i32) {
         && let Err(error) = rustix::process::nice(niceness)
     {
         tracing::debug!(%error, niceness, "cannot lower the thread's priority");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    #[test]
+    fn run_a_function_on_each_idle_thread() {
+        // With one worker, the pools have nine threads.
+        static BARRIER: Barrier = Barrier::new(9 + 1);
+        ThreadPools::start(1).unwrap().run_on_each_thread(|| _ = BARRIER.wait());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send(BARRIER.wait()));
+        receiver.recv_timeout(std::time::Duration::from_secs(60)).expect("a thread has not run the function");
     }
 }

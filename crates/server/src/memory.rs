@@ -6,13 +6,16 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crate::blocking::ThreadPools;
 use crate::process::Server;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Above this share of the budget, the allocator returns its free pages to the system.
 const RELEASE_PERCENT: u64 = 70;
+/// Each thread also keeps free memory of its own, which only it can release. It is asked to at most this often.
+const THREAD_RELEASE_INTERVAL: Duration = Duration::from_secs(3);
 /// If this share remains after that, the node shrinks its queues until [`RECOVERY_PERCENT`] suffices.
 const PRESSURE_PERCENT: u64 = 80;
 /// Above [`RELEASE_PERCENT`], because a node with full caches settles at about that size.
@@ -23,21 +26,31 @@ const CRITICAL_PERCENT: u64 = 88;
 /// therefore off from a release until the process is back at this share.
 const HUGE_PAGE_PERCENT: u64 = 50;
 
-/// Returns the allocator's free pages to the system.
+/// Returns the allocator's shared free pages, and those of the calling thread, to the system.
 pub type ReleaseFreeMemory = fn();
 
 /// Starts the thread. It has no effect on a system that does not report resident memory.
 pub(crate) fn start_memory_monitor(
     server: Arc<Server>,
+    thread_pools: Arc<ThreadPools>,
     release_free_memory: ReleaseFreeMemory,
 ) -> io::Result<()> {
     let mut monitor = Monitor { budget_bytes: server.settings.memory_budget_bytes, ..Monitor::default() };
+    let mut thread_release_time = Instant::now();
     let run_monitor = move || {
         loop {
             // The read also fails while the process has no free file descriptor.
             if let Some(resident_bytes) = read_resident_bytes() {
                 let avoided_huge_pages = monitor.avoids_huge_pages;
                 monitor.record_resident_bytes(resident_bytes, || {
+                    if thread_release_time.elapsed() >= THREAD_RELEASE_INTERVAL {
+                        thread_release_time = Instant::now();
+                        thread_pools.run_on_each_thread(release_free_memory);
+                        server
+                            .get_workers()
+                            .iter()
+                            .for_each(|worker| worker.run_function(release_free_memory));
+                    }
                     release_free_memory();
                     read_resident_bytes().unwrap_or(resident_bytes)
                 });

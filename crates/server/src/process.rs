@@ -16,6 +16,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 use tracing_subscriber::EnvFilter;
 
+use crate::blocking::ThreadPools;
 use crate::blocking::{BACKGROUND_NICENESS, lower_thread_priority};
 use crate::credentials::Credentials;
 use crate::forecast::{Forecast, sample_storage_usage};
@@ -143,12 +144,14 @@ async fn serve_until_stopped(
     let peer_listener = bind_listener("peer.listen", settings.peer_listen)?;
     let (http_address, peer_address) = (client_listener.local_addr()?, peer_listener.local_addr()?);
     let describe_node = format!("node {} in {}", settings.node_id, settings.data_directory.display());
+    let thread_pools = Arc::new(ThreadPools::start(settings.worker_count)?);
     let server = Arc::new(Server {
         node: wiring::open_node(
             &settings,
             disk.clone(),
             http_address,
             peer_address,
+            thread_pools.clone(),
             PeerSecurity(credentials.peer_tls.clone()),
         )
         .with_context(|| format!("cannot start {describe_node}"))?,
@@ -161,7 +164,7 @@ async fn serve_until_stopped(
         workers: OnceLock::new(),
         service_runtime: tokio::runtime::Handle::current(),
     });
-    start_memory_monitor(server.clone(), release_free_memory)?;
+    start_memory_monitor(server.clone(), thread_pools, release_free_memory)?;
     tracing::info!(node = %server.settings.node_id, %http_address, %peer_address, "listening");
     let client_acceptor = tokio::spawn(accept_clients(client_listener, server.clone()));
     tokio::spawn(sample_storage_usage(server.clone()));

@@ -29,6 +29,7 @@ pub(crate) fn open_node(
     disk: Arc<LocalDisk>,
     http_address: SocketAddr,
     peer_address: SocketAddr,
+    thread_pools: Arc<ThreadPools>,
     peer_security: PeerSecurity,
 ) -> anyhow::Result<Arc<Node>> {
     let config = NodeConfig {
@@ -60,7 +61,7 @@ pub(crate) fn open_node(
         marker: open_marker(root)?,
         location: read_location(root).unwrap_or_else(|_| rand::random::<u64>().to_string()),
         object_store: open_object_store(settings, root)?,
-        executor: Arc::new(ThreadPools::start(settings.worker_count)?),
+        executor: thread_pools,
         control_transport: Arc::new(TcpControlTransport(peer_security)),
         wall_clock: Arc::new(read_wall_clock),
         run_id: RunId(rand::random()),

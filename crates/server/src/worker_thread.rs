@@ -51,9 +51,15 @@ pub(crate) struct WorkerHandle {
     pub peer_connections: mpsc::Sender<InboundConnection>,
     client_connections: mpsc::Sender<std::net::TcpStream>,
     counters: Arc<WorkerCounters>,
+    runtime: tokio::runtime::Handle,
 }
 
 impl WorkerHandle {
+    /// Makes the worker's thread run `function` between two cycles.
+    pub fn run_function(&self, function: fn()) {
+        self.runtime.spawn(async move { function() });
+    }
+
     pub fn get_connection_count(&self) -> usize {
         self.counters.connection_count.load(Ordering::Relaxed)
     }
@@ -129,9 +135,14 @@ fn start_worker_thread(
 ) -> io::Result<WorkerHandle> {
     let (peer_connections, peer_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
     let (client_connections, client_receiver) = mpsc::channel(CONNECTION_QUEUE_LENGTH);
-    let handle = WorkerHandle { peer_connections, client_connections, counters: Arc::default() };
-    let counters = handle.counters.clone();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let counters = Arc::<WorkerCounters>::default();
+    let handle = WorkerHandle {
+        peer_connections,
+        client_connections,
+        counters: counters.clone(),
+        runtime: runtime.handle().clone(),
+    };
     let index = parts.get_index();
     std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         pin_worker_thread(index.into(), server.settings.worker_count);
