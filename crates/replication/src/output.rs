@@ -12,6 +12,8 @@ pub(crate) struct Requester {
     pub(crate) node: NodeId,
     pub(crate) worker: WorkerIndex,
     pub(crate) request_id: u64,
+    /// Whether the request is a write of a client with few others in progress.
+    pub(crate) is_quiet: bool,
 }
 
 #[derive(Default)]
@@ -75,7 +77,7 @@ impl Context {
     }
 
     pub(crate) fn send_reply(&mut self, requester: Requester, reply: Reply) {
-        let Requester { node, worker, request_id } = requester;
+        let Requester { node, worker, request_id, .. } = requester;
         self.output.messages.push((node, Message::Reply { worker, request_id, reply: Box::new(reply) }));
     }
 

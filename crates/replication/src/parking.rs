@@ -9,7 +9,7 @@ use std::ops::RangeBounds;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
 use tailwater_types::{ProducerTuple, Reply, StreamCommand, Unavailability};
 
 use crate::Shard;
@@ -19,6 +19,9 @@ use crate::proposals::ProposedWrite;
 
 /// How long an append waits for its predecessor.
 const PARK_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a busy client's small append. Its predecessor can wait 2 s for credit in another router, and its own
+/// router repeats the attempt after 3 s.
+const BUSY_PARK_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// Enough for hundreds of pipelining producers on one stream. Each append that finds no room leaves a gap, behind
 /// which its successors wait in turn.
 const MAX_PARKED_COUNT: usize = 16_384;
@@ -89,7 +92,7 @@ impl ParkedWrites {
     }
 
     fn insert_write(&mut self, write: ParkedWrite, budget: &mut ParkingBudget) {
-        if self.is_empty() {
+        if self.is_empty() || write.deadline < self.first_deadline {
             self.first_deadline = write.deadline;
         }
         self.byte_count += count_bytes(&write.command);
@@ -176,7 +179,8 @@ impl Group {
             return context
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Unavailability::GroupOverloaded)));
         }
-        let deadline = context.now + PARK_TIMEOUT;
+        let is_busy = !requester.is_quiet && command.operation.get_byte_count() <= SMALL_BODY_BYTES;
+        let deadline = context.now + if is_busy { BUSY_PARK_TIMEOUT } else { PARK_TIMEOUT };
         parked.insert_write(
             ParkedWrite { command, requester, deadline, rejection },
             &mut context.parking_budget,

@@ -109,7 +109,7 @@ impl Shard {
             Message::Raft { group, message } => self.receive_raft_message(from, group, message),
             Message::Request { group, worker, request_id, is_quiet, request } => {
                 self.context.admission.count_quiet_write(is_quiet);
-                self.receive_request(group, Requester { node: from, worker, request_id }, *request);
+                self.receive_request(group, Requester { node: from, worker, request_id, is_quiet }, *request);
             }
             Message::Unsubscribe { group, worker, stream_id } => {
                 if let Some(group) = self.groups.get_mut(group) {

@@ -10,5 +10,6 @@ mod load_limits;
 mod malformed_input;
 mod memory;
 mod packet_loss;
+mod parking;
 mod subscriptions;
 mod timers;
