@@ -43,4 +43,8 @@ without the bucket, unless appends wait for a lease in it.
 
 With every copy of a survivor allowed, 9 of 1,027 seeds of `forced-recovery` still fail. In three, the old directory returned within 2.3 s of
 the move, which is about as long as a first publication takes. In six the recovery never starts: judging by the logs, the last node was given an empty
-disk, which is a case for `cluster restore`. The scenario now draws the copies that the rule must detect.
+disk, which is a case for `cluster restore`. The scenario now draws the copies that the rule must detect. That found a hole in 2 of 1,027
+seeds: a plan that was made before the check had ended saw nothing to recover. A node now reports no replicas until then, and 1,500 seeds pass.
+
+On real processes, with one replica on three nodes and five combinations of node and mistake, 6 to 10 of 24 streams gave outdated bytes before.
+Now those streams are refused, and all 24 are intact on the latest directory.

@@ -104,7 +104,8 @@ heartbeats, or a real upgrade after a rehearsal would stay `superseded` for ten 
 ## Third review
 
 A third model read the second review's fixes, and found these holes. It also wrote the fixes, which nobody else has reviewed. The last
-row is from reading only; each other has a test that fails without its fix.
+row is from reading only; each other has a test that fails without its fix. The first was also reproduced on real processes, where the
+second review's fixes for `cluster resume` and for one replica held. Those for release 0.1 were not run against that release again.
 
 | Steps | Effect | Now |
 |---|---|---|
