@@ -41,7 +41,7 @@ struct Buffer {
     byte_count: usize,
 }
 
-/// The bytes were dropped to make room for newer ones.
+/// The bytes were dropped to free memory for newer ones.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Evicted;
 

@@ -1,6 +1,6 @@
 //! Divides a worker's time among the classes of client work. See `journal/client-budgets.md`.
 //!
-//! Raft, accepted requests and quiet connections never wait here. Every other task asks before each turn. A class
+//! Raft, accepted requests and low-rate connections never wait here. Every other task asks before each turn. A class
 //! gets a slice of each cycle of the worker in proportion to its weight, and its tasks take turns in their order
 //! of arrival. No class starves, and one cycle stays short however many tasks wait.
 
@@ -35,11 +35,11 @@ const MAX_BULK_BYTE_TIME: Duration = Duration::from_nanos(30);
 /// A kind of client work.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum WorkClass {
-    /// The input of busy connections that carry writes.
+    /// The input of high-rate connections that carry writes.
     Append,
     /// Live events for large audiences.
     Delivery,
-    /// The input of busy connections that carry only reads, such as resumes and long-polls.
+    /// The input of high-rate connections that carry only reads, such as resumes and long-polls.
     Read,
     /// Handshakes, large bodies and long replays.
     Bulk,

@@ -119,7 +119,7 @@ pub struct Budgets {
     pub http_body_bytes: usize,
     /// Per peer connection: unsent messages. All connections of a worker together hold twice this.
     pub send_queue_bytes: usize,
-    /// Appends are refused below this much free disk space, which leaves room for a checkpoint.
+    /// Appends are refused below this much free disk space, which is reserved for a checkpoint.
     pub reserved_disk_bytes: u64,
 }
 

@@ -39,7 +39,7 @@ fn describe_node(id: u32, zone: char) -> NodeDescriptor {
 }
 
 impl Model {
-    /// Founds a cluster with one node for each character of `zones`.
+    /// Bootstraps a cluster with one node for each character of `zones`.
     fn create_cluster(zones: &str, group_count: u32, replica_count: u8) -> Self {
         let nodes = (0..).zip(zones.chars()).map(|(id, zone)| describe_node(id, zone)).collect();
         let map = ClusterMap::create_initial(&ClusterDescriptor {

@@ -1,6 +1,7 @@
 //! One replica within a shard, and the state that all of a shard's replicas share.
 //!
-//! Both are compositions. Each part has private fields, and only the module that defines it changes them.
+//! Both are compositions. Most parts have private fields, which only the module that defines the part changes.
+//! [`LeaderState`] is a composition itself, and every module adds to the counters in [`ShardStats`].
 
 use std::time::Duration;
 

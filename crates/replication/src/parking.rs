@@ -22,7 +22,7 @@ const PARK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a busy client's small append. Its predecessor can wait 2 s for credit in another router, and its own
 /// router repeats the attempt after 3 s.
 const BUSY_PARK_TIMEOUT: Duration = Duration::from_millis(2_500);
-/// Enough for hundreds of pipelining producers on one stream. Each append that finds no room leaves a gap, behind
+/// Enough for hundreds of pipelining producers on one stream. Each append beyond the limit leaves a gap, behind
 /// which its successors wait in turn.
 const MAX_PARKED_COUNT: usize = 16_384;
 /// Separate from the budget of proposals, so that parked appends cannot lock out their predecessor.
@@ -162,7 +162,7 @@ impl Group {
                 .any(|proposal| proposal.content.get_stream_command().is_some_and(is_predecessor))
     }
 
-    /// Parks `command`. Without room, it is answered with `rejection`, or else refused.
+    /// Parks `command`. Without capacity, it is answered with `rejection`, or else refused.
     pub(crate) fn park_write(
         &mut self,
         command: StreamCommand,

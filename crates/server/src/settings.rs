@@ -26,7 +26,7 @@ const MIN_ERASURE_DEADLINE: Duration = Duration::from_secs(30);
 /// Longer lifecycle intervals would overflow timers.
 const MAX_ERASURE_DEADLINE: Duration = Duration::from_hours(3650 * 24);
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(64);
-/// A worker's queues each have room for two largest appends, whatever their share of the budget.
+/// A worker's queues each have capacity for two largest appends, whatever their share of the budget.
 const MIN_BUDGET_PER_WORKER: ByteSize = ByteSize::mib(256);
 
 /// Why the settings cannot be used.
@@ -121,7 +121,7 @@ pub struct Settings {
     pub(crate) object_store: ObjectStoreConfig,
 }
 
-/// Returns how many workers `memory_budget_bytes` has room for.
+/// Returns how many workers fit into `memory_budget_bytes`.
 fn get_max_worker_count(memory_budget_bytes: u64) -> usize {
     (memory_budget_bytes / MIN_BUDGET_PER_WORKER.as_u64()).clamp(1, MAX_WORKER_COUNT as u64) as usize
 }

@@ -48,7 +48,7 @@ pub struct TieringConfig {
     /// Memory for cached, compressed blocks of objects, and for cached receipts.
     pub block_cache_bytes: usize,
     /// Cold reads wait in their shard while their pages total this size, of which scans get half. Keeping it
-    /// below the shards' budget for stored reads leaves room for local reads while the store is slow.
+    /// below the shards' budget for stored reads leaves capacity for local reads while the store is slow.
     pub cold_read_bytes: usize,
     /// The rate of large cold pages, which limits the CPU time that history scans take from requests.
     pub scan_bytes_per_second: u64,

@@ -24,10 +24,10 @@ use crate::service::dispatch::Dispatcher;
 
 /// Most bytes that one turn reads: about 150 chat appends.
 const TURN_INPUT_BYTES: usize = 64 << 10;
-/// The same for a connection that is quiet, or carries only reads: about 170 long-polls.
+/// The same for a connection that is not scheduled, or carries only reads: about 170 long-polls.
 const READ_TURN_INPUT_BYTES: usize = 16 << 10;
-/// A connection is busy after a turn that has read this much: about 20 chat appends.
-const BUSY_READ_BYTES: usize = 8 << 10;
+/// A connection's input is scheduled after a turn that has read this much: about 20 chat appends.
+const MIN_SCHEDULED_READ_BYTES: usize = 8 << 10;
 /// No input is read above this much unsent output, which bounds the replies to a client that does not
 /// read. It is more than bodies alone can cause, so downloads do not delay requests.
 const INPUT_PAUSE_BYTES: usize = 4 * OUTPUT_LIMIT_BYTES;
@@ -99,7 +99,7 @@ pub struct Connection<S> {
     is_input_closed: bool,
     /// Whether the socket may hold bytes of its own, as TLS does.
     needs_flush: bool,
-    /// Present while the connection is busy. A quiet one reads at any time.
+    /// Present while the input waits for the scheduler's turns. Otherwise the connection reads at any time.
     input_class: Option<WorkClass>,
     /// The bytes read since the last turn that began a request.
     body_run_bytes: u32,
@@ -161,15 +161,15 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             && !self.is_input_closed
             && self.receive_input(context, buffers)?;
         if has_input_turn && !was_input_paused {
-            let is_busy =
-                buffers.read_bytes >= BUSY_READ_BYTES || metrics.shed_writes.get_value() > shed_count;
+            let is_scheduled = buffers.read_bytes >= MIN_SCHEDULED_READ_BYTES
+                || metrics.shed_writes.get_value() > shed_count;
             let has_new_request = metrics.requests.get_value() > request_count;
             self.body_run_bytes = if has_new_request {
                 0
             } else {
                 self.body_run_bytes.saturating_add(buffers.read_bytes as u32)
             };
-            self.input_class = is_busy.then(|| self.classify_input());
+            self.input_class = is_scheduled.then(|| self.classify_input());
         }
         if let Some(idle_tick_limit) = options.idle_tick_limit {
             self.check_progress(idle_tick_limit, &mut buffers.output)?;
@@ -195,7 +195,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             && unsent_bytes < output_limit_bytes
             && scheduler.try_begin_turn(WorkClass::Bulk, &mut self.bulk_ticket, context.waker())
         {
-            // The other responses of this turn do not count, or a busy connection's bulk work would starve.
+            // The other responses of this turn do not count, or they would starve the connection's bulk work.
             (responder.allows_bulk, responder.excluded_bytes) = (true, responder.output.len());
             charged_turn.get_or_insert_with(|| (WorkClass::Bulk, Instant::now()));
             self.exchanges.advance_bulk_exchanges(&mut responder);

@@ -12,7 +12,7 @@ use crate::{build_name, check_streams, create_streams};
 
 const GROUP_COUNT: u32 = 8;
 
-/// Founds three nodes, adds more, and waits until their replicas have arrived.
+/// Bootstraps three nodes, adds more, and waits until their replicas have arrived.
 async fn grow_cluster(launcher: &mut Launcher, node_count: u32) -> (Vec<Machine>, BTreeMap<u32, Process>) {
     let (machines, processes) = launcher.create_cluster().await;
     let (mut machines, mut processes) = (machines.to_vec(), (1..).zip(processes).collect::<BTreeMap<_, _>>());

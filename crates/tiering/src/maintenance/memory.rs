@@ -27,7 +27,7 @@ pub(super) struct RewriteMemory {
     inputs: Budget,
     outputs: Budget,
     uploads: Budget,
-    /// Leaves room for one upload in `uploads`, so that stalled rewrites cannot stop tiering.
+    /// Leaves capacity for one upload in `uploads`, so that stalled rewrites cannot stop tiering.
     borrowed_shares: Budget,
 }
 

@@ -32,7 +32,7 @@ impl FilterBudget {
         Arc::new(Self { capacity_bytes, used_bytes: AtomicUsize::new(0) })
     }
 
-    /// Builds the filter of all of a table's `key_hashes`, if the share of `origin` has room.
+    /// Builds the filter of all of a table's `key_hashes`, if the share of `origin` has capacity.
     pub fn build_filter(self: &Arc<Self>, key_hashes: &[u64], origin: TableOrigin) -> Option<ResidentFilter> {
         let limit_bytes = match origin {
             _ if key_hashes.is_empty() => return None,
