@@ -56,3 +56,19 @@ The tooling has more lines than before, because each shared crate documents its 
   uses only some.
 - A host must still call `fence_outdated_replicas` before it starts the workers. The server and `start_node` do, but no type
   requires it.
+
+## Second review
+
+Model-labelled. Another model cloned `cf3872f`, installed it, ran the README's example, and followed an append from the socket to the
+reader before it read this entry. It read the append's main files in `gateway`, `router`, `node` and `replication`, and only the module
+comments and signatures of most others, including `tools/`. Every link resolves, every named function exists, and no crate depends on a
+later one.
+
+**It found no structural fault that it would fix before adding a feature to streams, reads or the HTTP API.** It has one reservation:
+five checks against old directories and copies have their own records and waiting rules, spread over `node`, `replication` and
+`tiering`, and no page listed them together. [Architecture](../docs/architecture.md#restart-with-an-old-or-empty-disk) now does. Before a
+feature that changes startup or recovery, it would give them one module with one result, and replace the flags in `Shared`.
+It independently found the first two weak points above, and `Shard` has methods in 25 files too.
+
+It added the commit and the acknowledgement to the table of an append, corrected two of its entry points, and renamed the
+gateway's "busy" connection, which was easy to confuse with `ClientClass::Busy`.
