@@ -151,5 +151,51 @@ Half of the requests change workers, because a route names only a node.
 
 The goal of 500 B between nodes for a 300 B append needs [compression](peer-compression.md): two followers need 600 B without any header.
 
-Not tried: slices of peer frames as log entries (one entry would hold a whole frame in memory), a hand-written codec or batch parser,
-acknowledgements as one vector, and shorter entry headers.
+## A third round
+
+The test machines have no hardware counters, so the profiles are timer samples with frame pointers. The figures are from nine plain release
+builds, each with one more change, on an otherwise idle machine whose host moved equal runs by 20%. Three clusters ran at once, for 5 s after 4 s of
+warm-up, in nine different triples for each load. A least-squares fit of the logarithms separates the builds from the triples. Its residual
+is 1.7% for batches and 1.0% for single POSTs, so a row under 2% is not established by itself.
+
+| Change | Routed batches, 200,000/s | Routed single POSTs with readers, 140,000/s |
+|---|---|---|
+| Shared chunks for short runs, one group encoded at a time, raw zstd frames (`9903b8c`) | -5.7% | -2.3% |
+| Appends encoded straight from the log (`533ae68`) | -2.2% | -1.8% |
+| Varints appended byte by byte (`9e2e52b`); **reverted** in `5a7128f` | +1.6% | -0.1% |
+| The allocation cache prefetches its next block (`1927c6d`) | -3.8% | +0.3% |
+| Followers apply appends from their log entries (`af4616f`) | -1.3% | -2.2% |
+| Groups prefetched during a flush (`e95d595`) | -1.6% | -0.4% |
+| Three small stalls (`d564b6a`), and four Huffman symbols for each refill (`7d60afd`), which is **reverted** in `ec5285d` | -1.5% | +0.3% |
+| A follower defers 12 KiB, not 4 (`ca6c46c`) | -2.0% | -2.4% |
+| **Together** | **-15.5%** | **-8.4%** |
+
+- **Shared chunks.** A vector for each run reserved 1.5 times the stream's previous run, and that capacity counted as unsaved memory. Every checkpoint
+  rewrites the rows of all active streams, so the empty capacity cost CPU time. In one pair of runs at 200,000/s, a node wrote 11 checkpoints instead
+  of 16, and its resident memory fell from 473 to 374 MiB.
+- **Encoding once.** A command was already encoded once, and only copied afterwards. The cost was in the messages around it: an entry was cloned
+  for each follower, with an allocation and atomic operations, and moved through two queues.
+- **The varints** failed for the second time, with the same wrong guess. `memmove` fell from 11.9% to 7.0% of the samples, but most of them moved to the next instruction that waits.
+- **The stalls.** An open cluster's grant has an empty prefix, and `memcmp` took 0.4-0.5% of all samples at its dangling address. The others were
+  a growing vector of batch items, and the WAL's checksums directly after their copies.
+- **12 KiB.** Before heartbeats had [fixed phases](follower-bursts.md), 16 KiB doubled the p99. Now the p99 of single POSTs was 12.5, 16.3 and 24.8 ms, beside
+  12.5, 15.9 and 26.9 ms with 4 KiB.
+
+Two later commits add prefetching: for single POSTs (`717b940`) and for the WAL (`67d1a3c`). They have only
+profiles from a busy machine, two of each build. Polling requests went from 15.0% and 16.3% of the samples to 14.4% and 14.7%, and recording
+entries from 2.9% and 3.1% to 2.4%. [Small cluster runs](small-cluster-runs.md#latest-runs) has the result of all changes.
+
+### What remains
+
+The profile is still flat. A worker that saturates gets slower, because a long turn's messages leave the L2 cache between its phases.
+
+| Not built | Share of the samples that it could remove |
+|---|---|
+| Acknowledgements as one vector | At most 1.2%, for encoding, decoding and dispatch. The rest of an acknowledgement's cost is its group's state. Commit notices already travel with the next append. |
+| A follower that writes the received bytes to its WAL | At most 1.2%, for the record's header. The command is copied either way. |
+| A checkpoint at half of the unsaved budget, not a third | An estimated 2.5%, but it halves the time that a slow checkpoint has before writes wait |
+| A router's queue without an allocation and a hash table for each write | 4-5% for batches, only while writes wait for credit |
+| Routes that name a worker | Not measured. Half of the requests change workers. |
+
+An append still takes 800-820 B between nodes. Two followers need 600 B for its bytes, and most of the rest is its name, producer and time, so shorter
+Raft headers cannot approach 500 B.
