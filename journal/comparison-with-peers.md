@@ -2,6 +2,19 @@
 
 ## Latest runs
 
+The profile-guided build of `e618274` alternated with Debian's NATS 2.15.1 in the [small cluster's latest rounds](small-cluster-runs.md#latest-runs), for 6 s after 4 s
+of warm-up. NATS was configured as [below](#method), with a new publisher of the same design: 4,000 messages in flight for each stream, and fast-ingest
+batches of 100. Tailwater's generator had six threads. Rates are acknowledged thousands/s without readers.
+
+| Saturated | Tailwater | NATS | Ratio |
+|---|---|---|---|
+| Batches | 332, 321, 375 of 460 offered | 152, 153, 162 | 2.2, 2.1, 2.3, which **misses** the target of 2.5 |
+| One append for each request | 359, 323, 376 of 400 offered | 160, 137, 170 | 2.2, 2.4, 2.2 |
+
+The batch runs ended with 249,000, 315,000 and 20,000 appends unacknowledged. In round 1, that overload stored less than the 348,000/s of an offer of 350,000/s.
+
+## Before the third round of CPU changes
+
 The profile-guided build of `3e9727c`, alternating with the peers on the [small cluster's](small-cluster-runs.md#method) machine. The peers are plain
 release builds, configured as below. Runs lasted 6 s after 4 s of warm-up, and Tailwater's batches 10 s after 6 s. All requests went to leaders.
 NATS had 4,000 messages in flight for each stream in a closed loop, and batches of 100. Rates are acknowledged thousands/s without readers.

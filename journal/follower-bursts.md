@@ -53,6 +53,6 @@ but each next one was due 500 ms after the tick that sent the last. Groups that 
 
 Each group has one of ten fixed phases, and a follower defers 4 KiB. The smaller size also bounds what a checkpoint applies before its capture.
 With the phases, [12 KiB](cpu-per-append.md#a-third-round) later had the same p99.
-The phases were not measured by themselves; [the result](small-cluster-runs.md#latest-runs) has both changes.
+The phases were not measured by themselves; [the result](small-cluster-runs.md#before-the-third-round) has both changes.
 
 The time series should have come first. The slow cycles were counted, but their period was never looked at.

@@ -1,9 +1,24 @@
 # Three small nodes beside release 0.1
 
-Three nodes with two cores each deliver 150,000 routed chat appends/s at a p99 of 11-14 ms, in runs of 10 s. Batches miss their target.
+Three nodes with two cores each deliver 150,000 routed chat appends/s at a p99 of 7-9 ms, in runs of 10 s. Batches met their target in one run of three.
 [Peers](comparison-with-peers.md) compares other systems, and [the whole peak](peak-with-routing.md) covers separate machines and [cluster size](peak-with-routing.md#cluster-size).
 
 ## Latest runs
+
+Profile-guided builds of `e618274` (new) and `19a923d` (old), before and after the [third round of CPU changes](cpu-per-append.md#a-third-round), alternating.
+The CPUs and the load are those of the method below. The first three rows ran for 10 s after 6 s of warm-up, and the others for 6 s after 4 s. Rates and CPU time
+are the nodes' own counters over that time. The machine's CPUs waited 10, 59 and 19 s for the host in the three rounds, of 200-216 s each. No run had a violation.
+
+| Scenario | Build | Stored (thousands/s) | p99 (ms) | CPU (µs) | Result |
+|---|---|---|---|---|---|
+| `routed-150000` | New | 150, 149, 151 | 7.4, 9.1, 7.5 | 23.5, 26.1, 23.5 | Meets 15 ms |
+| `routed-batches-350000` | New | 348, 313, 348 | 97, 7,340, 29 | 15.3, 17.7, 15.1 | **Missed** in runs 1 and 2 |
+| | Old | 286, 252, 297 | 10,486, 10,945, 7,406 | 19.2, 21.6, 18.6 | Left 63,000-628,000 appends unacknowledged |
+| `routed-280000` | New | 277, 245, 277 | 24, 5,014, 23 | 19.4, 19.1, 18.8 | Run 2 had 4,380 retries |
+| | Old | 281, 249, 280 | 338, 5,112, 2,490 | 20.4, 23.3, 20.3 | Run 2 had 506 retries |
+| `routed-340000`, with six generator threads | New | 333, 287, 327 | 369, 5,472, 4,424 | 17.1, 19.9, 17.8 | **Misses** 16 µs |
+
+## Before the third round
 
 Commit `3e9727c` from `scripts/build-optimized.sh`, by the method below. It includes the fix of [followers' bursts](follower-bursts.md) and the
 [write delay](write-delay.md). The three builds alternated. Each round lost 0.3-2.3 CPU-seconds to the host. No run had a violation.
@@ -24,7 +39,7 @@ Commit `3e9727c` from `scripts/build-optimized.sh`, by the method below. It incl
 | `routed-280000`, 6 s | | 11.5 | 107 | 330 | 20.4 µs for each append **misses** 16 µs |
 | `overload-chat-240000`: the light client | | | 152 | | 222,000/s stored; 603 MiB; at most 12 ms from the third second afterwards |
 
-An idle node used 0.034 cores and 85-95 MiB. The remaining sections are from the earlier commit, which they call current.
+An idle node used 0.034 cores and 85-95 MiB. The remaining sections are from an earlier commit, which they call current.
 
 ## Method
 
