@@ -11,13 +11,17 @@ use tailwater_types::{ClusterId, OffsetToken, Operation, SegmentId, StreamId, St
 use crate::node::{GROUP, TestNode, build_append, build_config, build_create};
 
 fn start_node(compaction_interval: Duration, compaction_budget_bytes: usize) -> TestNode {
+    TestNode::start(1, build_compaction_config(compaction_interval, compaction_budget_bytes))
+}
+
+fn build_compaction_config(compaction_interval: Duration, compaction_budget_bytes: usize) -> TieringConfig {
     let lifecycle = LifecycleConfig {
         compaction_interval,
         gc_interval: Duration::from_secs(1),
         gc_grace: Duration::ZERO,
         ..Default::default()
     };
-    TestNode::start(1, TieringConfig { lifecycle, compaction_budget_bytes, ..build_config() })
+    TieringConfig { lifecycle, compaction_budget_bytes, ..build_config() }
 }
 
 /// Returns the stream name of each run in the manifest's objects.
@@ -115,9 +119,11 @@ async fn rewrite_concurrently_in_idle_upload_memory_if_objects_exceed_rewrite_me
     assert_eq!(node.get_metrics().erased_objects.get_value(), 23);
 }
 
+/// With more upload memory to borrow, merges would meet the limit without overlapping their stages.
 #[tokio::test(start_paused = true)]
 async fn download_next_merge_during_upload() {
-    let mut node = start_node(Duration::from_secs(1), 64 << 10);
+    let config = build_compaction_config(Duration::from_secs(1), 64 << 10);
+    let mut node = TestNode::start(1, TieringConfig { upload_budget_bytes: 8 << 10, ..config });
     node.shard.write_access.set(WriteAccess::Upload);
     for _ in 0..24 {
         node.append_bytes(10 << 10);
