@@ -204,9 +204,16 @@ fn run_seed(seed: u64) -> [(Replica, f64); 3] {
         log: Vec::new(),
         removal_rate: [0.0, 0.002, 0.05][seed as usize % 3],
     };
+    let mut new_leader = Replica::new(3000);
     for index in 1..=ENTRY_COUNT {
         let record = generator.generate_record(replicas[0].0.machines.get_tiering_status(GROUP).open_segment);
         let expected_effects = generator.model.apply_record(&record);
+        let expected_event = expected_effects.as_ref().and_then(|effects| effects.event.clone());
+        assert_eq!(
+            new_leader.apply_foreign_record(&record).event,
+            expected_event,
+            "seed {seed}, index {index}"
+        );
         let request = generator.generate_read();
         let expected_page = generator.model.read_page(&request, record.time);
         for (replica, checkpoint_rate) in &mut replicas {

@@ -167,12 +167,11 @@ impl Replica {
 
     /// Applies the next entry, and resolves a receipt query from the saved state.
     pub fn apply_record(&mut self, record: &LogRecord) -> Applied<ApplyResult> {
-        self.applied_index += 1;
-        let position = LogPosition { term: TERM, index: self.applied_index };
         let Command::Stream(command) = &record.command else {
-            let applied = self.retry_until_loaded(|machines| machines.apply_record(GROUP, position, record));
+            let applied = self.apply_foreign_record(record);
             return applied.map_result(|is_accepted| ApplyResult::Maintenance { is_accepted });
         };
+        let position = self.allocate_position();
         let mut encoded_write = Vec::new();
         LogRecord::encode_write_into(record.time, command, &mut encoded_write);
         assert_eq!(encoded_write, record.encode());
@@ -184,6 +183,17 @@ impl Replica {
         })
     }
 
+    /// Applies the next entry as a replica does that has not proposed it. A new leader publishes its event.
+    pub fn apply_foreign_record(&mut self, record: &LogRecord) -> Applied<bool> {
+        let position = self.allocate_position();
+        self.retry_until_loaded(|machines| machines.apply_record(GROUP, position, record))
+    }
+
+    fn allocate_position(&mut self) -> LogPosition {
+        self.applied_index += 1;
+        LogPosition { term: TERM, index: self.applied_index }
+    }
+
     /// Applies `records` as a follower does, and returns how many of them were replayed as appends.
     pub fn replay_records(&mut self, records: &[LogRecord]) -> usize {
         let encoded_records: Vec<_> = records.iter().map(LogRecord::encode).collect();
@@ -193,7 +203,7 @@ impl Replica {
             let entry_count = self.machines.replay_appends(GROUP, self.applied_index + 1, remaining_records);
             self.applied_index += entry_count as u64;
             if entry_count == 0 {
-                self.apply_record(&records[offset]);
+                self.apply_foreign_record(&records[offset]);
             }
             (offset, replayed_count) = (offset + entry_count.max(1), replayed_count + entry_count);
         }
