@@ -130,10 +130,13 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
         if plan.unreachable_nodes.iter().any(|node| !lost_nodes.contains(node)) {
             continue;
         }
+        // A sole voter that is reported as outdated may lose data only if its node has had another disk.
+        let has_second_disk =
+            |node| cluster.find_machine(node).is_some_and(|machine| machine.may_lack_data());
         let lossy_groups = plan.groups.iter().filter(|group| {
             group.committed_index.is_some()
                 || group.last_entry.index == LogIndex::ZERO
-                || group.missing_voters == [group.survivor]
+                || (group.missing_voters == [group.survivor] && has_second_disk(group.survivor))
         });
         let lossy_groups: Vec<_> = lossy_groups.map(|planned| planned.group).collect();
         // An interrupted command does not tell its epoch.
