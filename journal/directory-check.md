@@ -39,6 +39,16 @@ More frequent PUTs only shorten the first three windows. Requiring the bucket af
 fault that needs no operator today. It would not close its kind either: old machines that were only paused, or never stopped, still serve
 without the bucket, unless appends wait for a lease in it.
 
+## Detected, but not prevented
+
+Raft's votes do not use the check. On six in-memory nodes, two voters of a group were restored from backups that lacked their published
+positions, and the third had been cut off since those backups. The three elected a leader unanimously and acknowledged a used offset again,
+under a healthy status. On three nodes the metadata group is rolled back too, so the cluster was superseded and refused writes. The
+guarantees exclude a majority of copies.
+
+An outdated replica could vote as `Lost`. But a backup of all disks lacks its positions too, and would then need `cluster recover`, which
+closes every stream, where `cluster claim-bucket` suffices today. The rule would first have to tell those cases apart.
+
 ## Simulation
 
 With every copy of a survivor allowed, 9 of 1,027 seeds of `forced-recovery` still fail. In three, the old directory returned within 2.3 s of

@@ -181,7 +181,7 @@ A model that wrote neither checked them.
 | `bootstrap_balanced_cells_at_any_size` let the planner move half as many replicas as there are nodes, and required two peers instead of six at 1,000 nodes* | Weaker. The [placement was fixed](cells.md#details-that-matter), and the test requires no move and six peers. A follower's share of a leader's groups is now bounded by a sixth, not a fifth |
 
 The `forced-recovery` scenario now also counts a plan as announcing a loss if its survivor is the only missing voter, which is how an
-outdated sole voter appears. No second model has checked that.
+outdated sole voter appears. The [last section](#second-check-of-the-shared-tools-and-later-changes) has its verdict.
 
 ## One faulty store, one SSE parser and one in-memory host
 
@@ -200,3 +200,35 @@ the same before and after it.
 | The harness's SSE readers, and the cluster tests that use `EventReader` | Every input that was an error still is one, and `reject_malformed_events` lists them. New errors: an event without data, data before the event's type, a control event of several lines, and a flag that is not a boolean |
 | The tests of `streams`, `tiering` and `gateway` that apply commands | Writes go through `apply_write`, with the same expected results. The property test also compares both encodings of each write |
 | The fuzz target `http_session` | It is now `http1_session` and `http2_session`, each with the runs that both had together. Both also send response bodies |
+
+## Second check of the shared tools and later changes
+
+The verdicts are model-labelled, by a model that wrote none of the changes. They cover the tests and tools from `19a923d` on. A verdict
+that names no planted bug or run comes from reading the diff.
+
+### Weaker, and restored
+
+| Change | What was lost | Now |
+|---|---|---|
+| Rewrites borrow upload memory, and the erasure test was replaced | With a rewrite that keeps its input memory during its upload, every tiering test passed. Borrowing also hid that from `download_next_merge_during_upload`, and the unit test covers only the budgets | That test has the smallest upload budget and the same limit. It fails with the planted bug |
+| The `streams` tests apply writes through `apply_write` | No write went through `apply_record`, which followers and new leaders use. With its events dropped, the tests of `replication` passed | The property test compares those events with the model, and its follower uses that path. It fails with the planted bug |
+| `forced-recovery` accepts a loss if the survivor is the only missing voter | The product's own verdict that a directory is outdated excused the loss | The survivor's node must also have had a second disk. CI's 60 seeds pass |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| `tools/faulty-store` | Every earlier fault remains, with the same counts. Only an example, and no test, uses the log-normal latency whose generator changed. The S3 server can now also turn an error into an ambiguous one |
+| `tools/sse` | Of 1,158,388 generated responses, the new parser accepts none that the old one refused. A `data` line without a colon now counts, as the standard requires |
+| `tools/node-host` | The same steps in the same order, for the simulator and the lifecycle tests |
+| The simulator's second disks | Survivors had none, and now get one kind. No other exclusion changed |
+| `cells.rs` | The rounding of the follower's share would be looser only below 20 shared groups, and the largest cluster has about 32 |
+| `identity.rs` and `ownership.rs` | Every earlier assertion remains. A planted key has the new field |
+| `shed_whole_streams_in_turn_and_keep_leader_busy` expects 2,500 to 4,000 queued writes, not up to 2,000 | It follows the [longer queue](overload-fairness.md) of the product, and the range is narrower. The bounds on delay, throughput and fairness are the same |
+
+### `run_main_job_with_default_group_count`
+
+It required a status with all 3,072 groups available after `dev` was ready, and once got 3,063. `dev` does wait for that condition, but
+nothing promises that it lasts. In two starts with all processes on one core, 18 of 375 and 4 of 448 samples lacked a few groups. Both
+times the elections exceeded the transfers by exactly the 3,073 groups, so each gap was a leadership transfer. The test now requires
+3,072 won elections at once, and then waits for the status. The model that made this change also wrote this paragraph.
