@@ -231,4 +231,5 @@ that names no planted bug or run comes from reading the diff.
 It required a status with all 3,072 groups available after `dev` was ready, and once got 3,063. `dev` does wait for that condition, but
 nothing promises that it lasts. In two starts with all processes on one core, 18 of 375 and 4 of 448 samples lacked a few groups. Both
 times the elections exceeded the transfers by exactly the 3,073 groups, so each gap was a leadership transfer. The test now requires
-3,072 won elections at once, and then waits for the status. The model that made this change also wrote this paragraph.
+3,072 won elections at once, and then waits for the status. A `dev` that does not wait for its nodes fails both versions, in 3 of 3 runs.
+The model that made this change also wrote this paragraph.
