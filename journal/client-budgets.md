@@ -69,9 +69,25 @@ These are single runs before and after each fix.
 - **Removing P-384.** rustls selects it whenever both ends support it. But some OpenSSL builds send their key share for it, and then needed
   the second ClientHello. The configuration is now selected from the client's first group.
 
+## Later runs
+
+One run of each scenario at `19a923d`, on ten cores of a machine with a load average of 30-60. No chat append was refused.
+
+| Chat p99 | Scenarios |
+|---|---|
+| 4-13 ms | `alone` (11), `large-message-live`, `stalled-resumes`, `fast-downloads`, `handshakes`, `forks`, `large-batches` |
+| 26-36 ms | `slow-downloads`, `large-appends`, `awaited-bodies` |
+| 67 ms | `json-arrays` |
+| 219 ms | `many-large-appends` |
+| 852 ms | `large-message-replay`. It had 5 ms in two later runs; the cause was not found |
+
+At `499cbac`, `many-large-appends` had 42, 93 and 58 ms, and alternately on tmpfs 49, 46 and 37 ms. So the disk is the smaller part. Each hop
+copies an entry of 8 MiB several times on a worker, without a pause. Pacing makes those stalls rarer but not shorter; splitting the entry
+would, and was not tried.
+
 ## Open
 
-- An overload exceeded the budget, with 103% in one of three runs. That was [fixed later](memory-budget.md#under-a-hard-limit).
+- An overload exceeded the budget, with 103% in one of three runs. It [still can](memory-budget.md#open-replicas-that-lag-in-an-overload).
 - An 8 MiB append is one log entry and one peer message, which small appends wait behind.
 - Fairness is by connection, so a client with many connections gets many shares.
 - A worker paces large writes only if it sees live traffic itself.

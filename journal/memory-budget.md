@@ -110,9 +110,37 @@ On 4-core virtual machines, each node then had a cgroup of 512 MiB without swap.
 `after-overload` (peak 95%), `after-chat-overload` (94%), `many-large-appends` (71%), `awaited-bodies` (62%), `stalled-resumes` (46%),
 `large-message-replay` (39%) and `large-message-live` (22%).
 
-**Open:** with 3,072 groups and 512 MiB, the size does not return, and `memory_low` stays set. About 135 MiB are live beside the row
+With 3,072 groups and 512 MiB, the size did not return, and `memory_low` stayed set. About 135 MiB are live beside the row
 cache's array, but they pin 4,200 allocator pages. The guess that idle threads keep empty pages explains little: collecting on 16 threads
 from a debugger freed 23 MiB. The block cache cannot be emptied through its library.
+
+## What held the memory
+
+A temporary thread listed the allocator's pages by block size, with their live and resident bytes. After `after-chat-overload`, blocks up
+to 1 KiB had 26 MiB live in 122 MiB of pages. Each worker's [allocation cache](cpu-per-append.md) keeps up to 1,024 blocks of each size, and
+after an overload each lies in another page. Idle threads also keep empty pages, which the monitor's thread cannot free.
+
+| Change, one run each | The three nodes, 13 s after the load |
+|---|---|
+| None | 80, 79, 82% |
+| No allocation cache | 71, 76, 79% |
+| `6afab86`: above 70%, each worker and pool thread empties its cache and frees its pages every 3 s | 67, 68, 69% |
+
+Three alternating runs of the scenario then ended at 69, 70 and 69%, against 83, 81 and 83%. Their peaks were 90-92% in both versions.
+About 130 MiB of the rest are the row cache and the block cache, which stay full by design.
+
+## Open: replicas that lag in an overload
+
+On a busy machine, `after-overload` peaked at 122% in one run. Its load was repeated beside a build on the same cores, and with one node
+confined to one core. A node then reached 163% and 189%, while followers fetched snapshots. The growth was about 380 blocks of 0.6-1.5 MiB.
+
+A checkpoint saves each group's unapplied entries in its Raft state, and a view held the states of all groups. Each open transfer thus
+kept a copy of the node's log. Since `4bee831`, a view holds only its own group's record.
+
+That is not enough. With the confined node, six runs still peaked at 99-120%, with about 100 such blocks, and `after-overload`
+itself at 114, 95 and 112%. The blocks' owner was not identified.
+The candidates are up to 64 encoded snapshot responses that wait for their turn, which are in no budget and carry unapplied entries that
+the receiver discards, and the copies of the Raft states that a checkpoint makes.
 
 ## Single runs of release 0.1
 
