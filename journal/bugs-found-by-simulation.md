@@ -105,12 +105,38 @@ Of 100,320 swarm seeds at `f9a46ac`, 12 failed (37 and 38). Bugs 39 to 41 appear
 | 41 | A fork took over 30 s. | Inferred, since a node's messages to itself are not logged: a scan took all of the router's free page memory for each page, so other reads got 8 KiB. | A read takes three quarters of it. |
 | 42 | A replica stayed on an overloaded node. | One pass of rebalancing enabled a move that it had skipped, and the planner keeps its goal. | Passes repeat until nothing moves. |
 
+## Runs from `634f59a` on
+
+Only the first and the last range were completed. The others were stopped once the code had changed, and their counts are the last that were printed.
+
+| Commit | First swarm seed | Passed | Failed |
+|---|---|---|---|
+| `634f59a` | Not recorded | 29,999 | 1 (bug 43) |
+| Shortly before `04e6801` | 52,000,000 | 5,000 | 1 (bug 44) |
+| Shortly before `e04b040` | 54,000,000 | 10,000 | 0 |
+| `a14ff88` | 57,000,000 | 5,000 | 11 (bug 45) |
+| Six other versions | 51, 53, 55, 56, 58 and 59 million | Under 5,000 each | 0 |
+| `f5cec23` | 61,000,000 | 20,000 | 0 |
+
+At `4cdf9ea`, 300 seeds each of `restore`, `retention`, `forced-recovery`, `forks` and `membership` passed. At `bee9f51`, so did 300 each of
+`restore`, `forced-recovery` and `duplicate-process`, and 299 of `membership` (bug 46). One seed of `1000-nodes` passed at `a14ff88`.
+Fixes 43 to 45 have direct tests.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 43 | "A group has not converged" (seed 32024860). | The group was healthy, but still erasing. It rewrote 280 small objects one by one, then merged them, and then rewrote them for their markers. | Erasure merges in the same rewrite. See [erasure-plans.md](erasure-plans.md). |
+| 44 | The same (seed 52002576). | The predicted remainder of bug 31: one GET and one PUT at a time. | Rewrites borrow idle upload memory. |
+| 45 | With one replica, groups never had a leader again (seed 57001059). | A start on a full disk could not replace the file `runs`, which was only a warning. The next start lacked the run whose position was in the bucket, so the new [directory check](directory-check.md) took the directory for an old copy. | The file has fixed slots, which are overwritten in place. Any I/O error in it ends the start. Saving it later would not cover a crash on a disk that is still full. |
+| 46 | A drained node kept two keys in `positions/` (seed 59000153 of `membership`). | A publication's PUT took effect, but not the DELETE after it. A node without replicas publishes nothing, so it never deleted the other key. | None. |
+
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
 - **Bug 13 has a remainder,** by reasoning: the rejoin's progress is not stored. A node that restarts with all its replicas
   verified, but lacks others, trusts its cached map.
-- **Bug 31 has a remainder** with a compaction budget below one object. See [erasure-plans.md](erasure-plans.md).
+- **Bug 31 has a remainder** if the compaction and upload budgets are both below a few objects. See [erasure-plans.md](erasure-plans.md).
+- **Bug 46** leaves an empty object until the node votes again or is removed. Letting a node without replicas publish would also let an
+  old directory delete the evidence against itself.
 - **A fork has no deadline,** but the simulator allows it 30 s. A large one on a slow store can exceed that, as in bug 41.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
