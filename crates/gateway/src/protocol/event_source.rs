@@ -20,8 +20,9 @@ pub fn is_event_source<'a>(headers: impl Iterator<Item = (&'a str, &'a [u8])>) -
 /// Converts a 503 or 504 into an event stream whose only content is the error `body` as a comment.
 pub fn convert_retryable_error(head: &mut ResponseHead, body: &mut Bytes) {
     if matches!(head.status, 503 | 504) {
+        let retry_line = format!("retry:{}\n:", 1000 * (u32::from(head.retry_delay_seconds) + 1));
         *head = ResponseHead::build_event_stream();
         // No empty line follows: dispatching an event without an ID could reset `Last-Event-ID`.
-        *body = [b"retry:1000\n:", body.trim_ascii_end(), b"\n"].concat().into();
+        *body = [retry_line.as_bytes(), body.trim_ascii_end(), b"\n"].concat().into();
     }
 }

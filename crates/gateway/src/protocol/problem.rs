@@ -114,6 +114,14 @@ impl Problem {
         matches!(self.0.code, ErrorCode::Overloaded)
     }
 
+    /// Lengthens the retry delay by the result of `get_seconds`, if storage is unavailable.
+    pub fn delay_storage_retry(mut self, get_seconds: impl FnOnce() -> u16) -> Self {
+        if matches!(self.0.code, ErrorCode::StorageUnavailable) {
+            self.0.head.retry_delay_seconds = get_seconds();
+        }
+        self
+    }
+
     #[cold]
     pub fn new(code: ErrorCode, detail: impl Into<Cow<'static, str>>) -> Self {
         let head = ResponseHead {

@@ -118,6 +118,8 @@ pub struct ResponseHead {
     pub start_offset: Option<OffsetToken>,
     /// Marks a refusal that has not been delayed yet.
     pub needs_refusal_delay: bool,
+    /// Added to the usual delay that a 503 asks for.
+    pub retry_delay_seconds: u16,
     pub is_up_to_date: bool,
     pub close_reason: Option<CloseReason>,
     pub expiry: Expiry,
@@ -185,8 +187,13 @@ impl ResponseHead {
             405 => sink.add_static(Header::Allow, ALLOWED_METHODS),
             415 => sink.add_static(Header::AcceptEncoding, "identity"),
             503 => {
-                sink.add_static(Header::RetryAfter, "1");
-                write_number(sink, Header::RetryAfterMillis, Some(rand::random_range(RETRY_DELAY_RANGE_MS)));
+                let seconds = u64::from(self.retry_delay_seconds);
+                write_number(sink, Header::RetryAfter, Some(seconds + 1));
+                write_number(
+                    sink,
+                    Header::RetryAfterMillis,
+                    Some(1000 * seconds + rand::random_range(RETRY_DELAY_RANGE_MS)),
+                );
             }
             _ => {}
         }

@@ -13,6 +13,7 @@ mod page_reader;
 mod page_stream;
 mod read_ahead;
 mod retry;
+mod retry_schedule;
 mod routes;
 pub mod shedding;
 mod tail_reader;
@@ -51,6 +52,7 @@ pub struct StreamService {
     listing_permits: tokio::sync::Semaphore,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
+    read_retries: retry_schedule::RetrySchedule,
 }
 
 impl StreamService {
@@ -66,6 +68,7 @@ impl StreamService {
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
+            read_retries: Default::default(),
             guard: AccessGuard::new(&config.access),
             config,
             metrics,
@@ -93,7 +96,10 @@ impl StreamService {
                 ReadMode::CatchUp => Box::pin(self.read_range(&query, query.start, client)).await,
                 ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query, client)).await,
                 ReadMode::Sse => Box::pin(self.open_event_stream(&query, client)).await,
-            },
+            }
+            .map_err(|problem| {
+                problem.delay_storage_retry(|| self.read_retries.reserve_slot(tokio::time::Instant::now()))
+            }),
             StreamRequest::Extended(request) => Box::pin(self.execute_extended_request(*request, body)).await,
             StreamRequest::Preflight => Ok(ResponseHead::build_preflight().into()),
         }

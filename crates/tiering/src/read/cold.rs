@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::cache::Cache;
 use super::fetch::{FetchError, Fetcher, ObjectRange};
 use super::local::LocalReader;
+use super::outage::OutageDetector;
 use crate::backoff::Backoff;
 use crate::transfer::decode_footer;
 use crate::{StoredReadError, TieringContext};
@@ -44,6 +45,7 @@ pub(super) struct ColdReader {
     blocks: Mutex<Cache<(GroupId, ObjectKey, u64), Bytes>>,
     fetcher: Arc<Fetcher>,
     backoff: Backoff,
+    outage: OutageDetector,
 }
 
 impl ColdReader {
@@ -54,6 +56,7 @@ impl ColdReader {
             blocks: Mutex::new(Cache::new(config.block_cache_bytes - config.get_receipt_cache_bytes())),
             fetcher: Fetcher::new(context.clone()),
             backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
+            outage: OutageDetector::default(),
             context,
         }
     }
@@ -211,7 +214,10 @@ impl ColdReader {
             if attempt > 1 {
                 sleep(self.backoff.draw_delay(attempt - 1)).await;
             }
-            match self.fetcher.fetch_range(&range, GET_TIMEOUT * attempt).await {
+            let _probe = self.outage.admit_get()?;
+            let result = self.fetcher.fetch_range(&range, GET_TIMEOUT * attempt).await;
+            self.outage.record_get(!matches!(result, Err(FetchError::Failed)));
+            match result {
                 Ok(bytes) => match self.decode_response(bytes, decode.clone()).await {
                     Ok(value) => return Ok(value),
                     Err(error) => segment_errors.push(error),

@@ -4,6 +4,7 @@ mod cache;
 mod cold;
 mod fetch;
 mod local;
+mod outage;
 mod receipts;
 
 use std::sync::Arc;

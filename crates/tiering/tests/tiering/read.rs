@@ -104,6 +104,24 @@ async fn refuse_substituted_missing_or_stalled_object() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn fail_most_reads_at_once_while_store_is_stalled() {
+    let node = start_with_objects(1, 100).await;
+    node.store.state.lock().is_stalled = true;
+    assert_eq!(node.verify_page(GROUP, 0, 10).await, Err(StoredReadError::Unavailable));
+    let read_page = async |_| {
+        let start_time = tokio::time::Instant::now();
+        (node.verify_page(GROUP, 0, 10).await, start_time.elapsed())
+    };
+    let results = join_all((0..100).map(&read_page)).await;
+    assert!(results.iter().all(|(result, _)| *result == Err(StoredReadError::Unavailable)));
+    assert_eq!(results.iter().filter(|(_, duration)| duration.as_millis() > 100).count(), 16);
+
+    node.store.state.lock().is_stalled = false;
+    assert_eq!(node.verify_page(GROUP, 0, 10).await, Ok(10));
+    assert!(join_all((0..100).map(&read_page)).await.iter().all(|(result, _)| *result == Ok(10)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn return_original_offset_for_every_earlier_sequence() {
     let mut node = TestNode::start(1, build_config());
     for sequence in 0..400 {

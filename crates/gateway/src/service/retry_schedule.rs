@@ -1,0 +1,62 @@
+//! Tells readers when to return while the object store is unavailable.
+//!
+//! Refused readers accumulate for as long as an outage lasts. With a fixed delay, their retries would grow until they
+//! saturate the cluster. So each gets the next free slot of a fixed rate. See `journal/cold-reads.md`.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+/// The time between two slots of one worker.
+const SLOT_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_DELAY: Duration = Duration::from_secs(300);
+
+#[derive(Default)]
+pub(super) struct RetrySchedule {
+    /// Since when a slot has been pending without interruption, and the last slot.
+    backlog: Cell<Option<(Instant, Instant)>>,
+}
+
+impl RetrySchedule {
+    /// Returns the whole seconds until the next slot. That is at most half of the backlog's age, so clients that
+    /// ignore it cannot delay others for longer than the outage would justify.
+    pub fn reserve_slot(&self, now: Instant) -> u16 {
+        let (start_time, last_slot) =
+            self.backlog.get().filter(|(_, slot)| *slot >= now).unwrap_or((now, now));
+        let max_delay = ((now - start_time) / 2).clamp(Duration::from_millis(500), MAX_DELAY);
+        let slot = (last_slot + SLOT_INTERVAL).min(now + max_delay);
+        self.backlog.set(Some((start_time, slot)));
+        (slot - now).as_secs() as u16
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cmp::Reverse;
+    use std::collections::BinaryHeap;
+
+    use super::*;
+
+    /// Returns the refusals in the last 100 s of a ten-minute outage, and the longest delay in seconds.
+    fn simulate_outage(arrival_interval: Duration) -> (usize, u16) {
+        let (schedule, start_time) = (RetrySchedule::default(), Instant::now());
+        let arrivals = (0..).map(|index| arrival_interval * index).take_while(|time| time.as_secs() < 600);
+        let mut requests: BinaryHeap<_> = arrivals.map(Reverse).collect();
+        let (mut refusal_count, mut max_seconds) = (0, 0);
+        while let Some(Reverse(time)) = requests.pop().filter(|Reverse(time)| time.as_secs() < 600) {
+            let seconds = schedule.reserve_slot(start_time + time);
+            (refusal_count, max_seconds) =
+                (refusal_count + usize::from(time.as_secs() >= 500), max_seconds.max(seconds));
+            requests.push(Reverse(time + Duration::from_secs(seconds.into()) + Duration::from_millis(200)));
+        }
+        (refusal_count, max_seconds)
+    }
+
+    #[test]
+    fn bound_the_retries_of_many_readers_and_delay_few_readers_little() {
+        let (refusal_count, max_seconds) = simulate_outage(Duration::from_millis(20));
+        assert!(refusal_count < 20_000 && max_seconds <= 300, "{refusal_count} refusals, {max_seconds} s");
+        assert_eq!(simulate_outage(Duration::from_secs(60)).1, 0);
+    }
+}
