@@ -31,9 +31,38 @@ Latency runs from an append's scheduled time to its delivery. Release 0.1 cannot
 | B | `3e9727c`: the [write delay](write-delay.md), a cell, profile-guided | 0.16 | 11.3 ms | 28.4 ms | 200 ms |
 | B | Release 0.1 | 0.27 | 61.7 ms | 39.6 s | 69.7 s |
 | C | `3e9727c` | 0.14 | 12.3 ms | 31.2 ms | 63 ms |
+| D | `3c03177` | 0.15 | 11.5 ms | 27.5 ms | 53 ms |
+| D | Release 0.1 | 0.18 | 33.8 ms | 7.2 s | 19.7 s |
+| D | Release 0.1 | 0.14 | 31.9 ms | 1.4 s | 3.2 s |
+| D | `9a8446c` | 0.17 | 11.2 ms | 26.1 ms | 47 ms |
 
 The second run of release 0.1 failed 899,772 writes, and its generator reported 30 violations, whose messages were not kept. The others
 verified every byte. Two more runs of `3e9727c`, one of release 0.1 and a run with faults were lost before their reports were read.
+On D, two more runs of `3c03177` never began, because the script started the nodes before their predecessors had released the port.
+
+In the last run, resumes had a p99 of 26 ms and history reads one of 27 ms, and an append cost 837 B between nodes. The busiest generator thread used a
+quarter of a core, and the generators' lag had a p99 of 2.7 ms. The store was four instances behind a proxy on each server, with a p50 of 20 ms, but five minutes are too short for
+the history to be cold.
+
+## Thirty minutes with faults
+
+One run of `3c03177` on other machines of the same size. **It failed.** Its first 15 minutes had a p50 of 11.8 ms, a p99 of 30 ms and a p99.9 of 81 ms:
+
+| Second | Fault on one node | Worst second's p99 (ms) | Afterwards |
+|---|---|---|---|
+| 60, 90 | Power loss; return | 807; 33 | Under 46 ms from 5 s on |
+| 160, 190 | Partition; its end | 737; 34 | Under 36 ms from 5 s on |
+| 240 | 100 ms of delay for 45 s | 1,073 | Under 39 ms from 6 s on |
+| 320 | 3% packet loss for 45 s | 49 | Ejected after 2 s |
+| 400 | 12 IOPS for 45 s | 57 | |
+| 480 | A quarter of the CPU for 45 s | 602 | Under 73 ms from 6 s on |
+| 640 | 50,000 readers of one stream for 60 s | 70 | |
+| 780 | A tenth of all readers resume | 189 | Under 32 ms from 2 s on |
+
+The store stalled at second 900, when the history had become cold. The p99 was 1 s after two minutes and 15 s after four, and the cluster never
+recovered under the load: 127 million appends were not acknowledged by the end. The generators reported 1.7 million violations. All messages that were read say that a history
+read was not delivered in time, but a report keeps only 20, so they do not exclude a wrong byte. The test's own proxy crashed on five servers, which worsened the second half.
+[Cold reads](cold-reads.md#an-outage-at-the-peak) has the cause and the fix. The whole run has not been repeated.
 
 ## Cluster size
 
