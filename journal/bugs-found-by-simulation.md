@@ -129,6 +129,17 @@ Fixes 43 to 45 have direct tests.
 | 45 | With one replica, groups never had a leader again (seed 57001059). | A start on a full disk could not replace the file `runs`, which was only a warning. The next start lacked the run whose position was in the bucket, so the new [directory check](directory-check.md) took the directory for an old copy. | The file has fixed slots, which are overwritten in place. Any I/O error in it ends the start. Saving it later would not cover a crash on a disk that is still full. |
 | 46 | A drained node kept two keys in `positions/` (seed 59000153 of `membership`). | A publication's PUT took effect, but not the DELETE after it. A node without replicas publishes nothing, so it never deleted the other key. | None. |
 
+## The run at `ab7a580`
+
+Of the swarm seeds 70,000,000 to 70,100,039, 100,037 passed and three failed. None lost data or gave a wrong answer. The causes were read
+from traces. None is in the code of `ab7a580`, `499cbac`, `ba3f6b4`, `a02cfe3` or `63dfa86`, but the seeds were not bisected.
+
+| # | Symptom | Cause | Fix |
+|---|---|---|---|
+| 47 | A healthy node did not reach a partly cut leader for 15 s (seed 70064783). | A remainder of bug 39. Only one relay reached the leader, and the leader reached neither it nor the node. A relayed probe takes no other relay for its answer if the direct path counts as working. The leader's worker had sent the node nothing since the cut, so it never probed that path, which would count as working until its idle timeout of 30 s. | None. |
+| 48 | "Clients did not finish" (seed 70071531). | No stall: tails were still reading a stream of 17 MB after 240 s. The leader's budget for stored reads was 45 KB, about one page, so they took turns at about three pages a second, with store delays of up to 442 ms. After the faults, 792 reads succeeded, 236 got `ReadBudgetExhausted`, and none got another refusal, so the outage detector had no part. | None. |
+| 49 | A node had not drained its hot files (seed 70085204). | A remainder of bug 33. With a log budget of 932 bytes, a follower installed snapshots of one group throughout the load, and had 223 detached generations at 60 s. It purged 8 rows in each of 23 checkpoints a second, or 1.7 generations a second. 27 remained at the check, about 16 s of work. | None. |
+
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.
@@ -137,6 +148,8 @@ Fixes 43 to 45 have direct tests.
 - **Bug 31 has a remainder** if the compaction and upload budgets are both below a few objects. See [erasure-plans.md](erasure-plans.md).
 - **Bug 46** leaves an empty object until the node votes again or is removed. Letting a node without replicas publish would also let an
   old directory delete the evidence against itself.
+- **Bugs 48 and 49** are steady progress that outlasts a check under tiny limits. The default for 49 is 50,000 rows in each checkpoint.
+  Nothing bounds the number of detached generations if snapshots arrive faster than they are purged.
 - **A fork has no deadline,** but the simulator allows it 30 s. A large one on a slow store can exceed that, as in bug 41.
 - **Bug 2 has a remainder,** by reasoning: a shard that only serves stored reads, with all rows cached and no write, does
   not notice a hung disk.
