@@ -136,7 +136,7 @@ from traces. None is in the code of `ab7a580`, `499cbac`, `ba3f6b4`, `a02cfe3` o
 
 | # | Symptom | Cause | Fix |
 |---|---|---|---|
-| 47 | A healthy node did not reach a partly cut leader for 15 s (seed 70064783). | A remainder of bug 39. Only one relay reached the leader, and the leader reached neither it nor the node. A relayed probe takes no other relay for its answer if the direct path counts as working. The leader's worker had sent the node nothing since the cut, so it never probed that path, which would count as working until its idle timeout of 30 s. | None. |
+| 47 | A healthy node did not reach a partly cut leader for 15 s (seed 70064783). | A remainder of bug 39. Only one relay reached the leader, and the leader reached neither it nor the node. A relayed probe takes no other relay for its answer if the direct path counts as working. The leader's worker had sent the node nothing since the cut, so it never probed that path, which would count as working until its idle timeout of 30 s. | A relayed probe counts as a use of a working path, which is then probed. It has a direct test, and the seed passes with the fix enabled from 25 s of uptime on. |
 | 48 | "Clients did not finish" (seed 70071531). | No stall: tails were still reading a stream of 17 MB after 240 s. The leader's budget for stored reads was 45 KB, about one page, so they took turns at about three pages a second, with store delays of up to 442 ms. After the faults, 792 reads succeeded, 236 got `ReadBudgetExhausted`, and none got another refusal, so the outage detector had no part. | None. |
 | 49 | A node had not drained its hot files (seed 70085204). | A remainder of bug 33. With a log budget of 932 bytes, a follower installed snapshots of one group throughout the load, and had 223 detached generations at 60 s. It purged 8 rows in each of 23 checkpoints a second, or 1.7 generations a second. 27 remained at the check, about 16 s of work. | None. |
 

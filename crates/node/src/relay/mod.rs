@@ -161,9 +161,15 @@ impl<S: PeerSender> RelayingSender<S> {
     fn answer_probe(&mut self, source: NodeId, probed_relay: Option<NodeId>, worker: WorkerIndex) {
         self.send_body(source, None, worker, Body::Answer(probed_relay));
         let Some(probed_relay) = probed_relay else { return };
-        let mut relays = match self.paths.get(&source) {
+        let mut relays = match self.paths.get_mut(&source) {
             Some(Path { session: Some(session), .. }) => vec![session.relay],
-            Some(path) if path.is_working(self.now) => Vec::new(),
+            Some(path) if path.is_working(self.now) => {
+                // Only a used path is probed, so an unused one would still count as working after a cut.
+                if path.record_use(self.now) {
+                    self.send_body(source, None, self.worker, Body::Probe);
+                }
+                Vec::new()
+            }
             _ => self.choose_candidates(source),
         };
         relays.retain(|&relay| relay != probed_relay);
@@ -313,5 +319,59 @@ impl<S: PeerSender> PeerSender for RelayingSender<S> {
 
     fn get_loss_rate(&self, node: NodeId) -> tailwater_types::LossRate {
         self.transport.get_loss_rate(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    impl PeerSender for Vec<(NodeId, Message)> {
+        fn flush(&mut self) {}
+    }
+
+    /// Returns node 1's sender in a cluster of four nodes.
+    fn create_sender() -> RelayingSender<Vec<(NodeId, Message)>> {
+        let (addresses, mailboxes) = (AddressBook::default(), Mailboxes::new(1));
+        (1..=4).for_each(|id| addresses.set_address(NodeId(id), &format!("node-{id}")));
+        RelayingSender {
+            transport: Vec::new(),
+            node_id: NodeId(1),
+            run_id: RunId(1),
+            worker: 0,
+            addresses,
+            dispatcher: Dispatcher::new(mailboxes.clone(), 0),
+            mailboxes,
+            paths: BTreeMap::new(),
+            expected_positions: BTreeMap::new(),
+            session_count: 0,
+            search_count: 0,
+            last_tick_at: Duration::ZERO,
+            now: Duration::ZERO,
+        }
+    }
+
+    #[test]
+    fn answer_through_another_relay_if_unused_path_is_cut() {
+        let (mut sender, source, probed_relay, other_relay) =
+            (create_sender(), NodeId(2), NodeId(3), NodeId(4));
+        sender.send(source, Message::Relay { worker: 0, payload: Bytes::new() });
+        sender.receive_body(source, None, 0, Body::Answer(None));
+
+        // The direct path is now cut, and this worker has no further message for `source`.
+        for tick_index in 1..=20 {
+            sender.transport.clear();
+            sender.handle_tick(Duration::from_millis(100) * tick_index);
+            sender.receive_body(source, Some(probed_relay), 0, Body::Probe);
+            let answer = Envelope::Forward { destination: source, body: Body::Answer(Some(probed_relay)) };
+            let is_expected_answer = |(relay, message): &(NodeId, Message)| {
+                *relay == other_relay
+                    && matches!(message, Message::Relay { payload, .. } if payload[..] == codec::encode(&answer)[..])
+            };
+            if sender.transport.iter().any(is_expected_answer) {
+                return;
+            }
+        }
+        panic!("no answer took relay {other_relay} within 2 s");
     }
 }
