@@ -204,7 +204,9 @@ impl Reporter {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
             _ if self.health.is_stopping() => Some("the node is shutting down".into()),
-            MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
+            // The replicas of a superseded cluster stay unverified, which is not the cause.
+            MemberState::Active | MemberState::Dead => (missing_voter_count > 0
+                && self.ownership.get_serving_permit() != ServingPermit::Denied)
                 .then(|| format!("{missing_voter_count} replicas are not verified yet"))
                 .or_else(|| Some(self.health.get_impairment()?.to_string())),
         }
