@@ -39,21 +39,15 @@ More frequent PUTs only shorten the first three windows. Requiring the bucket af
 fault that needs no operator today. It would not close its kind either: old machines that were only paused, or never stopped, still serve
 without the bucket, unless appends wait for a lease in it.
 
-## A majority of outdated directories
+## Detected, but not prevented
 
-Raft's votes did not use the check. On six in-memory nodes, two voters of a group were restored from backups that lacked their published
+Raft's votes do not use the check. On six in-memory nodes, two voters of a group were restored from backups that lacked their published
 positions, and the third had been cut off since those backups. The three elected a leader unanimously and acknowledged a used offset again,
-under a healthy status. Now an unverified replica of a stream group votes as `Lost` while its directory is `Unchecked` or `Outdated`. The
-metadata group is exempt, because a claim needs a coordinator. That rule alone was incomplete:
+under a healthy status. On three nodes the metadata group is rolled back too, so the cluster was superseded and refused writes. The
+guarantees exclude a majority of copies.
 
-| Problem | Addition |
-|---|---|
-| A backup of all disks lacks positions of its own branch, which a claim did not discard | Heartbeats record the claim, and positions of earlier branches stop counting, except for sole voters |
-| A superseded cluster has no leaders now, and answered `NoLeader` | Followers refuse writes too, and readiness names that cause first |
-| A rebuilt directory looks outdated until it publishes. After a reboot and another node's disk loss, 1 of 3,000 `swarm` seeds and 1 of 200 `restore` seeds had no leader | The file `rebuilt` exists from the rebuild until the publication. Timestamps would also detect a copy from that interval, but depend on clocks |
-
-Still open: `Unknown` votes as before, so that a power loss needs no bucket for its elections. And after a rejoin from an unverified old
-directory, `rebuilt` is written up to 11 s late. A reboot in that interval, with a second lost disk, needs an operator.
+An outdated replica could vote as `Lost`. But a backup of all disks lacks its positions too, and would then need `cluster recover`, which
+closes every stream, where `cluster claim-bucket` suffices today. The rule would first have to tell those cases apart.
 
 ## Simulation
 

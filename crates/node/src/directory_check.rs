@@ -1,7 +1,7 @@
 //! Compares the data directory with the WAL positions that its node has published in the bucket.
 //!
 //! Other voters fence an old directory. Where they are absent, as with one replica or around a forced recovery,
-//! or are old copies themselves, only the bucket can. [`DirectoryState`] lists the consequences.
+//! only the bucket can. [`DirectoryState`] lists the consequences.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +9,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tailwater_replication::DirectoryState;
 use tailwater_tiering::{OwnerRecords, TieringContext};
-use tailwater_types::Priority;
 use tokio::time::{sleep, timeout};
 
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
 use crate::local_node::LocalNode;
-use crate::run_history::{PositionRecords, RunHistory, has_unpublished_rebuild, record_rebuild};
+use crate::run_history::{PositionRecords, RunHistory};
 use crate::worker_request::WorkerRequest;
 
 /// Verified sole voters wait this long for the bucket, and then campaign without its answer.
@@ -67,11 +66,6 @@ impl DirectoryCheck {
                 tracing::warn!("this node has served from a later data directory");
             }
         }
-        // Other voters have verified or refused every replica that depended on the directory.
-        if matches!(state, DirectoryState::Unknown | DirectoryState::Outdated) {
-            let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
-            executor.run(Priority::Checkpoint, move || record_rebuild(&*disk)).await;
-        }
     }
 
     /// Returns the number of replicas that `state` applies to.
@@ -93,26 +87,14 @@ impl DirectoryCheck {
     ///
     /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced a
     /// heartbeat that lacks their branch, which a superseded cluster does only after `cluster claim-bucket`.
-    /// A backup of all disks lacks positions of its own branch, so a claim also discards those, except for sole voters.
     async fn find_state(&self) -> DirectoryState {
         let (node, run_id) = (self.node.config.node_id, self.node.environment.run_id);
         let mut records = retry_request(|| self.position_records.list_published_positions(node)).await;
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
-        let has_suspended_voters = self.progress.lock().1;
-        if !records.is_empty() && !has_suspended_voters {
-            let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
-            if executor.run(Priority::Checkpoint, move || has_unpublished_rebuild(&*disk)).await {
-                return DirectoryState::Current;
-            }
-        }
         if let Some(heartbeat) = self.ownership.get_announced_heartbeat().filter(|_| !records.is_empty())
             && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
-            let history = &lineage.history;
-            records.retain(|record| {
-                history.contains_branch(record.branch_id)
-                    && (has_suspended_voters || !history.precedes_claim(record.branch_id))
-            });
+            records.retain(|record| lineage.history.contains_branch(record.branch_id));
         }
         if records.is_empty() { DirectoryState::Current } else { DirectoryState::Outdated }
     }
@@ -136,11 +118,6 @@ impl DirectoryCheck {
             (DirectoryState::Outdated, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and has served from a later data directory. Start it \
                  on its latest data. If that is impossible, run `tailwater cluster recover`."
-            )),
-            (DirectoryState::Outdated, false) => Some(format!(
-                "Node {id} has served from a later data directory, and catches up from the other voters. If groups \
-                 stay unavailable, start it on its latest data. If that is impossible, run `tailwater cluster \
-                 recover`, or `tailwater cluster claim-bucket` if all nodes were restored from one backup."
             )),
             (DirectoryState::Unknown, true) => Some(format!(
                 "Node {id} is the only voter of some groups, and only the bucket can show whether its directory is \

@@ -17,7 +17,7 @@ use tailwater_types::{LogIndex, Trust};
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
 use crate::identity::Identity;
-use crate::run_history::{RunHistory, record_rebuild};
+use crate::run_history::RunHistory;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerParts};
@@ -182,9 +182,6 @@ impl JoinedNode {
                 recovery.replay_batch(queue.submit(&batch), &batch)?;
                 writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
             }
-        }
-        if trust == Trust::Lost {
-            record_rebuild(&*self.node.environment.disk);
         }
         if claim != StopClaim::Absent {
             remove_stop_record(&*self.node.environment.disk)?;

@@ -2,7 +2,7 @@
 //!
 //! A serving node publishes its WAL position as a key in `<cluster ID>/positions/`, and then deletes its
 //! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
-//! lacks a published position is outdated, unless it has been rebuilt from other voters since.
+//! lacks a published position is outdated.
 
 use std::io;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use object_store::{ObjectStoreExt, PutPayload};
 use tailwater_placement::MemberState;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_tiering::{BranchId, WriteAccess, get_transfer_timeout};
-use tailwater_types::{NodeId, Priority, RunId, Trust};
+use tailwater_types::{NodeId, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
@@ -25,8 +25,6 @@ use crate::service::Shared;
 use crate::store_binding::StoreBinding;
 
 const PATH: &str = "runs";
-/// Exists from a rebuild of the directory until its next publication, which deletes the positions that it lacks.
-const REBUILT_PATH: &str = "rebuilt";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
@@ -91,20 +89,6 @@ impl RunHistory {
         position.run_id != run_id
             && !self.0.iter().any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
     }
-}
-
-/// Records that no replica counts without a verification that is later than the published positions. Blocks on disk.
-///
-/// An error, as on a full disk, only leaves the directory outdated until its next publication.
-pub(crate) fn record_rebuild(disk: &dyn Disk) {
-    if let Err(error) = disk.replace_file(REBUILT_PATH, &[]) {
-        tracing::warn!(%error, "cannot write the file `{REBUILT_PATH}`");
-    }
-}
-
-/// Returns whether [`record_rebuild`] was called since the directory's last publication. Blocks on disk.
-pub(crate) fn has_unpublished_rebuild(disk: &dyn Disk) -> bool {
-    matches!(disk.read_file(REBUILT_PATH), Ok(Some(_)))
 }
 
 /// A key in `<cluster ID>/positions/`.
@@ -233,9 +217,6 @@ impl PositionPublisher {
                 .await
             {
                 (published, was_voting) = ((sequence, Instant::now()), false);
-                // The file is usually absent. After another error, the next publication tries again.
-                let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
-                executor.run(Priority::Checkpoint, move || disk.remove_file(REBUILT_PATH)).await.ok();
                 sleep(PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32).await;
             }
         }

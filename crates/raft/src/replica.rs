@@ -29,11 +29,6 @@ pub trait Environment {
     /// true for entries that earlier calls could not send.
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool;
 
-    /// Returns whether the owner suspects an outdated disk. If so, an unverified replica votes as [`Trust::Lost`].
-    fn is_disk_suspected(&self) -> bool {
-        false
-    }
-
     /// Returns the size up to which an append holds more than one entry.
     fn get_max_append_bytes(&self) -> usize {
         DEFAULT_MAX_APPEND_BYTES

@@ -12,13 +12,12 @@ use crate::group::{Context, Group};
 /// What the bucket shows about the data directory that this run started from.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum DirectoryState {
-    /// The check has not ended. The replicas vote as lost, and no sole voter campaigns.
+    /// The check has not ended. No sole voter campaigns.
     #[default]
     Unchecked,
     /// The bucket does not answer. Only verified or trusted sole voters campaign.
     Unknown,
-    /// The node has served from a later directory. The replicas vote and are reported as lost, and no sole
-    /// voter campaigns.
+    /// The node has served from a later directory. The replicas are reported as lost, and no sole voter campaigns.
     Outdated,
     /// Nothing shows a later directory.
     Current,
@@ -38,16 +37,6 @@ pub(crate) struct DirectoryDependents {
     /// The groups whose replica has depended on the directory since the start of this run.
     pub(crate) groups: FxHashSet<GroupId>,
     state: DirectoryState,
-}
-
-impl Context {
-    /// Returns whether an unverified replica of `group` votes as lost, so that a majority of such replicas cannot
-    /// win a unanimous election. The metadata group is exempt, because `cluster claim-bucket` needs a coordinator.
-    pub(crate) fn is_directory_suspected(&self, group: GroupId) -> bool {
-        matches!(self.directory.state, DirectoryState::Unchecked | DirectoryState::Outdated)
-            && group.0 < self.config.group_count
-            && self.directory.groups.contains(&group)
-    }
 }
 
 impl Group {

@@ -115,10 +115,6 @@ impl Environment for ReplicaEnvironment<'_> {
             && (!is_catch_up || self.context.catch_up_budget.reserve_bytes(node, byte_count))
     }
 
-    fn is_disk_suspected(&self) -> bool {
-        self.context.is_directory_suspected(self.group)
-    }
-
     fn get_max_append_bytes(&self) -> usize {
         self.context.config.max_raft_append_bytes.unwrap_or(DEFAULT_MAX_APPEND_BYTES)
     }

@@ -204,9 +204,7 @@ impl Reporter {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
             _ if self.health.is_stopping() => Some("the node is shutting down".into()),
-            // The replicas of a superseded cluster stay unverified, which is not the cause.
-            MemberState::Active | MemberState::Dead => (missing_voter_count > 0
-                && self.ownership.get_serving_permit() != ServingPermit::Denied)
+            MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
                 .then(|| format!("{missing_voter_count} replicas are not verified yet"))
                 .or_else(|| Some(self.health.get_impairment()?.to_string())),
         }

@@ -6,12 +6,11 @@ use futures::StreamExt;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::{DUPLICATE_PATH, NodeError, TrustDiskError};
 use tailwater_storage::Disk;
-use tailwater_tiering::Ownership;
 use tailwater_types::{NodeId, Trust};
 use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
-use crate::ownership::{copy_machines, disconnect_store, wait_for_ownership};
+use crate::ownership::disconnect_store;
 use crate::{check_streams, create_streams};
 
 /// Returns another machine with a copy of the disk of `machine`.
@@ -352,79 +351,4 @@ fn refuse_to_trust_backup_that_votes_in_other_groups() {
         assert!(!plan.groups.is_empty());
         assert!(plan.groups.iter().all(|group| group.committed_index.is_some()), "{plan:?}");
     });
-}
-
-/// The third voter stops at the time of the backups, so no voter has the later entries.
-#[test]
-fn elect_no_leader_with_majority_of_outdated_directories() {
-    run_test(async |mut launcher| {
-        let (machines, mut processes) = launcher.create_cluster().await;
-        sleep(Duration::from_secs(5)).await;
-        processes.pop();
-        let backups = copy_machines(&machines);
-        create_streams(&processes[0], 0..20).await;
-        sleep(Duration::from_secs(20)).await;
-        drop(processes);
-
-        let processes = launcher.start_nodes(&[backups[0].clone(), backups[1].clone(), machines[2].clone()]);
-        sleep(Duration::from_secs(15)).await;
-        for process in &processes {
-            let statuses = process.node.list_group_statuses().await;
-            assert!(
-                statuses.iter().all(|status| status.group.0 == 8 || !status.is_available),
-                "{statuses:?}"
-            );
-        }
-        let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
-        assert!(remedies.contains("has served from a later data directory"), "{remedies}");
-    });
-}
-
-#[test]
-fn serve_from_backup_of_all_disks_after_claim() {
-    run_test(async |mut launcher| {
-        let (machines, processes) = launcher.create_cluster().await;
-        create_streams(&processes[0], 0..20).await;
-        sleep(Duration::from_secs(5)).await;
-        let backups = copy_machines(&machines);
-        create_streams(&processes[0], 20..40).await;
-        sleep(Duration::from_secs(20)).await;
-        drop(processes);
-
-        let processes = launcher.start_nodes(&backups);
-        wait_for_ownership(&processes, Ownership::Superseded).await;
-        assert!(processes[0].node.claim_bucket());
-        wait_for_ownership(&processes, Ownership::Owner).await;
-        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
-        create_streams(&processes[0], 40..60).await;
-    });
-}
-
-/// The bucket still has the positions of the replaced disks.
-#[test]
-fn elect_leaders_after_power_loss_before_rebuilt_directories_publish() {
-    for is_backup in [false, true] {
-        run_test(async |mut launcher| {
-            let (mut machines, mut processes) = launcher.create_cluster().await;
-            sleep(Duration::from_secs(5)).await;
-            let replacements = if is_backup { copy_machines(&machines) } else { Default::default() };
-            create_streams(&processes[0], 0..20).await;
-            sleep(Duration::from_secs(20)).await;
-            disconnect_store(&mut launcher);
-            for (id, machine) in (1..=2).zip(replacements) {
-                let index = id as usize - 1;
-                drop(processes.remove(index));
-                processes.insert(index, launcher.start_node(id, &machine).unwrap());
-                machines[index] = machine;
-                sleep(Duration::from_secs(15)).await;
-            }
-            drop(processes);
-
-            machines.iter().for_each(|machine| machine.marker.clear_position());
-            launcher.node_stores.clear();
-            let processes = launcher.start_nodes(&machines);
-            wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
-            check_streams(&processes[0], 20).await;
-        });
-    }
 }

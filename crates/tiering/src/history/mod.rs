@@ -73,8 +73,6 @@ pub struct UploadHistory {
     current: Branch,
     /// During a takeover delay, the last branch that owned the prefix. The current one may be a backup drill.
     last_owner: Option<Branch>,
-    /// The number of branches that had ended before the last `cluster claim-bucket`.
-    claimed_branch_count: usize,
 }
 
 impl UploadHistory {
@@ -86,17 +84,6 @@ impl UploadHistory {
     /// Returns whether `branch_id` is the current branch or one of its ancestors.
     pub fn contains_branch(&self, branch_id: BranchId) -> bool {
         branch_id == BranchId::default() || self.current.ancestry.contains(&branch_id)
-    }
-
-    /// Returns whether `branch_id` had ended before the last `cluster claim-bucket`, which discarded whatever the
-    /// claiming disks lacked of it.
-    pub fn precedes_claim(&self, branch_id: BranchId) -> bool {
-        self.current.ancestry.iter().take(self.claimed_branch_count).any(|&id| id == branch_id)
-    }
-
-    /// Records that `cluster claim-bucket` has succeeded in the current branch.
-    pub fn record_claim(&mut self) {
-        self.claimed_branch_count = self.current.ancestry.len().saturating_sub(1);
     }
 
     /// Returns whether each of `group_count` groups has been available.

@@ -167,11 +167,6 @@ impl Arbiter {
         }
     }
 
-    /// Returns whether an operator's claim is in progress.
-    pub fn is_claiming(&self) -> bool {
-        self.claimed_heartbeats.is_some()
-    }
-
     /// While release 0.1 may be running, a claim discards other heartbeats but leaves the cluster unclaimed.
     pub fn set_legacy_writer(&mut self, has_legacy_writer: bool) {
         self.has_legacy_writer = has_legacy_writer;

@@ -174,7 +174,6 @@ impl Arbitration<'_> {
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
-        let is_claiming = self.arbiter.is_claiming();
         match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
             OwnershipAction::Wait => {}
             OwnershipAction::Challenge(session_id) => {
@@ -198,9 +197,6 @@ impl Arbitration<'_> {
                 let heartbeat = next_lineage.get_last_heartbeat();
                 next_lineage.history =
                     service.build_next_history(lineage, &listing, heartbeat, continuity, ownership).await?;
-                if is_claiming && ownership == Ownership::Owner {
-                    next_lineage.history.record_claim();
-                }
                 let lineage = next_lineage;
                 self.commit_lineage(&lineage).await?;
                 service.ownership.join_session(lineage.get_last_heartbeat().session_id);
