@@ -47,7 +47,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 | [Restore](restore.md) | Telling live objects from late, abandoned and missing ones |
 | [Mass expiry](mass-expiry.md) | How fast a backlog of expired streams is removed |
 | [Receipt lookups](receipt-lookups.md) | The cost of resending a stored batch |
-| [Cold reads](cold-reads.md) | Caches, shared fetches and hedged GETs |
+| [Cold reads](cold-reads.md) | Caches, shared fetches, hedged GETs, and an outage of the store |
 
 ## Requests
 
@@ -88,7 +88,7 @@ describes the system at the time of its decision. The [manual](../README.md#docu
 |---|---|
 | [Baseline](baseline.md) | The figures of the first complete version |
 | [The peak with release 0.1](peak-of-release-0.1.md) | Thirty minutes on 12 machines with faults, and other cluster sizes |
-| [The peak with routed clients](peak-with-routing.md) | Five minutes on the same machines, beside release 0.1 |
+| [The peak with routed clients](peak-with-routing.md) | Five minutes beside release 0.1, thirty with faults, and other cluster sizes |
 | [Three small nodes](small-cluster-runs.md) | Every run of the small cluster, with its target |
 | [Comparison with peers](comparison-with-peers.md) | Tailwater, Ursula and NATS JetStream on the same machine |
 | [Capacity and cost](cost-model.md) | Unit costs, 20 million streams, heavy clients, and the price of a large service |

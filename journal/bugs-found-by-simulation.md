@@ -140,6 +140,9 @@ from traces. None is in the code of `ab7a580`, `499cbac`, `ba3f6b4`, `a02cfe3` o
 | 48 | "Clients did not finish" (seed 70071531). | No stall: tails were still reading a stream of 17 MB after 240 s. The leader's budget for stored reads was 45 KB, about one page, so they took turns at about three pages a second, with store delays of up to 442 ms. After the faults, 792 reads succeeded, 236 got `ReadBudgetExhausted`, and none got another refusal, so the outage detector had no part. | None. |
 | 49 | A node had not drained its hot files (seed 70085204). | A remainder of bug 33. With a log budget of 932 bytes, a follower installed snapshots of one group throughout the load, and had 223 detached generations at 60 s. It purged 8 rows in each of 23 checkpoints a second, or 1.7 generations a second. 27 remained at the check, about 16 s of work. | None. |
 
+At `399be88`, which is [reverted](directory-check.md#detected-but-not-prevented) since, 94,267 of 94,270 completed seeds from 72,000,000 on passed. Besides the two of
+that entry, seed 72016964 got no answer within 15 s, like bug 47 but with its fix. It is undiagnosed.
+
 ## What is not fixed
 
 - **The availability check can give a false alarm,** as in bug 29, if a write error comes in the last 100 ms of the faults.

@@ -50,3 +50,26 @@ machine. The runs alternated, and the new version was a development build.
 |---|---|---|
 | Release 0.1 | 28, 40, 23 | 0.8-1.2 s |
 | With waiting | 0, 0, 0 | 0.9-1.2 s |
+
+## An outage at the peak
+
+That waiting made [a ten-minute stall](peak-with-routing.md#thirty-minutes-with-faults) fatal. Each second, 2,500 more history reads arrived. The first held the budgets until
+their timeout, and the others polled for them in the shard, the router and the gateway. One node refused nothing for 160 s, while the p99 of appends passed 1 s. Clients then retried every few
+seconds or faster, and their number grew with the outage, to 200,000 refusals a second on that node. No test had cold reads during a stall.
+
+`ab7a580` makes two changes, which were not measured separately. Once GETs have failed for 2 s without an answer, only 16 run on a node, and other reads fail at once. A limit, unlike
+a breaker with a timer, changes nothing under light load and ends with the first answer. And each worker hands out retries at 100 a second through `Retry-After`. A delay that only grows
+with the outage would also bound the rate, but would keep a single reader waiting for minutes.
+
+One run of the whole peak on the same machines, with a plain release build and `tiering.hot_retention=10s`, so that the history was cold from the start:
+
+| Interval | p50 | p99 | p99.9 |
+|---|---|---|---|
+| 40 s before the stall | 14.5 ms | 38 ms | 72 ms |
+| The stall, 600 s | 11.8 ms | 31 ms | 56 ms |
+| **The 160 s after it** | 50 ms | 10.7 s | 19.9 s |
+
+Refusals stayed at 6,000 a second in all. No write failed, every history read was served in the end, and every byte was verified.
+
+**The drain is not fixed.** For a minute each node sent about 100 MB/s instead of 75, and latency stayed high until the load ended. Uploads of the backlog and returning readers were not told
+apart. Untried: limiting both by the rate that [paces catch-up](catch-up-pacing.md), and a lower rate of retries.

@@ -49,6 +49,11 @@ guarantees exclude a majority of copies.
 An outdated replica could vote as `Lost`. But a backup of all disks lacks its positions too, and would then need `cluster recover`, which
 closes every stream, where `cluster claim-bucket` suffices today. The rule would first have to tell those cases apart.
 
+`399be88` built that rule, and `4047055` reverts it. It exempted the metadata group, recorded a claim in the heartbeats, and marked a rebuilt directory until its
+next publication. Its tests and 12,400 seeds passed. But of 94,270 further swarm seeds, 72030997 never regained a leader and in 72033279 a node never rejoined, which
+no range without the rule had shown. Neither was diagnosed. The 60 seeds of `force_recovery_under_faults` also stopped reaching an old directory of a survivor. The rule left the
+same loss open in the metadata group, and while the bucket is silent at startup.
+
 ## Simulation
 
 With every copy of a survivor allowed, 9 of 1,027 seeds of `forced-recovery` still fail. In three, the old directory returned within 2.3 s of

@@ -77,3 +77,10 @@ second, and the others under 10. Each peer connection now reads its retransmissi
 
 **The disk.** The node was ejected at once, and then exhausted its memory budget as a follower. A router learns of a new leader only from a reply, so for many seconds
 a few writes still came to that node, where they waited 2 s for the budget before it redirected them. `a02cfe3` redirects them at the next tick.
+
+A second run of 110 s at `9a8446c`, on other machines, had a p99 of 39 ms in the median second:
+
+| Fault on one node, for 30 s | Ejected after | Worst second's p99 (ms) | From 10 s after the onset |
+|---|---|---|---|
+| 3% packet loss | Under 2 s | 213 | At most 60, except for one second with 86 |
+| Disk capped at 12 IOPS | Under 2 s | 112 | At most 66 |

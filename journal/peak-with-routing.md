@@ -44,6 +44,9 @@ In the last run, resumes had a p99 of 26 ms and history reads one of 27 ms, and 
 quarter of a core, and the generators' lag had a p99 of 2.7 ms. The store was four instances behind a proxy on each server, with a p50 of 20 ms, but five minutes are too short for
 the history to be cold.
 
+With `--routing ready` and single appends, `9a8446c` had a p50 of 24.7 ms, a p99 of 133 ms and a p99.9 of 897 ms on D, at 0.17 stolen cores. The goal is 25 and 100 ms. The
+median is as long as the fastest producers' interval, so they hardly recover from any delay.
+
 ## Thirty minutes with faults
 
 One run of `3c03177` on other machines of the same size. **It failed.** Its first 15 minutes had a p50 of 11.8 ms, a p99 of 30 ms and a p99.9 of 81 ms:
@@ -62,7 +65,7 @@ One run of `3c03177` on other machines of the same size. **It failed.** Its firs
 The store stalled at second 900, when the history had become cold. The p99 was 1 s after two minutes and 15 s after four, and the cluster never
 recovered under the load: 127 million appends were not acknowledged by the end. The generators reported 1.7 million violations. All messages that were read say that a history
 read was not delivered in time, but a report keeps only 20, so they do not exclude a wrong byte. The test's own proxy crashed on five servers, which worsened the second half.
-[Cold reads](cold-reads.md#an-outage-at-the-peak) has the cause and the fix. The whole run has not been repeated.
+[Cold reads](cold-reads.md#an-outage-at-the-peak) has the cause, and a fix for the stall but not for the drain after it. The whole run has not been repeated.
 
 ## Cluster size
 
