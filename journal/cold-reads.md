@@ -61,7 +61,8 @@ seconds or faster, and their number grew with the outage, to 200,000 refusals a 
 a breaker with a timer, changes nothing under light load and ends with the first answer. And each worker hands out retries at 100 a second through `Retry-After`. A delay that only grows
 with the outage would also bound the rate, but would keep a single reader waiting for minutes.
 
-One run of the whole peak on the same machines, with a plain release build and `tiering.hot_retention=10s`, so that the history was cold from the start:
+One run of the whole peak on the same machines, with a plain release build and `tiering.hot_retention=10s`, so that the history was cold from the start. Its
+`--drain-timeout` was 300 s instead of the failed run's 30 s, because readers now wait longer. It would have failed with 30 s, so it is no pass of that run:
 
 | Interval | p50 | p99 | p99.9 |
 |---|---|---|---|
