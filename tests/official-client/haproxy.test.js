@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
+import { request } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -46,6 +47,12 @@ async function fetchServerName(url) {
   return response.headers.get("x-served-by");
 }
 
+/** Sends a request on a connection of its own, and returns the response without reading its body. */
+async function openResponse(url, method) {
+  const [response] = await once(request(url, { method, agent: false }).end(), "response");
+  return response;
+}
+
 /** Appends until `isDone` returns true, and then checks that a live reader has received every byte once. */
 async function runConversation(url, onAppend, isDone) {
   const errors = [];
@@ -87,6 +94,24 @@ test("route by key, and ignore an unknown key", TEST_OPTIONS, async (context) =>
     });
   }
   assert.ok(ROUTE_KEYS.includes(await fetchServerName(`${url}?route=n9`)));
+});
+
+test("answer other clients while a reader does not read its socket", TEST_OPTIONS, async (context) => {
+  const { proxyUrl } = await startProxiedCluster(context);
+  const url = `${proxyUrl}/v1/stream/chat/42?route=n1`;
+  const handle = await DurableStream.create({ url, contentType: "application/octet-stream" });
+  // The total exceeds the socket buffers between HAProxy and the reader.
+  const chunks = Array(3).fill(new Uint8Array(4 * 1024 * 1024));
+  for (const chunk of chunks) await handle.append(chunk);
+  const stalledResponse = await openResponse(`${url}&offset=-1`, "GET");
+  // On a shared connection to the node, a request is blocked until `timeout client` removes the reader.
+  // HAProxy shares connections within a thread, and only concurrent requests reach every thread.
+  for (let roundIndex = 0; roundIndex < 10; roundIndex++) {
+    const responses = await Promise.all(Array.from({ length: 100 }, () => openResponse(url, "HEAD")));
+    for (const response of responses) assert.equal(response.resume().statusCode, 200);
+    await sleep(200);
+  }
+  assert.ok(Buffer.concat(await stalledResponse.toArray()).equals(Buffer.concat(chunks)));
 });
 
 test("keep official producers and readers working through a SIGTERM", TEST_OPTIONS, async (context) => {
