@@ -1,7 +1,7 @@
 //! The data directories and bucket that each release wrote must open, whole, in this one.
 //!
-//! `tests/releases/<version>.tar.gz` holds a stopped cluster, with a transcript of requests and the
-//! responses that its release gave. Never change an archive after its release.
+//! `tests/releases/<version or commit>.tar.gz` holds a stopped cluster, with a transcript of requests and
+//! the responses that its release gave. Never change an archive after its release.
 
 mod archive_writer;
 mod transcript;
@@ -57,8 +57,10 @@ fn open_the_data_of_every_release() {
         wait_until_tiered(&cluster, &[0, 1, 2]);
         transcript.assert_same_responses(&cluster, 0);
         stream.assert_reads_back(2);
+        // Release 0.1 wrote no heartbeats, so only an operator can end the wait for its data.
+        let expected_ownership = if path.ends_with("0.1.0.tar.gz") { "unclaimed" } else { "waiting" };
         wait_until("the extracted copy has written a heartbeat, and deletes nothing", || {
-            cluster.get_cluster_status(0)["bucket_ownership"] == "unclaimed"
+            cluster.get_cluster_status(0)["bucket_ownership"] == expected_ownership
         });
     }
 }
