@@ -16,6 +16,7 @@ mod error;
 mod futures;
 mod handle;
 mod hints;
+mod page_check;
 mod page_queue;
 mod procedures;
 mod requests;
@@ -28,6 +29,7 @@ pub use config::{RouterConfig, TICK_INTERVAL};
 pub use error::{RouteError, UnavailableCause};
 pub use handle::RouterHandle;
 pub use hints::{RouteHint, format_route_key};
+pub use page_check::check_page;
 pub use page_queue::PageQueue;
 pub use procedures::{
     AppendResult, CreateResult, DeleteResult, ForkRequest, FromOutcome, Listing, MAX_LISTING_COUNT,

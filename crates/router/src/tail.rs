@@ -86,10 +86,16 @@ impl Tail {
         })
     }
 
-    /// Yields `data`, which the caller has read at [`Self::get_offset`], as the next chunk. After `None`, the
-    /// position is unchanged, and [`Self::poll_next`] reports why the tail ends. `is_required` overrides that end.
-    pub fn advance_over(&mut self, data: Bytes, is_required: bool) -> Option<Rc<Chunk>> {
-        self.handle.update_router(|router| router.tails.advance_reader(self.slot, data, is_required))
+    /// Yields `data`, which the caller has read at `offset`, as the next chunk. The result is `None` unless `data`
+    /// is a prefix of [`Self::get_unread_range`], and also if the tail ends, which `is_required` overrides. After
+    /// `None`, the position is unchanged, and [`Self::poll_next`] yields what follows.
+    pub fn advance_over(
+        &mut self,
+        offset: StreamOffset,
+        data: Bytes,
+        is_required: bool,
+    ) -> Option<Rc<Chunk>> {
+        self.handle.update_router(|router| router.tails.advance_reader(self.slot, offset, data, is_required))
     }
 
     /// Moves the position back to `offset`.

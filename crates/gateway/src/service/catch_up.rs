@@ -11,7 +11,7 @@ use tailwater_types::{
 
 use super::page_reader::{PageReader, start_read};
 use super::page_stream::PageStream;
-use super::read_ahead::PageSource;
+use super::read_ahead::{Page, PageSource};
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::budgets::REQUEST_BYTES;
 use crate::client::Client;
@@ -100,7 +100,7 @@ impl StreamService {
             })
         } else {
             let pages = PageReader::new(create_source(), client.clone());
-            ResponseBody::Pages(Box::new(PageStream::new(pages, range, data, is_json)))
+            ResponseBody::Pages(Box::new(PageStream::new(pages, range, Page { offset, data }, is_json)))
         };
         Ok(Response { head, body })
     }

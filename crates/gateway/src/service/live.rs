@@ -94,7 +94,12 @@ impl StreamService {
         if chunk.data.is_empty() {
             return Ok(build_empty_poll_response(info, offset));
         }
-        self.respond_with_page(query, ReadPage { info, offset, data: chunk.data.clone() }, client).await
+        self.respond_with_page(
+            query,
+            ReadPage { info, offset: chunk.offset, data: chunk.data.clone() },
+            client,
+        )
+        .await
     }
 
     pub(super) async fn open_event_stream(

@@ -9,7 +9,6 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
 use tailwater_budget::{Budget, Reservation};
@@ -17,7 +16,7 @@ use tailwater_types::StreamOffset;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tokio::time::{Instant, timeout};
 
-use super::read_ahead::{PageSource, ReadAhead};
+use super::read_ahead::{Page, PageSource, ReadAhead};
 use super::retry::retry_after_overload;
 use super::{BodyAborted, SMALL_BODY_BYTES};
 use crate::backlog::{Evicted, HeldBytes};
@@ -72,12 +71,12 @@ enum PageOrigin {
     ReadAhead(Box<ReadAhead>),
 }
 
-type LoadedPage = Result<(Bytes, PageOrigin), Problem>;
+type LoadedPage = Result<(Page, PageOrigin), Problem>;
 
 enum State {
     Empty,
     Loading(LocalBoxFuture<'static, LoadedPage>),
-    Holding { page: HeldBytes, arrival_time: Instant },
+    Holding { page: HeldBytes, offset: StreamOffset, arrival_time: Instant },
     Failed,
 }
 
@@ -110,11 +109,13 @@ impl PageReader {
         unread.end - unread.start > SMALL_BODY_BYTES as u64 && !matches!(self.state, State::Loading(_))
     }
 
-    /// Takes `page`, unless it is empty, as the next bytes.
-    pub fn hold_page(&mut self, page: Bytes, context: &Context<'_>) {
-        if !page.is_empty() {
-            let page = self.client.worker.page_cache.hold_bytes(page, 0, context.waker());
-            self.state = State::Holding { page, arrival_time: Instant::now() };
+    /// Takes `page`, unless it is empty, as the next bytes. Pages that were requested in its stead are dropped.
+    pub fn hold_page(&mut self, page: Page, context: &Context<'_>) {
+        let Page { offset, data } = page;
+        if !data.is_empty() {
+            let page = self.client.worker.page_cache.hold_bytes(data, 0, context.waker());
+            self.state = State::Holding { page, offset, arrival_time: Instant::now() };
+            self.origin = None;
         }
     }
 
@@ -124,7 +125,7 @@ impl PageReader {
         unread: Range<StreamOffset>,
         max_bytes: usize,
         context: &mut Context<'_>,
-    ) -> Poll<Result<Bytes, BodyAborted>> {
+    ) -> Poll<Result<Page, BodyAborted>> {
         if self.needs_page() {
             let load = load_page(
                 self.source.clone(),
@@ -136,13 +137,14 @@ impl PageReader {
             self.state = State::Loading(load.boxed_local());
         }
         ready!(self.poll_load(context));
-        let State::Holding { page, arrival_time } = &mut self.state else {
+        let State::Holding { page, offset, arrival_time } = &mut self.state else {
             return Poll::Ready(Err(BodyAborted));
         };
-        let mut part = page.get_bytes().map_err(|Evicted| BodyAborted)?;
-        if part.len() > max_bytes {
+        let mut part = Page { offset: *offset, data: page.get_bytes().map_err(|Evicted| BodyAborted)? };
+        if part.data.len() > max_bytes {
             page.consume_prefix(max_bytes);
-            part.truncate(max_bytes);
+            *offset += max_bytes as u64;
+            part.data.truncate(max_bytes);
         } else {
             let is_slow = arrival_time.elapsed() > SLOW_PAGE_TIME;
             self.end_page(if is_slow { self.page_bytes / 2 } else { 2 * self.page_bytes });
@@ -200,7 +202,7 @@ async fn load_page(
     let budgets = client.get_budgets();
     let byte_count = (unread.end - unread.start).min(page_bytes as u64) as usize;
     let read_ahead = match previous_origin {
-        Some(PageOrigin::ReadAhead(read_ahead)) if read_ahead.has_pages() => Some(read_ahead),
+        Some(PageOrigin::ReadAhead(read_ahead)) if read_ahead.has_page_at(unread.start) => Some(read_ahead),
         _ if byte_count == MAX_READ_PAGE_BYTES => {
             ReadAhead::start(source.clone(), unread.clone(), &budgets.read_ahead).map(Box::new)
         }
@@ -219,6 +221,6 @@ async fn load_page(
         &budgets.bulk_reads
     };
     let range = unread.start..unread.start + byte_count as u64;
-    let page = read_within_budget(None, budget, byte_count, || source.read_page(range.clone())).await?;
-    Ok((page, PageOrigin::Single(share)))
+    let data = read_within_budget(None, budget, byte_count, || source.read_page(range.clone())).await?;
+    Ok((Page { offset: range.start, data }, PageOrigin::Single(share)))
 }

@@ -8,12 +8,13 @@ use tailwater_types::StreamOffset;
 
 use super::BodyAborted;
 use super::page_reader::PageReader;
+use super::read_ahead::Page;
 use crate::protocol::json;
 
 /// Yields the bytes of a range, as a JSON array for a JSON stream.
 pub struct PageStream {
     /// Moves to `pages` in the turn that sends the head, which has the waker for it.
-    first_page: Bytes,
+    first_page: Page,
     pages: PageReader,
     unsent: Range<StreamOffset>,
     is_json: bool,
@@ -25,7 +26,7 @@ impl PageStream {
     pub(super) fn new(
         pages: PageReader,
         range: Range<StreamOffset>,
-        first_page: Bytes,
+        first_page: Page,
         is_json: bool,
     ) -> Self {
         Self { first_page, pages, unsent: range, is_json, is_started: false }
@@ -48,7 +49,11 @@ impl PageStream {
             return Poll::Ready(None);
         }
         self.pages.hold_page(std::mem::take(&mut self.first_page), context);
-        let stored = ready!(self.pages.poll_part(self.unsent.clone(), max_bytes, context))?;
+        let Page { offset, data: stored } =
+            ready!(self.pages.poll_part(self.unsent.clone(), max_bytes, context))?;
+        if offset != self.unsent.start || stored.len() as u64 > self.unsent.end - offset {
+            return Poll::Ready(Some(Err(BodyAborted)));
+        }
         self.unsent.start += stored.len() as u64;
         self.pages.get_client().worker.metrics.delivered_bytes.add(stored.len());
         let is_first = !std::mem::replace(&mut self.is_started, true);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tailwater_budget::{Budget, Reservation};
-use tailwater_router::{PageQueue, RouterHandle};
+use tailwater_router::{PageQueue, RouterHandle, check_page};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{OffsetToken, ReadRequest, ReadStart, StreamId, StreamName, StreamOffset};
 use tokio::time::timeout;
@@ -19,6 +19,14 @@ const LOCAL_PAGE_COUNT: usize = 2;
 const COLD_PAGE_COUNT: usize = 12;
 /// A page that is this late is taken to be cold. [`LOCAL_PAGE_COUNT`] pages cross a 1 Gbit/s link sooner.
 const COLD_PAGE_DELAY: Duration = Duration::from_millis(20);
+
+/// Consecutive bytes of a stream.
+#[derive(Default)]
+pub struct Page {
+    /// The position from which `data` was read.
+    pub offset: StreamOffset,
+    pub data: Bytes,
+}
 
 /// Reads further pages of one incarnation of a stream.
 #[derive(Clone)]
@@ -37,24 +45,15 @@ impl PageSource {
     ) -> impl Future<Output = Result<Bytes, Problem>> + use<> {
         let (stream_id, name) = (self.stream_id, self.name.clone());
         let max_bytes = (range.end - range.start).min(MAX_READ_PAGE_BYTES as u64) as u32;
-        let start = ReadStart::At(OffsetToken { stream_id, offset: range.start });
+        let start = OffsetToken { stream_id, offset: range.start };
         let reply = self.router.submit_read(ReadRequest {
             name,
-            start,
+            start: ReadStart::At(start),
             max_bytes,
             renews_ttl: true,
             subscribes: false,
         });
-        async move {
-            let page = reply.await??;
-            assert!(
-                page.offset == range.start && (1..=max_bytes as usize).contains(&page.data.len()),
-                "stream {stream_id}: a read of {range:?} returned {} bytes at offset {}",
-                page.data.len(),
-                page.offset,
-            );
-            Ok(page.data)
-        }
+        async move { Ok(check_page(reply.await??, start, max_bytes as usize)??.data) }
     }
 }
 
@@ -77,17 +76,19 @@ impl ReadAhead {
         Some(read_ahead)
     }
 
-    pub fn has_pages(&self) -> bool {
-        self.pages.get_offset() < self.end_offset
+    /// Returns whether there is a next page, and it begins at `offset`.
+    pub fn has_page_at(&self, offset: StreamOffset) -> bool {
+        self.pages.get_offset() == offset && offset < self.end_offset
     }
 
     /// Returns the next bytes. Some must remain.
-    pub async fn take_next_page(&mut self) -> Result<Bytes, Problem> {
+    pub async fn take_next_page(&mut self) -> Result<Page, Problem> {
+        let offset = self.pages.get_offset();
         if let Ok(result) = timeout(COLD_PAGE_DELAY, poll_fn(|context| self.pages.poll_page(context))).await {
-            return result;
+            return Ok(Page { offset, data: result? });
         }
         self.increase_depth(COLD_PAGE_COUNT);
-        poll_fn(|context| self.pages.poll_page(context)).await
+        Ok(Page { offset, data: poll_fn(|context| self.pages.poll_page(context)).await? })
     }
 
     fn increase_depth(&mut self, max_depth: usize) {

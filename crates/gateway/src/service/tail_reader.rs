@@ -6,12 +6,11 @@
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tailwater_types::StreamOffset;
 
 use super::page_reader::PageReader;
-use super::read_ahead::PageSource;
+use super::read_ahead::{Page, PageSource};
 use crate::client::Client;
 
 /// A chunk up to this size is never divided.
@@ -98,8 +97,8 @@ impl TailReader {
             self.divide_chunk(&chunk, context);
         }
         let is_required = is_inside_event || unread.start < self.divided_chunk_end;
-        let part: Option<Bytes> = ready!(self.open_pages().poll_part(unread, max_bytes, context)).ok();
-        Poll::Ready(part.and_then(|data| self.tail.advance_over(data, is_required)))
+        let part = ready!(self.open_pages().poll_part(unread, max_bytes, context)).ok();
+        Poll::Ready(part.and_then(|Page { offset, data }| self.tail.advance_over(offset, data, is_required)))
     }
 
     /// Moves the bytes that wait for the client to the page cache.
@@ -116,7 +115,7 @@ impl TailReader {
     fn divide_chunk(&mut self, chunk: &Chunk, context: &Context<'_>) {
         self.tail.rewind_to(chunk.offset);
         self.divided_chunk_end = chunk.get_end_offset();
-        self.open_pages().hold_page(chunk.data.clone(), context);
+        self.open_pages().hold_page(Page { offset: chunk.offset, data: chunk.data.clone() }, context);
     }
 
     fn open_pages(&mut self) -> &mut PageReader {

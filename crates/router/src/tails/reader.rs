@@ -117,8 +117,14 @@ impl Tails {
         item.map_or(Poll::Pending, Poll::Ready)
     }
 
-    /// Moves the reader past `data`, unless a poll has something else to report.
-    pub fn advance_reader(&mut self, slot: usize, data: Bytes, is_required: bool) -> Option<Rc<Chunk>> {
+    /// Moves the reader past `data`, unless those are not its next bytes or a poll has something else to report.
+    pub fn advance_reader(
+        &mut self,
+        slot: usize,
+        data_offset: StreamOffset,
+        data: Bytes,
+        is_required: bool,
+    ) -> Option<Rc<Chunk>> {
         let Reader { subscription_slot, offset, .. } = self.readers[slot];
         let subscription = &self.subscriptions[subscription_slot as usize];
         let info = &subscription.info;
@@ -127,7 +133,9 @@ impl Tails {
         }
         let chunk = build_chunk(info, offset, data);
         let end_offset = chunk.get_end_offset();
-        assert!(end_offset <= info.tail_offset, "bytes end at {end_offset}, after the tail");
+        if data_offset != offset || end_offset > info.tail_offset {
+            return None;
+        }
         self.move_reader(slot, end_offset);
         Some(chunk)
     }
