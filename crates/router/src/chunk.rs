@@ -40,6 +40,8 @@ pub enum TailItem {
     Deleted,
     /// The bytes at the reader's position were trimmed.
     Trimmed,
+    /// A forced recovery has discarded bytes or a closure that this tail knew; the client should reconnect.
+    RolledBack,
     /// The node is shutting down; the client should reconnect.
     Draining,
     /// The bytes at the reader's position cannot be read.

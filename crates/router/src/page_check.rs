@@ -10,14 +10,17 @@ use crate::RouteError;
 /// move the tail back to `start`.
 pub fn check_page(page: ReadPage, start: OffsetToken, max_bytes: usize) -> Result<ReadResult, RouteError> {
     let ReadPage { info, offset, data } = &page;
-    let available_bytes = info.tail_offset.checked_distance_from(*offset);
     if info.stream_id != start.stream_id {
         Ok(Err(StreamError::IncarnationMismatch))
-    } else if *offset != start.offset || data.len() > max_bytes || available_bytes < Some(data.len() as u64) {
+    } else if *offset != start.offset || data.len() > max_bytes || exceeds_tail(&page) {
         Err(RouteError::Corrupt)
     } else if data.is_empty() && max_bytes > 0 {
         Ok(Err(StreamError::OffsetBeyondTail(info.build_token(info.tail_offset))))
     } else {
         Ok(Ok(page))
     }
+}
+
+pub(crate) fn exceeds_tail(page: &ReadPage) -> bool {
+    page.info.tail_offset.checked_distance_from(page.offset) < Some(page.data.len() as u64)
 }

@@ -148,7 +148,7 @@ impl EventStream {
                 return self.encode_chunk(&chunk);
             }
             TailItem::Deleted | TailItem::Trimmed => self.phase = Phase::Ended,
-            TailItem::Draining | TailItem::Failed(_) => self.begin_ending(),
+            TailItem::Draining | TailItem::RolledBack | TailItem::Failed(_) => self.begin_ending(),
         }
         None
     }

@@ -183,6 +183,9 @@ fn extract_chunk(item: TailItem, tail: &Tail) -> Result<Rc<Chunk>, Problem> {
             let info = tail.get_info();
             Err(StreamError::OffsetTrimmed(build_token(&info, info.start_offset)).into())
         }
+        TailItem::RolledBack => {
+            Err(Problem::new(ErrorCode::NoLeader, "the stream's group was recovered during the read"))
+        }
         TailItem::Draining => Err(Problem::new(ErrorCode::ShuttingDown, "the node is shutting down")),
         TailItem::Failed(error) => Err(error.into()),
     }

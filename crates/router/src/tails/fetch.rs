@@ -5,11 +5,12 @@ use std::rc::Rc;
 
 use tailwater_types::{OffsetToken, ReadRequest, ReadResult, ReadStart, StreamError, StreamOffset};
 
+use super::subscription::Failure;
 use super::window::{MAX_CHUNK_BYTES, build_chunk};
 use super::{StreamKey, TailRead, Tails};
 use crate::config::Millis;
 use crate::requests::{Owner, Requests};
-use crate::{RouteError, TailItem, UnavailableCause};
+use crate::{RouteError, TailItem, UnavailableCause, check_page};
 
 const RETRY_DELAY: Millis = 100;
 
@@ -100,9 +101,16 @@ impl Tails {
         offset: StreamOffset,
         result: Result<ReadResult, RouteError>,
     ) -> TailItem {
+        let start = OffsetToken { stream_id: self.subscriptions[slot].info.stream_id, offset };
+        let result = match result {
+            Ok(Ok(page)) => check_page(page, start, MAX_CHUNK_BYTES),
+            failure => failure,
+        };
         match result {
-            Ok(Ok(page)) if page.offset == offset && !page.data.is_empty() => {
-                self.merge_info(slot, &page.info);
+            Ok(Ok(page)) => {
+                if !self.merge_info(slot, &page.info) {
+                    return TailItem::RolledBack;
+                }
                 let subscription = &self.subscriptions[slot];
                 let chunk = build_chunk(&subscription.info, offset, page.data);
                 if subscription.reader_slots.len() > 1 {
@@ -118,8 +126,11 @@ impl Tails {
                 self.advance_start(slot, start.offset);
                 TailItem::Trimmed
             }
-            // The leader contradicts the committed tail offset that caused this fetch.
-            Ok(_) => TailItem::Failed(RouteError::Corrupt),
+            Ok(Err(StreamError::OffsetBeyondTail(_))) => {
+                self.fail_subscription(slot, Failure::RolledBack);
+                TailItem::RolledBack
+            }
+            Ok(Err(_)) => TailItem::Failed(RouteError::Corrupt),
             Err(error) => TailItem::Failed(error),
         }
     }

@@ -15,6 +15,7 @@ use tailwater_types::{
 use super::window::MAX_CHUNK_BYTES;
 use super::{TailRead, Tails};
 use crate::RouteError;
+use crate::page_check::exceeds_tail;
 use crate::requests::{Attempt, Owner, Requests};
 
 /// Holds the new reader's slot on success.
@@ -100,6 +101,9 @@ impl Tails {
         result: Result<(ReadResult, Attempt), RouteError>,
     ) {
         match result {
+            Ok((Ok(page), _)) if exceeds_tail(&page) => {
+                self.fail_joins(&batch.join_slots, &Err(RouteError::Corrupt))
+            }
             Ok((Ok(page), attempt)) => self.admit_joins(requests, &batch, &page, attempt),
             Ok((Err(rejection), _)) => self.fail_joins(&batch.join_slots, &Ok(Err(rejection))),
             Err(error) => self.fail_joins(&batch.join_slots, &Err(error)),

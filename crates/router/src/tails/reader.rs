@@ -128,7 +128,8 @@ impl Tails {
         let Reader { subscription_slot, offset, .. } = self.readers[slot];
         let subscription = &self.subscriptions[subscription_slot as usize];
         let info = &subscription.info;
-        if !is_required && (subscription.is_deleted || offset < info.start_offset || self.is_draining) {
+        let has_ended = subscription.is_deleted || subscription.failure.is_some();
+        if !is_required && (has_ended || offset < info.start_offset || self.is_draining) {
             return None;
         }
         let chunk = build_chunk(info, offset, data);
@@ -145,6 +146,9 @@ impl Tails {
         let reader = &mut self.readers[slot];
         let (subscription_slot, offset) = (reader.subscription_slot as usize, reader.offset);
         let subscription = &self.subscriptions[subscription_slot];
+        if let Some(failure) = subscription.failure {
+            return Some(failure.into());
+        }
         let (info, is_deleted) = (&subscription.info, subscription.is_deleted);
         match reader.next_item.take() {
             Some(TailItem::Chunk(chunk)) if !is_chunk_current(info, &chunk) => {

@@ -5,6 +5,7 @@
 use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadResult, ReadStart, StreamError};
 
 use super::refresh_queue::Priority;
+use super::subscription::Failure;
 use super::{StreamKey, TailRead, Tails};
 use crate::RouteError;
 use crate::config::Millis;
@@ -18,7 +19,10 @@ const MAX_REFRESHES_PER_SLICE: usize = 128;
 impl Tails {
     pub(super) fn request_refresh(&mut self, slot: usize) {
         let subscription = &mut self.subscriptions[slot];
-        if subscription.is_deleted || std::mem::replace(&mut subscription.is_refreshing, true) {
+        if subscription.is_deleted
+            || subscription.failure.is_some()
+            || std::mem::replace(&mut subscription.is_refreshing, true)
+        {
             return;
         }
         let is_recent = self.now - subscription.activity_time < RECENT_ACTIVITY_TIME;
@@ -66,10 +70,15 @@ impl Tails {
         };
         self.subscriptions[slot].is_refreshing = false;
         match result {
+            Ok((Ok(page), _)) if page.info.stream_id != stream.stream_id => self.mark_deleted(requests, slot),
             Ok((Ok(page), attempt)) => {
-                self.merge_info(slot, &page.info);
-                self.attach_subscription(requests, slot, attempt);
-                self.schedule_renewal(requests, slot);
+                if self.merge_info(slot, &page.info) {
+                    self.attach_subscription(requests, slot, attempt);
+                    self.schedule_renewal(requests, slot);
+                }
+            }
+            Ok((Err(StreamError::OffsetBeyondTail(_)), _)) => {
+                self.fail_subscription(slot, Failure::RolledBack)
             }
             Ok((
                 Err(StreamError::NotFound | StreamError::SoftDeleted | StreamError::IncarnationMismatch),

@@ -8,6 +8,7 @@ use tailwater_types::{
 use super::attachment::Attachment;
 use super::window::{BASE_WINDOW_BYTES, MAX_WINDOW_BYTES, Window};
 use super::{StreamKey, Tails};
+use crate::TailItem;
 use crate::config::Millis;
 use crate::requests::Requests;
 
@@ -20,6 +21,21 @@ const MIN_RENEWAL_INTERVAL: Millis = 100;
 /// The delay between reads of a stream that has expired on this clock, but not yet on a quorum of clocks.
 const EXPIRY_CHECK_INTERVAL: Millis = 1_000;
 pub(super) const NEVER: Millis = Millis::MAX;
+
+/// Why a subscription ends its readers although its stream may exist.
+#[derive(Clone, Copy)]
+pub(super) enum Failure {
+    /// The leader contradicts the known end of the stream.
+    RolledBack,
+}
+
+impl From<Failure> for TailItem {
+    fn from(failure: Failure) -> Self {
+        match failure {
+            Failure::RolledBack => Self::RolledBack,
+        }
+    }
+}
 
 pub(super) struct Subscription {
     pub name: StreamName,
@@ -38,6 +54,8 @@ pub(super) struct Subscription {
     /// Whether the stream has changed since the current pass began.
     pub needs_wake_pass: bool,
     pub is_deleted: bool,
+    /// A failed subscription is not in `Tails::subscription_slots`, and only waits for its readers to leave.
+    pub failure: Option<Failure>,
     /// Whether a refresh is queued or unfinished.
     pub is_refreshing: bool,
     /// When the subscription was created or the stream last changed.
@@ -74,8 +92,9 @@ impl Tails {
         node: NodeId,
     ) -> usize {
         let stream = StreamKey { group, stream_id: info.stream_id };
-        if let Some(slot) = self.find_subscription(stream) {
-            self.merge_info(slot, info);
+        if let Some(slot) = self.find_subscription(stream)
+            && self.merge_info(slot, info)
+        {
             return slot;
         }
         let slot = self.subscriptions.insert(Subscription {
@@ -89,6 +108,7 @@ impl Tails {
             wake_index: 0,
             needs_wake_pass: false,
             is_deleted: false,
+            failure: None,
             is_refreshing: false,
             activity_time: self.now,
             refresh_time: NEVER,
@@ -101,12 +121,14 @@ impl Tails {
         slot
     }
 
-    /// `info` can be older than what the subscription knows.
-    pub(super) fn merge_info(&mut self, slot: usize, info: &StreamInfo) {
+    /// `info` can be older than what the subscription knows. Returns false if the subscription has failed.
+    #[must_use]
+    pub(super) fn merge_info(&mut self, slot: usize, info: &StreamInfo) -> bool {
         let known_info = &mut self.subscriptions[slot].info;
         assert_eq!(known_info.stream_id, info.stream_id, "metadata of another incarnation");
         known_info.start_offset = known_info.start_offset.max(info.start_offset);
         self.advance_tail(slot, info.tail_offset, info.close_reason);
+        self.subscriptions[slot].failure.is_none()
     }
 
     /// Records a trim, which also shows that the tail is at or after `start_offset`.
@@ -119,10 +141,27 @@ impl Tails {
     fn advance_tail(&mut self, slot: usize, tail_offset: StreamOffset, close_reason: Option<CloseReason>) {
         let subscription = &mut self.subscriptions[slot];
         let info = &mut subscription.info;
-        if tail_offset > info.tail_offset || (close_reason.is_some() && info.close_reason.is_none()) {
+        let is_contradiction = match (info.close_reason, close_reason) {
+            (None, None) => false,
+            (None, Some(_)) => tail_offset < info.tail_offset,
+            (Some(_), None) => tail_offset > info.tail_offset,
+            (Some(_), Some(_)) => (tail_offset, close_reason) != (info.tail_offset, info.close_reason),
+        };
+        if is_contradiction {
+            self.fail_subscription(slot, Failure::RolledBack);
+        } else if tail_offset > info.tail_offset || (close_reason.is_some() && info.close_reason.is_none()) {
             info.tail_offset = info.tail_offset.max(tail_offset);
             info.close_reason = info.close_reason.or(close_reason);
             subscription.activity_time = self.now;
+            self.wake_readers(slot);
+        }
+    }
+
+    /// Ends the readers of the subscription in `slot`. Later joins create another subscription.
+    pub(super) fn fail_subscription(&mut self, slot: usize, failure: Failure) {
+        let subscription = &mut self.subscriptions[slot];
+        if subscription.failure.replace(failure).is_none() {
+            self.subscription_slots.remove(&subscription.get_stream_key());
             self.wake_readers(slot);
         }
     }
@@ -281,6 +320,9 @@ impl Tails {
         assert!(subscription.reader_slots.is_empty(), "subscription to {} has readers", subscription.name);
         self.timers.remove(&(subscription.timer_time, slot as u32));
         let stream = subscription.get_stream_key();
+        if subscription.failure.is_some() {
+            return self.unsubscribe_if_unused(requests, subscription.node, stream);
+        }
         self.subscription_slots.remove(&stream);
         if subscription.is_deleted {
             self.record_ending(requests, stream);

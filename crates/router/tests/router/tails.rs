@@ -315,3 +315,35 @@ fn resubscribe_when_late_unsubscribe_ends_newer_subscription() {
     harness.flush_router();
     assert_eq!(take_chunk(&mut tail).data, "abc");
 }
+
+#[test]
+fn fail_readers_and_replace_subscription_when_recovery_shortens_stream() {
+    let recovered_info =
+        StreamInfo { close_reason: Some(CloseReason::Failed), ..build_info(1, StreamOffset(3)) };
+    for has_refresh in [true, false] {
+        let mut harness = Harness::new();
+        let mut old_tail = open_tails(&mut harness, "s", &build_info(1, StreamOffset(9)), 1).remove(0);
+        if has_refresh {
+            harness.deliver_message(NODES[0], Message::SubscriptionsLost { group: GROUP });
+            let refresh = harness.take_request();
+            let rejection = StreamError::OffsetBeyondTail(build_token(1, StreamOffset(3)));
+            harness.send_reply(&refresh, Reply::Read(Err(rejection)));
+            assert!(old_tail.is_woken());
+        }
+        let mut join = Task::new(harness.router.open_tail(build_name("s"), ReadStart::Beginning));
+        let read = harness.take_request();
+        harness.send_reply(&read, build_page(recovered_info.clone(), StreamOffset::ZERO, "abc"));
+        let mut new_tail = Task::new(join.poll_output().unwrap().unwrap().unwrap());
+        assert_eq!(new_tail.inner.get_info(), recovered_info);
+        assert_eq!(take_chunk(&mut new_tail).close_reason, Some(CloseReason::Failed));
+        assert!(matches!(old_tail.poll_item(), Some(TailItem::RolledBack)));
+
+        drop(old_tail);
+        harness.advance_time(2_100);
+        assert!(harness.take_messages().is_empty(), "the new subscription must stay");
+        drop(new_tail);
+        harness.advance_time(2_100);
+        assert!(matches!(harness.take_messages()[..], [(_, Message::Unsubscribe { .. })]));
+        assert_eq!(harness.router.get_stats(), RouterStats::default());
+    }
+}
