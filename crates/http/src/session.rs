@@ -26,7 +26,7 @@ impl ServerSession {
     /// Consumes what can be parsed from the start of `input`. Pass the remainder again, with the bytes
     /// that follow it, or once [`Self::is_accepting_input`] has become true.
     ///
-    /// After an error, drop all requests, send `output` and close the connection.
+    /// After an error, drop all requests, send `output` and close the connection. All input is then discarded.
     pub fn receive_input(
         &mut self,
         input: &mut &[u8],

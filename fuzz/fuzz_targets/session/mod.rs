@@ -11,9 +11,7 @@ const RESPONSE_BODY: &[u8] = b"abcdefgh";
 /// Delivers `input` in pieces of `piece_length` bytes, and answers one request after every third piece.
 pub fn send_in_pieces(mut peer: Peer, input: &[u8], piece_length: usize) {
     for (index, piece) in input.chunks(piece_length).enumerate() {
-        if peer.session.is_finished() {
-            return;
-        }
+        // A connection with unsent output keeps reading after its session has finished.
         peer.send_bytes(piece);
         if let (2, Some(&key)) = (index % 3, peer.sink.bodies.keys().next()) {
             let (status, length) = match piece[0] % 3 {

@@ -68,6 +68,8 @@ pub enum Disconnect {
     TimedOut,
     #[error("the connection's waiting bytes were evicted")]
     Evicted,
+    #[error("more than {MAX_UNPARSED_BYTES} bytes of input cannot be parsed")]
+    InputOverflow,
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -257,7 +259,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         let prefix = self.unparsed.as_ref().map(HeldBytes::get_bytes).transpose()?.unwrap_or_default();
         // Reading continues during a response, in order to notice a client that has gone.
         let is_full = self.is_input_deferred && prefix.len() >= MAX_HEAD_BYTES;
-        let mut unread = ReadBuf::new(&mut buffers.input[prefix.len()..][..max_input_bytes]);
+        let free_space = buffers.input.get_mut(prefix.len()..prefix.len() + max_input_bytes);
+        let mut unread = ReadBuf::new(free_space.ok_or(Disconnect::InputOverflow)?);
         let has_more_input = !is_full && self.read_socket(context, &mut unread)?;
         let (read_length, is_accepting) = (unread.filled().len(), self.session.is_accepting_input());
         buffers.read_bytes = read_length;

@@ -99,6 +99,8 @@ pub struct Http2Session {
     receive_window: ReceiveWindow,
     credit: usize,
     has_settings: bool,
+    /// Whether a connection error has occurred. All further input is discarded.
+    has_failed: bool,
     phase: Phase,
 }
 
@@ -128,6 +130,7 @@ impl Http2Session {
             receive_window: ReceiveWindow::default(),
             credit: MAX_CREDIT,
             has_settings: false,
+            has_failed: false,
             phase: Phase::Serving,
         }
     }

@@ -65,7 +65,12 @@ impl Http2Session {
         output: &mut Vec<u8>,
         sink: &mut impl RequestSink,
     ) -> Result<(), Malformed> {
+        if self.has_failed {
+            *input = &[];
+            return Ok(());
+        }
         self.receive_frames(input, fields, output, sink).map_err(|ConnectionError { code, cause }| {
+            (*input, self.has_failed) = (&[], true);
             write_goaway(output, self.last_accepted_id, code, cause.0);
             self.phase = Phase::Closing;
             self.streams.clear();

@@ -71,7 +71,7 @@ impl Peer {
         let mut input = &self.unparsed[..];
         if self.session.receive_input(&mut input, &mut self.fields, &mut self.output, &mut self.sink).is_err()
         {
-            assert!(self.session.is_finished());
+            assert!(self.session.is_finished() && input.is_empty());
             self.sink.bodies.clear();
         }
         assert!(input.len() < MAX_UNPARSED_BYTES || !self.session.is_accepting_input());
