@@ -1,12 +1,14 @@
 //! The accept loops of the client port and the peer port.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::os::fd::AsRawFd;
+use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -18,6 +20,9 @@ use crate::transport::{MessageRoute, serve_peer_connection};
 /// The kernel caps this at `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Connections are closed at once while this share of the open-file limit is in use. The rest is for storage.
+const CLIENT_DESCRIPTOR_PERCENT: u64 = 95;
+const PEER_DESCRIPTOR_PERCENT: u64 = 98;
 /// Most client connections of a node that has no workers yet. Further ones are closed.
 const MAX_STARTUP_CONNECTIONS: usize = 512;
 /// Most peer connections that are in their handshake or a control call.
@@ -37,10 +42,23 @@ pub(crate) fn bind_listener(key: &str, address: SocketAddr) -> anyhow::Result<Tc
     bind().with_context(|| format!("cannot listen on {key} {address}"))
 }
 
-/// Waits out errors such as the limit on open files.
-async fn accept_connection(listener: &TcpListener) -> TcpStream {
+/// The kernel assigns the lowest free descriptor, so all below that of `stream` are in use.
+fn exceeds_descriptor_share(stream: &TcpStream, percent: u64) -> bool {
+    let file_limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    100 * stream.as_raw_fd() as u64 >= file_limit.saturating_mul(percent)
+}
+
+/// Waits out errors, and closes the connections beyond `descriptor_percent` of the open-file limit.
+async fn accept_connection(listener: &TcpListener, descriptor_percent: u64) -> TcpStream {
     loop {
         match listener.accept().await {
+            Ok((stream, address)) if exceeds_descriptor_share(&stream, descriptor_percent) => {
+                static WARNING: Once = Once::new();
+                WARNING.call_once(|| {
+                    tracing::warn!("the open-file limit is nearly reached: closing new connections")
+                });
+                tracing::debug!(%address, descriptor_percent, "closing a connection near the open-file limit");
+            }
             Ok((stream, _)) => return stream,
             Err(error) if error.kind() == std::io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
@@ -55,7 +73,7 @@ async fn accept_connection(listener: &TcpListener) -> TcpStream {
 pub(crate) async fn accept_clients(listener: TcpListener, server: Arc<Server>) {
     let startup_permits = Arc::new(Semaphore::new(MAX_STARTUP_CONNECTIONS));
     loop {
-        let stream = accept_connection(&listener).await;
+        let stream = accept_connection(&listener, CLIENT_DESCRIPTOR_PERCENT).await;
         match server.get_workers().iter().min_by_key(|worker| worker.get_connection_count()) {
             Some(worker) => worker.add_client(stream).await,
             None => {
@@ -70,7 +88,7 @@ pub(crate) async fn accept_peers(listener: TcpListener, server: Arc<Server>) {
     let permits = Arc::new(Semaphore::new(MAX_PENDING_PEER_CONNECTIONS));
     loop {
         let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
-        let stream = accept_connection(&listener).await;
+        let stream = accept_connection(&listener, PEER_DESCRIPTOR_PERCENT).await;
         let server = server.clone();
         tokio::spawn(async move {
             let node = &server.node;

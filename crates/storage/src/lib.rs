@@ -6,6 +6,7 @@
 
 #![warn(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod descriptors;
 mod disk;
 mod error;
 mod file_format;

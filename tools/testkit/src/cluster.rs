@@ -194,6 +194,11 @@ impl TestCluster {
         running_indexes.iter().for_each(|&index| self.kill_node(index));
     }
 
+    /// Returns the process ID of a running node.
+    pub fn get_node_pid(&self, index: usize) -> Pid {
+        self.nodes[index].pid.and_then(Pid::from_raw).expect("the node is not running")
+    }
+
     /// Sends SIGTERM to a node, without waiting.
     pub fn send_sigterm(&self, index: usize) {
         self.nodes[index].send_signal(Signal::TERM);

@@ -7,6 +7,7 @@ mod batches;
 mod catch_up;
 mod commands;
 mod compatibility;
+mod descriptors;
 mod dev;
 mod disk_faults;
 mod elasticity;

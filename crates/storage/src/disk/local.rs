@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use super::{Disk, DiskFile, split_path};
+use crate::descriptors::retry_descriptor_shortage;
 
 const LOCK_FILE_NAME: &str = "LOCK";
 
@@ -39,15 +40,15 @@ impl LocalDisk {
         &self.root
     }
 
-    fn access_path<T>(&self, path: &str, operation: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    fn access_path<T>(&self, path: &str, operation: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
         let path = self.root.join(path);
-        add_path(&path, operation(&path))
+        add_path(&path, retry_descriptor_shortage(|| operation(&path)))
     }
 
     fn open_with(
         &self,
         path: &str,
-        open: impl FnOnce(&Path) -> io::Result<File>,
+        open: impl Fn(&Path) -> io::Result<File>,
     ) -> io::Result<Arc<dyn DiskFile>> {
         let file = self.access_path(path, open)?;
         Ok(Arc::new(LocalFile { file, path: self.root.join(path) }))

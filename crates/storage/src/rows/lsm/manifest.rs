@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::run::Run;
 use super::table::TableFile;
 use crate::CorruptionError;
+use crate::descriptors::retry_descriptor_shortage;
 use crate::error::build_version_error;
 
 pub const TABLES_DIRECTORY: &str = "tables";
@@ -53,11 +54,12 @@ pub fn write_manifest(directory: &Path, manifest: &Manifest) -> io::Result<()> {
     let Ok(manifest) = manifest.convert_tables(|file| Ok::<_, Infallible>(file.table.id()));
     let mut content = codec::encode(&(FORMAT_VERSION, manifest));
     content.extend(xxh3_128(&content).to_le_bytes());
-    let mut file = File::create(directory.join(TEMPORARY_FILE))?;
+    let mut file = retry_descriptor_shortage(|| File::create(directory.join(TEMPORARY_FILE)))?;
     file.write_all(&content)?;
     file.sync_all()?;
     fs::rename(directory.join(TEMPORARY_FILE), directory.join(MANIFEST_FILE))?;
-    File::open(directory)?.sync_all()
+    drop(file);
+    retry_descriptor_shortage(|| File::open(directory))?.sync_all()
 }
 
 /// Creates the store or reads its manifest, makes that durable, and removes the files that it does not list.

@@ -23,6 +23,7 @@ use self::run::Run;
 use self::snapshot::LsmSnapshot;
 use self::table::{TableDirectory, TableFile, build_row, get_row_bytes};
 use super::{RowChange, RowSnapshot, RowStore, assert_valid_keys};
+use crate::descriptors::retry_descriptor_shortage;
 
 /// If lookups consult this many tables, compaction is behind, and commits do a part of it.
 const MAX_LOOKUP_DEPTH: usize = 40;
@@ -91,8 +92,8 @@ impl LsmRowStore {
     }
 
     /// Returns the tables of `changes` and their uncompressed size.
-    fn write_tables(&self, changes: Vec<RowChange>) -> io::Result<(Vec<Arc<TableFile>>, u64)> {
-        let mut rows = changes.into_iter().map(build_row).peekable();
+    fn write_tables(&self, changes: &[RowChange]) -> io::Result<(Vec<Arc<TableFile>>, u64)> {
+        let mut rows = changes.iter().cloned().map(build_row).peekable();
         let (mut tables, mut byte_count) = (Vec::new(), 0);
         while rows.peek().is_some() {
             let end_bytes = byte_count + self.table_bytes;
@@ -134,7 +135,9 @@ impl LsmRowStore {
     }
 
     fn advance_merge(&self, run: &Run, is_oldest: bool) -> io::Result<()> {
-        let next_run = Arc::new(compaction::advance_merge(run, is_oldest, &self.tables, self.table_bytes)?);
+        let next_run = Arc::new(retry_descriptor_shortage(|| {
+            compaction::advance_merge(run, is_oldest, &self.tables, self.table_bytes)
+        })?);
         self.update_manifest(|manifest| {
             let index = manifest.runs.iter().position(|other| other.id == run.id);
             let index = index.expect("a run with a pending merge is never the input of another");
@@ -154,7 +157,8 @@ impl RowStore for LsmRowStore {
         if changes.is_empty() {
             return Ok(());
         }
-        let (tables, byte_count) = self.write_tables(changes)?;
+        let (tables, byte_count) = retry_descriptor_shortage(|| self.write_tables(&changes))?;
+        drop(changes);
         // This never waits for the compaction thread, which has a lower priority.
         for _ in 0..(byte_count * MERGED_BYTES_PER_COMMITTED_BYTE).div_ceil(self.table_bytes) {
             if self.get_lookup_depth() < MAX_LOOKUP_DEPTH || !self.compact()? {

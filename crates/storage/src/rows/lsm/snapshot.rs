@@ -11,6 +11,7 @@ use lsm_tree::{SeqNo, Slice};
 use super::run::Run;
 use super::table::{convert_error, merge_rows, skip_tables_before};
 use crate::RowSnapshot;
+use crate::descriptors::retry_descriptor_shortage;
 
 /// Holding a run keeps its files on disk after compaction has replaced them.
 pub struct LsmSnapshot {
@@ -37,8 +38,10 @@ impl RowSnapshot for LsmSnapshot {
             .filter(|(_, start_key)| *start_key <= key)
             .filter_map(|(tables, _)| skip_tables_before(tables, key).first());
         for file in files.filter(|file| !file.excludes_hash(key_hash) && file.get_first_key() <= key) {
-            let result = file.table.get(key, SeqNo::MAX, key_hash);
-            if let Some(row) = result.map_err(|error| self.record_error(convert_error(error)))? {
+            let result = retry_descriptor_shortage(|| {
+                file.table.get(key, SeqNo::MAX, key_hash).map_err(convert_error)
+            });
+            if let Some(row) = result.map_err(|error| self.record_error(error))? {
                 // Copying prevents a cached row from retaining its whole block.
                 return Ok((!row.is_tombstone()).then(|| Bytes::copy_from_slice(&row.value)));
             }
@@ -47,21 +50,24 @@ impl RowSnapshot for LsmSnapshot {
     }
 
     fn scan(&self, range: Range<&[u8]>, limit: usize) -> io::Result<Vec<(Bytes, Bytes)>> {
-        let sources = self.runs.iter().flat_map(|run| run.list_sources());
-        let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
-        let readers = sources.filter(|(_, start_key)| *start_key < range.end).map(|(tables, start_key)| {
-            let tables = skip_tables_before(tables, start_key);
-            let table_count = tables.partition_point(|file| file.get_first_key() < range.end);
-            let bounds = Slice::from(start_key)..Slice::from(range.end);
-            tables[..table_count].iter().flat_map(move |file| file.table.range(bounds.clone()))
-        });
-        merge_rows(readers)
-            .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))
-            .take(limit)
-            .map(|row| {
-                let row = row.map_err(|error| self.record_error(error))?;
-                Ok((Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value)))
-            })
-            .collect()
+        retry_descriptor_shortage(|| {
+            let sources = self.runs.iter().flat_map(|run| run.list_sources());
+            let sources = sources.map(|(tables, start_key)| (tables, range.start.max(start_key)));
+            let readers =
+                sources.filter(|(_, start_key)| *start_key < range.end).map(|(tables, start_key)| {
+                    let tables = skip_tables_before(tables, start_key);
+                    let table_count = tables.partition_point(|file| file.get_first_key() < range.end);
+                    let bounds = Slice::from(start_key)..Slice::from(range.end);
+                    tables[..table_count].iter().flat_map(move |file| file.table.range(bounds.clone()))
+                });
+            merge_rows(readers)
+                .filter(|row| !row.as_ref().is_ok_and(|row| row.is_tombstone()))
+                .take(limit)
+                .map(|row| {
+                    let row = row.map_err(|error| self.record_error(error))?;
+                    Ok((Bytes::copy_from_slice(&row.key.user_key), Bytes::copy_from_slice(&row.value)))
+                })
+                .collect()
+        })
     }
 }

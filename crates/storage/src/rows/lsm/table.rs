@@ -15,6 +15,7 @@ use lsm_tree::{
 
 use super::resident_filter::{FilterBudget, ResidentFilter, TableOrigin};
 use crate::CorruptionError;
+use crate::descriptors::is_descriptor_shortage;
 
 const BLOOM_BITS_PER_KEY: f32 = 12.0;
 /// Resident filters get the cache budget divided by this.
@@ -187,6 +188,7 @@ pub fn build_row((key, value): crate::RowChange) -> InternalValue {
 /// Reports failed verification and missing or truncated files as corruption.
 pub fn convert_error(error: lsm_tree::Error) -> io::Error {
     match error {
+        lsm_tree::Error::Io(error) if is_descriptor_shortage(&error) => error,
         lsm_tree::Error::Io(error) => match error.kind() {
             // `InvalidInput` results from seeking before the start of a truncated file.
             ErrorKind::NotFound
