@@ -10,6 +10,8 @@ use super::SettingsError;
 const VARIABLE_PREFIX: &str = "TAILWATER_";
 /// Variables of the client commands, which may share an environment with a server.
 const CLIENT_VARIABLES: [&str; 3] = ["TAILWATER_ENDPOINT", "TAILWATER_TOKEN", "TAILWATER_CA_FILE"];
+/// A longer duration counts as this one, so that adding it to a time cannot overflow.
+const MAX_DURATION: Duration = Duration::from_hours(100 * 365 * 24);
 
 struct RawValue {
     /// The key or variable name as it was written.
@@ -84,7 +86,8 @@ impl RawValues {
     ) -> Result<Duration, SettingsError> {
         Ok(self
             .take_value::<humantime::Duration>(key)?
-            .map_or(Duration::from_secs(default_seconds), Into::into))
+            .map_or(Duration::from_secs(default_seconds), Into::into)
+            .min(MAX_DURATION))
     }
 
     pub(super) fn reject_remaining_keys(self) -> Result<(), SettingsError> {
@@ -92,5 +95,18 @@ impl RawValues {
             Some(RawValue { name, origin, .. }) => Err(SettingsError::UnknownKey { name, origin }),
             None => Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_deadline_of_longest_duration_in_range() {
+        let mut values = RawValues::default();
+        values.add_value("http.long_poll_timeout", format!("{}s", u64::MAX), "test");
+        let duration = values.take_duration("http.long_poll_timeout", 0).unwrap();
+        assert!(std::time::Instant::now().checked_add(duration.saturating_mul(2)).is_some());
     }
 }
