@@ -100,10 +100,33 @@ impl ConditionalHeaders {
 
     /// Evaluates the conditions of a read against its response `head`, whose status becomes 304 if unmodified.
     pub fn evaluate_read(&self, head: &mut ResponseHead) -> Result<(), Problem> {
+        self.evaluate_tags(head, |_| false)
+    }
+
+    /// Like [`Self::evaluate_read`] for the stream `info`. As on a write, `If-Match` accepts any tag of its version.
+    pub fn evaluate_stream_read(
+        &self,
+        head: &mut ResponseHead,
+        cluster_id: ClusterId,
+        info: &StreamInfo,
+    ) -> Result<(), Problem> {
+        let &StreamInfo { stream_id, tail_offset, close_reason, .. } = info;
+        let version = StreamVersion { stream_id, tail_offset, is_closed: close_reason.is_some() };
+        self.evaluate_tags(head, |tag| parse_version(cluster_id, tag) == Some(version))
+    }
+
+    fn evaluate_tags(
+        &self,
+        head: &mut ResponseHead,
+        has_current_version: impl Fn(&[u8]) -> bool,
+    ) -> Result<(), Problem> {
         let Some(TagLists { if_match, if_none_match }) = self.0.as_deref() else { return Ok(()) };
         let is_current =
             |tag: &[u8]| tag == b"*" || Some(tag) == head.entity_tag.as_deref().map(str::as_bytes);
-        if if_match.as_ref().is_some_and(|list| !list.iterate_tags().any(is_current)) {
+        if if_match
+            .as_ref()
+            .is_some_and(|list| !list.iterate_tags().any(|tag| is_current(tag) || has_current_version(tag)))
+        {
             return Err(StreamError::PreconditionFailed.into());
         }
         if if_none_match.iter().flat_map(TagList::iterate_tags).map(remove_weak_prefix).any(is_current) {

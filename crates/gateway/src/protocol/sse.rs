@@ -40,10 +40,13 @@ pub enum Framing {
 }
 
 impl Framing {
-    /// Chooses base64 unless text can represent `first_chunk`. That chunk must reach the tail or have
+    /// Chooses base64 if `first_chunk` begins with invalid UTF-8. That chunk must reach the tail or have
     /// [`MAX_CHARACTER_BYTES`], so that a reader that reconnects at invalid UTF-8 gets base64.
     pub fn select(media_type: &MediaType, requests_base64: bool, first_chunk: Option<&Chunk>) -> Self {
-        let is_valid_text = |chunk: &Chunk| !scan_text(&chunk.data, chunk.close_reason.is_some()).is_blocked;
+        let is_valid_text = |chunk: &Chunk| {
+            let prefix = scan_text(&chunk.data, chunk.close_reason.is_some());
+            prefix.length > 0 || !prefix.is_blocked
+        };
         match media_type {
             MediaType::Json if requests_base64 => Self::JsonBase64,
             MediaType::Json => Self::Json,

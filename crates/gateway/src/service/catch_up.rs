@@ -38,8 +38,9 @@ impl StreamService {
         let info = self.router.submit_read(request).await??.info;
         let entity_tag =
             format_entity_tag(self.config.cluster_id, &info, &(info.start_offset..info.tail_offset));
-        let mut head = ResponseHead { entity_tag: Some(entity_tag), ..ResponseHead::from_info(200, info) };
-        conditions.evaluate_read(&mut head)?;
+        let mut head =
+            ResponseHead { entity_tag: Some(entity_tag), ..ResponseHead::from_info(200, info.clone()) };
+        conditions.evaluate_stream_read(&mut head, self.config.cluster_id, &info)?;
         Ok(head.into())
     }
 
@@ -85,9 +86,9 @@ impl StreamService {
         if range.end - range.start > RESPONSE_TARGET_BYTES {
             range.end = Box::pin(find_response_end(create_source(), media_type, range.clone())).await?;
         }
-        let mut head = build_read_head(self.config.cluster_id, query, info, &range);
+        let mut head = build_read_head(self.config.cluster_id, query, &info, &range);
         self.metrics.reads.add(1);
-        query.conditions.evaluate_read(&mut head)?;
+        query.conditions.evaluate_stream_read(&mut head, self.config.cluster_id, &info)?;
         if head.status == 304 {
             return Ok(head.into());
         }
@@ -134,7 +135,7 @@ async fn find_response_end(
 fn build_read_head(
     cluster_id: ClusterId,
     query: &ReadQuery,
-    info: StreamInfo,
+    info: &StreamInfo,
     range: &Range<StreamOffset>,
 ) -> ResponseHead {
     let is_up_to_date = range.end == info.tail_offset;
@@ -142,12 +143,12 @@ fn build_read_head(
     let is_cacheable = query.start != ReadStart::Tail;
     ResponseHead {
         cache_policy: Some(if is_cacheable { CachePolicy::Revalidate } else { CachePolicy::NoStore }),
-        entity_tag: is_cacheable.then(|| format_entity_tag(cluster_id, &info, range)),
-        next_offset: Some(build_token(&info, range.end)),
-        start_offset: (query.start == ReadStart::Beginning).then(|| build_token(&info, range.start)),
+        entity_tag: is_cacheable.then(|| format_entity_tag(cluster_id, info, range)),
+        next_offset: Some(build_token(info, range.end)),
+        start_offset: (query.start == ReadStart::Beginning).then(|| build_token(info, range.start)),
         is_up_to_date,
         close_reason,
-        content_type: Some(info.content_type),
+        content_type: Some(info.content_type.clone()),
         ..ResponseHead::new(200)
     }
 }

@@ -25,6 +25,7 @@ use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
 /// Limit on opening a tail and reading its first bytes. These are up to three requests in sequence, each of
 /// which the router retries for 20 s.
 const OPEN_TIMEOUT: Duration = Duration::from_secs(25);
+const MAX_OPEN_ATTEMPT_COUNT: usize = 8;
 
 const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
@@ -39,6 +40,21 @@ fn run_with_open_timeout<T>(
             Err(Problem::new(ErrorCode::NoLeader, detail))
         })
     })
+}
+
+/// Calls `open` again if a trim has passed the position that `offset=-1` was resolved to. Nothing is sent yet.
+async fn retry_after_trim(
+    query: &ReadQuery,
+    open: impl AsyncFn() -> Result<Response, Problem>,
+) -> Result<Response, Problem> {
+    for _ in 0..MAX_OPEN_ATTEMPT_COUNT {
+        match open().await {
+            Err(problem)
+                if query.start == ReadStart::Beginning && problem.get_code_name() == "offset_trimmed" => {}
+            result => return result,
+        }
+    }
+    Err(Problem::new(ErrorCode::Overloaded, "the stream is trimmed faster than the live read can start"))
 }
 
 impl StreamService {
@@ -59,7 +75,7 @@ impl StreamService {
         query: &ReadQuery,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let mut response = self.wait_for_bytes(query, client).await?;
+        let mut response = retry_after_trim(query, || self.wait_for_bytes(query, client)).await?;
         if response.head.close_reason.is_none() {
             response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
         }
@@ -107,7 +123,7 @@ impl StreamService {
         query: &ReadQuery,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        run_with_open_timeout(self.build_event_response(query, client)).await
+        run_with_open_timeout(retry_after_trim(query, || self.build_event_response(query, client))).await
     }
 
     async fn build_event_response(

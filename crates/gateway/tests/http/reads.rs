@@ -1,6 +1,6 @@
 //! Catch-up reads.
 
-use tailwater_types::Unavailability;
+use tailwater_types::{OffsetToken, Operation, StreamName, StreamOffset, Unavailability};
 
 use crate::client::{CLOSED, Client, JSON, TEXT};
 use crate::server::{ReadLimits, run_test};
@@ -116,5 +116,22 @@ fn keep_order_when_pages_ahead_are_short_or_refused() {
             let body = client.send_get("s").await.read_body().await;
             assert!(body == content, "page limit {max_page_bytes:?}, concurrency {max_concurrent_count:?}");
         }
+    });
+}
+
+#[test]
+fn match_entity_tag_after_trim_but_send_changed_body() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "abcd").await;
+        let head = client.send("HEAD", "s", &[], "").await;
+        let tag = head.get_header("etag").unwrap();
+        let tail = OffsetToken::parse(head.get_header("stream-next-offset").unwrap()).unwrap();
+        let trim = Operation::Trim(OffsetToken { offset: StreamOffset(2), ..tail });
+        server.router.submit_write(StreamName::parse("s").unwrap(), trim).await.unwrap();
+        for method in ["HEAD", "GET"] {
+            assert_eq!(client.send(method, "s", &[("if-match", tag)], "").await.get_status(), 200);
+        }
+        assert_eq!(client.send("GET", "s", &[("if-none-match", tag)], "").await.read_body().await, "cd");
     });
 }

@@ -149,7 +149,9 @@ fn share_frame_and_replace_only_its_cursor() {
 fn stop_before_invalid_text_and_withhold_closure() {
     for data in [&b"ab\xffc"[..], b"ab\xe2\x82"] {
         let chunk = Chunk { close_reason: Some(CloseReason::Completed), ..build_chunk(0, data, true) };
-        assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&chunk)), Framing::Base64);
+        assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&chunk)), Framing::Text);
+        let remainder = Chunk { close_reason: chunk.close_reason, ..build_chunk(2, &data[2..], true) };
+        assert_eq!(Framing::select(&MediaType::PlainText, false, Some(&remainder)), Framing::Base64);
         let encoded = EventEncoder::new(STREAM_ID, Framing::Text).encode_chunk(&chunk, 1, false);
         assert!(encoded.needs_base64);
         let (data, control) = decode_frame(&encoded.frame.unwrap());
