@@ -33,6 +33,8 @@ struct BacklogState {
 
 struct Entry {
     bytes: Bytes,
+    /// Charged in addition to the buffer.
+    overhead_bytes: usize,
     owner: Waker,
 }
 
@@ -64,21 +66,36 @@ impl Backlog {
     }
 
     /// Holds `bytes[consumed_length..]`, which must not be empty. `owner` is woken on eviction.
-    pub fn hold_bytes(&self, mut bytes: Bytes, consumed_length: usize, owner: &Waker) -> HeldBytes {
+    pub fn hold_bytes(&self, bytes: Bytes, consumed_length: usize, owner: &Waker) -> HeldBytes {
+        self.add_entry(bytes, consumed_length, ENTRY_OVERHEAD_BYTES, owner)
+    }
+
+    /// Charges for a few KiB at most, which `owner` holds itself and must free on eviction.
+    pub fn charge_state(&self, byte_count: usize, owner: &Waker) -> HeldBytes {
+        self.add_entry(Bytes::from_static(&[0]), 0, ENTRY_OVERHEAD_BYTES + byte_count, owner)
+    }
+
+    fn add_entry(
+        &self,
+        mut bytes: Bytes,
+        consumed_length: usize,
+        overhead_bytes: usize,
+        owner: &Waker,
+    ) -> HeldBytes {
         let state = &mut *self.0.borrow_mut();
         let new_buffer = Buffer { entry_count: 0, byte_count: bytes.len().min(state.capacity_bytes / 2) };
         let buffer = state.buffers.entry(get_end_address(&bytes)).or_insert(new_buffer);
         let added_bytes = if buffer.entry_count == 0 { buffer.byte_count } else { 0 };
         buffer.entry_count += 1;
-        while !state.memory.try_resize(state.memory.get_byte_count() + added_bytes + ENTRY_OVERHEAD_BYTES) {
+        while !state.memory.try_resize(state.memory.get_byte_count() + added_bytes + overhead_bytes) {
             let (_, entry) =
                 state.entries.pop_first().expect("one entry is charged at most half of the capacity");
             (state.count_eviction)();
-            state.release_buffer(&entry.bytes);
+            state.release_buffer(&entry);
             entry.owner.wake();
         }
         bytes.advance(consumed_length);
-        let sequence = state.insert_entry(Entry { bytes, owner: owner.clone() });
+        let sequence = state.insert_entry(Entry { bytes, overhead_bytes, owner: owner.clone() });
         HeldBytes { backlog: self.clone(), sequence }
     }
 }
@@ -95,11 +112,11 @@ impl BacklogState {
         self.last_sequence
     }
 
-    fn release_buffer(&mut self, bytes: &Bytes) {
-        let address = get_end_address(bytes);
+    fn release_buffer(&mut self, entry: &Entry) {
+        let address = get_end_address(&entry.bytes);
         let buffer = self.buffers.get_mut(&address).expect("each entry's buffer is registered");
         buffer.entry_count -= 1;
-        let mut released_bytes = ENTRY_OVERHEAD_BYTES;
+        let mut released_bytes = entry.overhead_bytes;
         if buffer.entry_count == 0 {
             released_bytes += buffer.byte_count;
             self.buffers.remove(&address);
@@ -121,11 +138,16 @@ impl HeldBytes {
 
     /// Removes a proper prefix, which counts as progress unless it is empty.
     pub fn consume_prefix(&mut self, length: usize) {
+        if length > 0 {
+            self.record_progress(length);
+        }
+    }
+
+    /// Makes this entry the last to be evicted, and removes `consumed_length` of its bytes.
+    pub fn record_progress(&mut self, consumed_length: usize) {
         let state = &mut *self.backlog.0.borrow_mut();
-        if length > 0
-            && let Some(mut entry) = state.entries.remove(&self.sequence)
-        {
-            entry.bytes.advance(length);
+        if let Some(mut entry) = state.entries.remove(&self.sequence) {
+            entry.bytes.advance(consumed_length);
             self.sequence = state.insert_entry(entry);
         }
     }
@@ -135,7 +157,7 @@ impl Drop for HeldBytes {
     fn drop(&mut self) {
         let state = &mut *self.backlog.0.borrow_mut();
         if let Some(entry) = state.entries.remove(&self.sequence) {
-            state.release_buffer(&entry.bytes);
+            state.release_buffer(&entry);
         }
     }
 }

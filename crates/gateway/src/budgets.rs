@@ -11,6 +11,8 @@ use crate::GatewayConfig;
 pub(crate) const TAIL_BYTES: usize = 4 << 10;
 /// Reserved for the head and the state of a request that waits in the gateway.
 pub(crate) const REQUEST_BYTES: usize = 3 << 10;
+/// Charged for the state of each streamed response other than SSE, in addition to its stream's name.
+pub(crate) const DOWNLOAD_BYTES: usize = 1 << 10;
 /// Reserved for a refusal that is delayed.
 pub(crate) const REFUSAL_BYTES: usize = 1 << 10;
 /// The smallest size to which the router reduces a first page. Any more comes from its spare budget.
@@ -47,6 +49,8 @@ pub struct ClientBudgets {
     pub(crate) page_cache: Budget,
     /// Unsent output and incomplete input. An eviction aborts its connection or response.
     pub(crate) backlog: Budget,
+    /// The state of streamed responses other than SSE. An eviction aborts its response.
+    pub(crate) downloads: Budget,
     is_restricted: AtomicBool,
 }
 
@@ -54,7 +58,8 @@ impl ClientBudgets {
     pub(crate) fn new(config: &GatewayConfig) -> Self {
         let share_bytes = config.max_buffered_body_bytes.max(2 * MAX_APPEND_BYTES);
         let tail_bytes = config.max_tail_count * TAIL_BYTES;
-        let root = Budget::new(tail_bytes + 4 * share_bytes);
+        let download_bytes = tail_bytes.max(share_bytes) / 2;
+        let root = Budget::new(tail_bytes + download_bytes + 4 * share_bytes);
         let create_child = |parent: &Budget, percent: usize| parent.create_child(share_bytes * percent / 100);
         let (requests, responses) = (create_child(&root, 175), create_child(&root, 125));
         let uploads = create_child(&requests, 100);
@@ -70,6 +75,7 @@ impl ClientBudgets {
             read_ahead: create_child(&responses, 30),
             page_cache: create_child(&responses, 60),
             backlog: create_child(&root, 100),
+            downloads: root.create_child(download_bytes),
             is_restricted: AtomicBool::new(false),
             requests,
             uploads,
@@ -108,9 +114,9 @@ impl ClientBudgets {
         self.responses.get_used_bytes()
     }
 
-    /// Returns the unsent output and incomplete input that is held for slow clients.
+    /// Returns the unsent output, incomplete input and state of downloads that are held for slow clients.
     pub fn get_backlog_bytes(&self) -> usize {
-        self.backlog.get_used_bytes()
+        self.backlog.get_used_bytes() + self.downloads.get_used_bytes()
     }
 }
 

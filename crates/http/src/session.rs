@@ -34,7 +34,7 @@ impl ServerSession {
         output: &mut Vec<u8>,
         sink: &mut impl RequestSink,
     ) -> Result<(), Malformed> {
-        if matches!(&self.0, Version::Http1(session) if session.is_unused()) {
+        if self.is_unused() {
             if let Some(rest) = input.strip_prefix(frame::PREFACE) {
                 *input = rest;
                 self.0 = Version::Http2(Box::new(Http2Session::new(output)));
@@ -66,6 +66,11 @@ impl ServerSession {
             Version::Http1(session) => session.is_accepting_input(),
             Version::Http2(session) => !session.is_finished(),
         }
+    }
+
+    /// Returns whether neither a request head nor the HTTP/2 preface has arrived.
+    pub fn is_unused(&self) -> bool {
+        matches!(&self.0, Version::Http1(session) if session.is_unused())
     }
 
     /// Returns whether the connection must be closed once its output is sent.
@@ -163,6 +168,22 @@ impl ServerSession {
         match &mut self.0 {
             Version::Http1(session) => session.begin_shutdown(),
             Version::Http2(session) => session.begin_shutdown(output),
+        }
+    }
+
+    /// Returns the number of keys that are in use, at most.
+    pub fn get_key_count(&self) -> usize {
+        match &self.0 {
+            Version::Http1(_) => 1,
+            Version::Http2(session) => session.get_key_count(),
+        }
+    }
+
+    /// Moves all keys below [`Self::get_key_count`], and releases the memory of the others. `move_key` gets the
+    /// old and the new value of each key that changes.
+    pub fn compact_keys(&mut self, move_key: impl FnMut(RequestKey, RequestKey)) {
+        if let Version::Http2(session) = &mut self.0 {
+            session.compact_keys(move_key);
         }
     }
 

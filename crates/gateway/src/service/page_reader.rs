@@ -12,8 +12,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
 use tailwater_budget::{Budget, Reservation};
-use tailwater_types::StreamOffset;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
+use tailwater_types::{StreamName, StreamOffset};
 use tokio::time::{Instant, timeout};
 
 use super::read_ahead::{Page, PageSource, ReadAhead};
@@ -96,6 +96,10 @@ impl PageReader {
 
     pub fn get_client(&self) -> &Client {
         &self.client
+    }
+
+    pub fn get_name(&self) -> &StreamName {
+        &self.source.name
     }
 
     /// Returns whether the next part would need a new read.

@@ -9,6 +9,7 @@ use tailwater_types::StreamOffset;
 use super::BodyAborted;
 use super::page_reader::PageReader;
 use super::read_ahead::Page;
+use crate::budgets::DOWNLOAD_BYTES;
 use crate::protocol::json;
 
 /// Yields the bytes of a range, as a JSON array for a JSON stream.
@@ -34,6 +35,11 @@ impl PageStream {
 
     pub fn get_remaining_length(&self) -> u64 {
         self.unsent.end - self.unsent.start + u64::from(self.is_json && !self.unsent.is_empty())
+    }
+
+    /// Returns the memory that the response holds besides its pages.
+    pub fn get_state_bytes(&self) -> usize {
+        DOWNLOAD_BYTES + self.pages.get_name().as_str().len()
     }
 
     pub fn needs_bulk_turn(&self) -> bool {

@@ -39,13 +39,14 @@ pub struct SharedBuffers {
     fields: FieldList,
     date: DateCache,
     backlog: Backlog,
+    downloads: Backlog,
     pub deferred_writes: DeferredWrites,
     /// The bytes that the latest turn has read.
     read_bytes: usize,
 }
 
 impl SharedBuffers {
-    pub fn new(backlog: Backlog) -> Self {
+    pub fn new(backlog: Backlog, downloads: Backlog) -> Self {
         let (output, fields, date, deferred_writes, read_bytes) = Default::default();
         Self {
             input: vec![0; MAX_UNPARSED_BYTES + TURN_INPUT_BYTES].into(),
@@ -53,6 +54,7 @@ impl SharedBuffers {
             fields,
             date,
             backlog,
+            downloads,
             deferred_writes,
             read_bytes,
         }
@@ -118,7 +120,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Self {
             socket,
             session: ServerSession::default(),
-            exchanges: ExchangeTable::new(RequestContext { dispatcher, client }, is_tls),
+            exchanges: ExchangeTable::new(RequestContext { dispatcher, client, is_refused: false }, is_tls),
             unparsed: None,
             unsent: VecDeque::new(),
             unsent_bytes: 0,
@@ -134,6 +136,16 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             output_stall: StallCounter::default(),
             idleness: StallCounter::default(),
         }
+    }
+
+    /// Makes the connection refuse its requests, and end after the first.
+    pub fn refuse_requests(&mut self) {
+        self.exchanges.refuse_requests();
+    }
+
+    /// Returns whether nothing has been parsed or sent.
+    pub fn is_unused(&self) -> bool {
+        self.session.is_unused()
     }
 
     /// Runs one turn. It is ready with `Ok` when the session has finished and all output is sent.
@@ -176,10 +188,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         if let Some(idle_tick_limit) = options.idle_tick_limit {
             self.check_progress(idle_tick_limit, &mut buffers.output)?;
         }
-        if options.is_draining {
+        if options.is_draining || self.exchanges.has_refused_request() {
             self.session.begin_shutdown(&mut buffers.output);
         }
-        let SharedBuffers { output, date, backlog, .. } = buffers;
+        let SharedBuffers { output, date, backlog, downloads, .. } = buffers;
         let (unsent_bytes, output_limit_bytes) = (self.unsent_bytes, self.compute_output_limit(backlog));
         let session = &mut self.session;
         let mut responder = Responder {
@@ -187,6 +199,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             output,
             date,
             backlog,
+            downloads,
             unsent_bytes,
             output_limit_bytes,
             allows_bulk: false,
@@ -202,6 +215,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             charged_turn.get_or_insert_with(|| (WorkClass::Bulk, Instant::now()));
             self.exchanges.advance_bulk_exchanges(&mut responder);
         }
+        self.exchanges.shrink_table(&mut self.session, options.idle_tick_limit.is_some());
         self.send_output(context, buffers)?;
         charged_turn.inspect(|&(class, start)| scheduler.end_turn(class, start));
 

@@ -11,6 +11,7 @@ use tailwater_types::cpu_cache::prefetch_value;
 use super::response_head::{DateCache, write_response_head};
 use super::upload::{Upload, UploadMemory};
 use super::{StallCounter, TICKS_PER_TIMEOUT};
+use crate::GatewayConfig;
 use crate::backlog::{Backlog, HeldBytes};
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
@@ -26,6 +27,7 @@ pub struct Responder<'a> {
     pub output: &'a mut Vec<u8>,
     pub date: &'a mut DateCache,
     pub backlog: &'a Backlog,
+    pub downloads: &'a Backlog,
     /// Output of earlier turns that the socket has not accepted.
     pub unsent_bytes: usize,
     /// At most [`OUTPUT_LIMIT_BYTES`].
@@ -58,6 +60,8 @@ pub enum Progress {
 pub struct RequestContext {
     pub dispatcher: Rc<Dispatcher>,
     pub client: Rc<Client>,
+    /// Whether the connection exceeds `max_connection_count`, so that no request is executed.
+    pub is_refused: bool,
 }
 
 pub enum Exchange {
@@ -78,6 +82,8 @@ pub struct OutgoingBody {
     body: ResponseBody,
     /// What flow control or the output limit has left of the body's last part.
     remainder: Option<HeldBytes>,
+    /// The entry of a download in [`Responder::downloads`]. Other bodies have reservations.
+    state_charge: Option<HeldBytes>,
     /// Whether the response waits for flow-control credit.
     is_blocked: bool,
     stall: StallCounter,
@@ -101,6 +107,14 @@ impl Exchange {
         let RequestHead { method, path, query, authority, .. } = *head;
         let mut request = dispatcher
             .parse_request(RawHead { method, path, query, authority, is_tls }, head.fields.iter_fields());
+        if shared.is_refused {
+            return Self::execute_request(
+                shared,
+                request,
+                Err(refuse_connection(&dispatcher.service.config)),
+                None,
+            );
+        }
         dispatcher.admit_request(&mut request, write_count);
         // Health checks and metrics need no budget.
         let Some(limit_bytes) = request.get_body_limit().filter(|_| !matches!(method, "GET" | "HEAD")) else {
@@ -244,9 +258,16 @@ impl Exchange {
                 }) {
                     return Progress::Finished;
                 }
+                let state_charge = match &body {
+                    ResponseBody::Pages(pages) => {
+                        Some(responder.downloads.charge_state(pages.get_state_bytes(), context.waker()))
+                    }
+                    _ => None,
+                };
                 *self = Self::Sending(OutgoingBody {
                     body,
                     remainder: None,
+                    state_charge,
                     is_blocked: false,
                     stall: StallCounter::default(),
                 });
@@ -271,6 +292,9 @@ impl OutgoingBody {
         context: &mut Context<'_>,
         responder: &mut Responder<'_>,
     ) -> Result<Progress, Aborted> {
+        if self.state_charge.as_ref().is_some_and(|charge| charge.get_bytes().is_err()) {
+            return Err(Aborted);
+        }
         self.is_blocked = false;
         let progress = loop {
             let part = match &self.remainder {
@@ -322,6 +346,7 @@ impl OutgoingBody {
             responder.session.send_data(key, &part[..offered_length], is_last, responder.output);
         if sent_length > 0 {
             self.stall.record_progress();
+            self.state_charge.iter_mut().for_each(|charge| charge.record_progress(0));
         }
         if sent_length == part.len() {
             self.remainder = None;
@@ -333,6 +358,11 @@ impl OutgoingBody {
         }
         Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsCapacity })
     }
+}
+
+pub fn refuse_connection(config: &GatewayConfig) -> Problem {
+    let detail = format!("the limit of {} connections per worker is reached", config.max_connection_count);
+    Problem::new(ErrorCode::Overloaded, detail)
 }
 
 fn reject_head(error: HeadError) -> Problem {

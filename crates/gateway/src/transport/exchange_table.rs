@@ -19,6 +19,11 @@ const WARM_UP_BATCH_LENGTH: usize = 16;
 /// A connection is taken to carry only reads after this many in a row.
 const MIN_READ_RUN_LENGTH: u8 = 64;
 
+/// The table shrinks once it has this many slots for each request,
+const MAX_SLOTS_PER_REQUEST: usize = 4;
+/// and this many in addition: after any turn, and at a periodic check.
+const MAX_SPARE_SLOT_COUNTS: (usize, usize) = (1024, 32);
+
 struct Slot {
     exchange: Exchange,
     waker: Arc<RequestWaker>,
@@ -87,6 +92,14 @@ impl ExchangeTable {
         self.unpolled_count > 0
     }
 
+    pub fn has_refused_request(&self) -> bool {
+        self.shared.is_refused && self.active_count > 0
+    }
+
+    pub fn refuse_requests(&mut self) {
+        self.shared.is_refused = true;
+    }
+
     pub fn has_bulk_work(&self) -> bool {
         !self.bulk_keys.is_empty()
     }
@@ -105,7 +118,7 @@ impl ExchangeTable {
     /// Polls one time slice of the requests that can advance.
     pub fn advance_exchanges(&mut self, task: &Waker, responder: &mut Responder<'_>) {
         self.unpolled_count = self.unpolled_count.saturating_sub(MAX_TURN_POLL_COUNT as u16);
-        self.wake_queue.take_keys(&mut self.ready_keys, task);
+        self.wake_queue.take_keys(&mut self.ready_keys, self.slots.len(), task);
         for poll_index in 0..MAX_TURN_POLL_COUNT {
             if poll_index % WARM_UP_BATCH_LENGTH == 0 {
                 self.warm_up_ready_exchanges(responder.session);
@@ -184,6 +197,31 @@ impl ExchangeTable {
             self.cancel_all_requests();
         }
         is_idle
+    }
+
+    /// Releases the slots of a past burst, which no budget covers. This changes the keys of the remaining requests.
+    pub fn shrink_table(&mut self, session: &mut ServerSession, is_periodic_check: bool) {
+        let key_count = session.get_key_count();
+        let spare_count = if is_periodic_check { MAX_SPARE_SLOT_COUNTS.1 } else { MAX_SPARE_SLOT_COUNTS.0 };
+        // New requests keep their order.
+        if self.slots.len() <= MAX_SLOTS_PER_REQUEST * key_count + spare_count || !self.ready_keys.is_empty()
+        {
+            return;
+        }
+        session.compact_keys(|old_key, new_key| {
+            self.slots.swap(old_key, new_key);
+            self.slots[new_key].waker.set_key(new_key);
+        });
+        self.slots.truncate(key_count);
+        self.slots.shrink_to_fit();
+        // All queues hold old keys. One poll of each request fills them again.
+        self.wake_queue.clear_keys();
+        (self.capacity_keys, self.bulk_keys) = Default::default();
+        self.ready_keys = (0..key_count as u32).collect();
+        for slot in &mut self.slots {
+            (slot.needs_capacity, slot.needs_bulk_turn) = (false, false);
+            slot.waker.mark_queued();
+        }
     }
 
     /// Also releases the table's memory. Wakers that are still held elsewhere become ineffective.

@@ -14,9 +14,9 @@ use tokio::net::TcpStream;
 use tokio::task::unconstrained;
 
 use super::connection::{Connection, Disconnect, SharedBuffers, TurnOptions};
+use super::exchange::refuse_connection;
 use super::{TICKS_PER_TIMEOUT, WriteDelay};
 use crate::backlog::Backlog;
-use crate::protocol::problem::{ErrorCode, Problem};
 use crate::scheduler::WorkClass;
 use crate::service::StreamService;
 use crate::service::dispatch::Dispatcher;
@@ -27,6 +27,8 @@ use crate::{AdminHandler, GatewayConfig, GatewayMetrics};
 const TICK_SLICE_COUNT: usize = 256;
 /// How long input is discarded before a close, so that a TCP reset does not overtake the last response.
 const LINGER_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a connection beyond the limit has to send its request and to take the refusal.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One worker's HTTP server. Clones share all state.
 #[derive(Clone)]
@@ -47,11 +49,14 @@ impl Gateway {
         let service = StreamService::new(router.clone(), config);
         tokio::task::spawn_local(run_fan_out(router, service.worker.scheduler.clone()));
         tokio::task::spawn_local(service.worker.scheduler.clone().run_slices());
-        let metrics = service.metrics.clone();
-        let backlog = Backlog::new(&service.metrics.budgets.backlog, move || metrics.evicted_clients.add(1));
+        let budgets = &service.metrics.budgets;
+        let [backlog, downloads] = [&budgets.backlog, &budgets.downloads].map(|budget| {
+            let metrics = service.metrics.clone();
+            Backlog::new(budget, move || metrics.evicted_clients.add(1))
+        });
         let gateway = Self(Rc::new(GatewayState {
             dispatcher: Rc::new(Dispatcher { service, admin }),
-            buffers: RefCell::new(SharedBuffers::new(backlog)),
+            buffers: RefCell::new(SharedBuffers::new(backlog, downloads)),
             connections: RefCell::default(),
             is_draining: Cell::new(false),
             tick_count: Cell::new(0),
@@ -111,8 +116,7 @@ impl Gateway {
             let StreamService { config, metrics, .. } = self.get_service();
             if self.0.connections.borrow().len() >= config.max_connection_count {
                 metrics.refused_connections.add(1);
-                let refusal = build_refusal(config.max_connection_count);
-                return Box::pin(close_socket(&mut connection.socket, &refusal)).await;
+                return Box::pin(self.serve_refusal(&mut connection)).await;
             }
             let _registration =
                 Registration::new(&self, poll_fn(|context| Poll::Ready(context.waker().clone())).await);
@@ -133,6 +137,19 @@ impl Gateway {
                 Err(error) => tracing::debug!(%error, "client connection failed"),
             }
         }
+    }
+
+    /// Answers the first request with a refusal, whose form depends on the request: see `protocol/event_source.rs`.
+    async fn serve_refusal(&self, connection: &mut Connection<impl AsyncRead + AsyncWrite + Unpin>) {
+        let StreamService { config, worker, .. } = self.get_service();
+        connection.refuse_requests();
+        let turns = poll_fn(|context| {
+            let options = TurnOptions { idle_tick_limit: None, is_draining: false };
+            connection.run_turn(context, &mut self.0.buffers.borrow_mut(), worker, options)
+        });
+        _ = tokio::time::timeout(REFUSAL_TIMEOUT, unconstrained(turns)).await;
+        let last_bytes = if connection.is_unused() { build_refusal(config) } else { Vec::new() };
+        close_socket(&mut connection.socket, &last_bytes).await;
     }
 
     /// Starts each periodic check. One timer serves all connections, which keeps idle ones small.
@@ -187,9 +204,8 @@ impl Drop for Registration<'_> {
 }
 
 /// Returns a 503 in HTTP/1.1, for a request that is not parsed.
-fn build_refusal(max_connection_count: usize) -> Vec<u8> {
-    let detail = format!("the limit of {max_connection_count} connections per worker is reached");
-    let (_, body) = Problem::new(ErrorCode::Overloaded, detail).into_parts();
+fn build_refusal(config: &GatewayConfig) -> Vec<u8> {
+    let (_, body) = refuse_connection(config).into_parts();
     let head = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: 1\r\n\
          content-type: application/problem+json\r\ncontent-length: {}\r\n\r\n",

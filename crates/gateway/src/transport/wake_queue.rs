@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::task::Waker;
 
 use futures::task::ArcWake;
@@ -20,13 +20,22 @@ struct WokenRequests {
 
 impl WakeQueue {
     pub fn create_waker(&self, key: usize) -> Arc<RequestWaker> {
-        Arc::new(RequestWaker { queue: self.clone(), key: key as u32, is_queued: AtomicBool::new(false) })
+        Arc::new(RequestWaker {
+            queue: self.clone(),
+            key: AtomicU32::new(key as u32),
+            is_queued: AtomicBool::new(false),
+        })
     }
 
-    /// Moves the woken keys to `ready_keys`. The next wake-up then wakes `task`.
-    pub fn take_keys(&self, ready_keys: &mut VecDeque<u32>, task: &Waker) {
+    /// Forgets the woken keys, and releases their memory.
+    pub fn clear_keys(&self) {
+        self.0.lock().keys = Vec::new();
+    }
+
+    /// Moves the woken keys below `key_count` to `ready_keys`. The next wake-up then wakes `task`.
+    pub fn take_keys(&self, ready_keys: &mut VecDeque<u32>, key_count: usize, task: &Waker) {
         let mut woken = self.0.lock();
-        ready_keys.extend(woken.keys.drain(..));
+        ready_keys.extend(woken.keys.drain(..).filter(|&key| (key as usize) < key_count));
         if !woken.task.as_ref().is_some_and(|waker| waker.will_wake(task)) {
             woken.task = Some(task.clone());
         }
@@ -36,7 +45,8 @@ impl WakeQueue {
 /// Serves every request that uses its key. A wake-up for an earlier one is only a spurious poll.
 pub struct RequestWaker {
     queue: WakeQueue,
-    key: u32,
+    /// Read and changed only under the lock of `queue`.
+    key: AtomicU32,
     is_queued: AtomicBool,
 }
 
@@ -44,6 +54,12 @@ impl RequestWaker {
     /// Returns whether the caller must queue the key, because it is not queued yet.
     pub fn mark_queued(&self) -> bool {
         !self.is_queued.swap(true, Ordering::AcqRel)
+    }
+
+    /// Makes later wake-ups queue `key`.
+    pub fn set_key(&self, key: usize) {
+        let _lock = self.queue.0.lock();
+        self.key.store(key as u32, Ordering::Relaxed);
     }
 
     /// Call this before the poll.
@@ -56,7 +72,7 @@ impl ArcWake for RequestWaker {
     fn wake_by_ref(waker: &Arc<Self>) {
         if waker.mark_queued() {
             let mut woken = waker.queue.0.lock();
-            woken.keys.push(waker.key);
+            woken.keys.push(waker.key.load(Ordering::Relaxed));
             if let (1, Some(task)) = (woken.keys.len(), &woken.task) {
                 task.wake_by_ref();
             }

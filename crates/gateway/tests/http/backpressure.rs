@@ -1,5 +1,7 @@
 //! Clients that together need more memory than the budgets have. They wait, and none is refused or aborted.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join_all;
 use h2::client::SendRequest;
@@ -20,12 +22,12 @@ fn run_with_smallest_budgets(test: impl AsyncFnOnce(TestServer)) {
 }
 
 /// Returns text in which no part repeats.
-fn generate_text(length: usize) -> String {
+pub fn generate_text(length: usize) -> String {
     (0..length / 8).map(|index| format!("{index:07} ")).collect()
 }
 
 /// Opens an HTTP/2 connection whose responses stop after `window_bytes`, until they are read.
-async fn connect_with_window(server: &TestServer, window_bytes: u32) -> SendRequest<Bytes> {
+pub async fn connect_with_window(server: &TestServer, window_bytes: u32) -> SendRequest<Bytes> {
     let socket = server.send_raw("").await;
     socket.set_nodelay(true).unwrap();
     let mut builder = h2::client::Builder::new();
@@ -35,14 +37,14 @@ async fn connect_with_window(server: &TestServer, window_bytes: u32) -> SendRequ
     sender
 }
 
-async fn open_body(sender: &mut SendRequest<Bytes>, target: &str) -> h2::RecvStream {
+pub async fn open_body(sender: &mut SendRequest<Bytes>, target: &str) -> h2::RecvStream {
     let request = http::Request::get(format!("http://test/v1/stream/{target}")).body(()).unwrap();
     let response = sender.send_request(request, true).unwrap().0.await.unwrap();
     assert_eq!(response.status(), 200);
     response.into_body()
 }
 
-async fn read_text(mut body: h2::RecvStream) -> String {
+pub async fn read_text(mut body: h2::RecvStream) -> String {
     let mut bytes = Vec::new();
     while let Some(data) = body.data().await.map(Result::unwrap) {
         body.flow_control().release_capacity(data.len()).unwrap();
@@ -181,4 +183,24 @@ fn answer_each_item_of_large_batch_and_bound_error_body() {
             assert!(reply.get_status() == 400 && reply.read_body().await.len() < 1000);
         }
     });
+}
+
+#[test]
+fn abort_longest_stalled_download_when_downloads_exceed_their_budget() {
+    let config =
+        GatewayConfig { max_buffered_body_bytes: SHARE_BYTES, max_tail_count: 1, ..Default::default() };
+    run_test_with_config(
+        GatewayConfig { client_timeout: Duration::from_secs(600), ..config },
+        async |server| {
+            let (metrics, name, text) = (server.gateway.get_metrics(), "n".repeat(1000), generate_text(3000));
+            server.create_http1_client().create_stream(&name, &[TEXT], &text).await;
+            let (mut sender, mut bodies) = (connect_with_window(&server, 100).await, Vec::new());
+            while metrics.evicted_clients.get_value() == 0 {
+                assert!(bodies.len() < 5000, "no download is aborted");
+                bodies.push(open_body(&mut sender, &name).await);
+            }
+            assert!(read_text(bodies.pop().unwrap()).await == text);
+            while bodies[0].data().await.expect("the oldest response ended cleanly").is_ok() {}
+        },
+    );
 }

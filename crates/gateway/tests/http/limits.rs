@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tailwater_gateway::GatewayConfig;
+use tailwater_http::frame;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -166,5 +167,47 @@ fn refuse_only_new_tails_while_the_process_is_nearly_out_of_memory() {
         assert_eq!(tail.read_frame().await.0, "x");
         metrics.budgets.set_restricted(false);
         assert_eq!(client.send_get("s?offset=now&live=sse").await.get_status(), 200);
+    });
+}
+
+#[test]
+fn close_connection_with_unsent_output_after_oversized_field_block() {
+    run_test(async |server| {
+        // Each length moves the excess to another position in the turn's input.
+        for payload_length in (2000..=frame::MAX_PAYLOAD_BYTES).step_by(1000) {
+            let mut input = frame::PREFACE.to_vec();
+            frame::write_settings(&mut input, &[]);
+            let payload = vec![0; payload_length];
+            (0..4).for_each(|_| frame::write_frame(&mut input, u8::MAX, 0, 0, &payload));
+            frame::write_frame(&mut input, frame::HEADERS, 0, 1, &payload);
+            (0..100).for_each(|_| frame::write_frame(&mut input, frame::CONTINUATION, 0, 1, &payload));
+            let (mut input_writer, input_reader) = tokio::io::duplex(input.len());
+            input_writer.write_all(&input).await.unwrap();
+            let (output_writer, mut output_reader) = tokio::io::duplex(1);
+            let socket = tokio::io::join(input_reader, output_writer);
+            let task = tokio::task::spawn_local(server.gateway.clone().serve_tls_connection(socket));
+            let mut output = Vec::new();
+            output_reader.read_to_end(&mut output).await.unwrap();
+            drop(input_writer);
+            task.await.unwrap();
+            assert!(output.ends_with(b"a field block is too large"), "{}", output.escape_ascii());
+        }
+    });
+}
+
+#[test]
+fn let_event_source_reconnect_at_connection_limit() {
+    let mut config = GatewayConfig { max_connection_count: 0, ..GatewayConfig::default() };
+    config.access.allowed_origins = "http://page".parse().unwrap();
+    run_test_with_config(config, async |server| {
+        let fields =
+            "host: test\r\norigin: http://page\r\naccept: text/event-stream\r\ncache-control: no-cache";
+        let socket =
+            server.send_raw(format!("GET /v1/stream/s?offset=0&live=sse HTTP/1.1\r\n{fields}\r\n\r\n")).await;
+        let response = read_until_closed(socket).await;
+        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+        assert!(response.contains("access-control-allow-origin: http://page\r\n"), "{response}");
+        assert!(response.contains("\r\n\r\nretry:1000\n:{\"code\":\"overloaded\""), "{response}");
+        server.create_http1_client().send("PUT", "s", &[], "").await.assert_problem(503, "overloaded").await;
     });
 }

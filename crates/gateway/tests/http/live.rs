@@ -193,3 +193,26 @@ fn send_heartbeats_at_the_requested_interval() {
         assert_eq!(tail.read_event().await.as_deref(), Some(":"));
     });
 }
+
+#[test]
+fn keep_each_response_on_its_request_when_the_table_shrinks_after_a_burst() {
+    run_test(async |server| {
+        let (client, metrics) = (server.create_http2_client().await, server.gateway.get_metrics());
+        let names: Vec<_> = (0..20).map(|index| format!("s{index}")).collect();
+        client.create_stream("burst", &[TEXT], "").await;
+        let burst = join_all((0..2000).map(|_| client.send_get("burst?offset=0&live=sse"))).await;
+        let mut tails = Vec::new();
+        for name in &names {
+            client.create_stream(name, &[TEXT], "").await;
+            tails.push(client.send_get(&format!("{name}?offset=0&live=sse")).await);
+        }
+        client.append_bytes("burst", &[CLOSED], "").await;
+        join_all(burst.into_iter().map(|reply| reply.read_body())).await;
+        assert_eq!(metrics.budgets.get_tail_count(), names.len());
+        for (name, mut tail) in names.iter().zip(tails) {
+            client.append_bytes(name, &[TEXT], name).await;
+            tail.read_control().await;
+            assert_eq!(tail.read_frame().await.0, *name);
+        }
+    });
+}

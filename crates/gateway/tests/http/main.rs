@@ -6,6 +6,7 @@ mod client;
 mod conditions;
 mod limits;
 mod live;
+mod positions;
 mod reads;
 mod server;
 mod write_delay;

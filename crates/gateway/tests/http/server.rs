@@ -1,6 +1,6 @@
 //! A gateway whose router talks to one in-memory group.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -28,6 +28,16 @@ pub struct TestServer {
     /// While set, the leader refuses every request.
     pub refusal: Rc<Cell<Option<Unavailability>>>,
     pub read_limits: Rc<Cell<ReadLimits>>,
+    read_filter: ReadFilter,
+}
+
+type ReadFilter = Rc<RefCell<Box<dyn FnMut(ReadResult) -> ReadResult>>>;
+
+impl TestServer {
+    /// Passes the result of each later read through `filter`.
+    pub fn set_read_filter(&self, filter: impl FnMut(ReadResult) -> ReadResult + 'static) {
+        *self.read_filter.borrow_mut() = Box::new(filter);
+    }
 }
 
 /// Imitates a leader that is short of memory.
@@ -67,7 +77,8 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     router.set_replicas(GROUP, &[NODE]);
     let refusal = Rc::<Cell<_>>::default();
     let read_limits = Rc::<Cell<_>>::default();
-    spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone()));
+    let read_filter: ReadFilter = Rc::new(RefCell::new(Box::new(|result| result)));
+    spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone(), read_filter.clone()));
     let echo_body = |request: AdminRequest| {
         (request.path == "/echo").then(|| AdminResponse {
             status: 200,
@@ -87,6 +98,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
         router,
         refusal,
         read_limits,
+        read_filter,
     };
     spawn_local(async move {
         while let Ok((socket, _)) = listener.accept().await {
@@ -100,10 +112,12 @@ async fn run_leader(
     router: RouterHandle,
     refusal: Rc<Cell<Option<Unavailability>>>,
     read_limits: Rc<Cell<ReadLimits>>,
+    read_filter: ReadFilter,
 ) {
     let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 64 << 20 });
     machines.open_group(GROUP, None);
-    let mut leader = Leader { machines, index: LogIndex::ZERO, refusal, read_limits, output: Vec::new() };
+    let mut leader =
+        Leader { machines, index: LogIndex::ZERO, refusal, read_limits, read_filter, output: Vec::new() };
     let (start, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
     poll_fn(|context| {
         router.set_waker(context.waker().clone());
@@ -127,6 +141,7 @@ struct Leader {
     index: LogIndex,
     refusal: Rc<Cell<Option<Unavailability>>>,
     read_limits: Rc<Cell<ReadLimits>>,
+    read_filter: ReadFilter,
     output: Vec<Message>,
 }
 
@@ -153,7 +168,8 @@ impl Leader {
             return Reply::Refused(Unavailability::StorageUnavailable);
         }
         request.max_bytes = request.max_bytes.min(max_page_bytes.unwrap_or(u32::MAX));
-        Reply::Read(self.read_page(&request))
+        let result = self.read_page(&request);
+        Reply::Read(self.read_filter.borrow_mut()(result))
     }
 
     fn read_page(&mut self, request: &ReadRequest) -> ReadResult {

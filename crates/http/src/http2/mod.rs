@@ -250,6 +250,20 @@ impl Http2Session {
         }
     }
 
+    pub fn get_key_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn compact_keys(&mut self, mut move_key: impl FnMut(RequestKey, RequestKey)) {
+        self.streams.compact(|_, old_key, new_key| {
+            move_key(old_key, new_key);
+            true
+        });
+        self.keys = self.streams.iter().map(|(key, stream)| (stream.id, key as u32)).collect();
+        self.blocked_ids.retain(|stream_id| self.keys.contains_key(stream_id));
+        self.blocked_ids.shrink_to_fit();
+    }
+
     fn find_key(&self, stream_id: u32) -> Option<RequestKey> {
         self.keys.get(&stream_id).map(|&key| key as RequestKey)
     }
