@@ -145,15 +145,15 @@ fn restore_cluster_under_faults() {
 #[test]
 fn force_recovery_under_faults() {
     let coverage = assert_seeds_pass("forced-recovery", 0..60).coverage;
-    for path in [
-        "recovery forced",
-        "recovery without loss",
-        "recovery interrupted",
-        "discarded bytes",
-        "old data directory of a survivor started",
-    ] {
+    for path in ["recovery forced", "recovery without loss", "recovery interrupted", "discarded bytes"] {
         assert!(coverage.contains_key(path), "no seed reached {path:?}");
     }
+}
+
+#[test]
+fn start_old_directory_of_survivor() {
+    let coverage = assert_seeds_pass("survivor-copy", 0..25).coverage;
+    assert!(coverage.contains_key("old data directory of a survivor started"));
 }
 
 #[test]

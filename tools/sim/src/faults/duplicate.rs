@@ -42,6 +42,12 @@ pub(crate) async fn move_and_return(cluster: &Rc<Cluster>, machine: &Rc<Machine>
     let old_server = machine.move_to_new_server(machine.get_drive().copy_contents());
     drop(hold);
     hold_fault(cluster).await;
+    while is_survivor(cluster, machine)
+        && !has_published_position(cluster, machine)
+        && cluster.are_faults_active()
+    {
+        wait_for_writes(cluster).await;
+    }
     let return_to_old_server = async {
         wait_for_writes(cluster).await;
         if is_survivor(cluster, machine) && !has_published_position(cluster, machine) {

@@ -85,7 +85,7 @@ pub(crate) async fn inject_random_faults(cluster: Rc<Cluster>) {
 }
 
 /// Like [`inject_random_faults`], with only the faults whose name satisfies `is_allowed`.
-pub(crate) async fn inject_matching_faults(cluster: Rc<Cluster>, is_allowed: fn(&str) -> bool) {
+pub(crate) async fn inject_matching_faults(cluster: Rc<Cluster>, is_allowed: impl Fn(&str) -> bool) {
     let probability = draw_option(&[0.15, 0.4, 0.8]);
     let enabled_faults = FAULTS.iter().filter(|fault| is_allowed(fault.name) && draw_chance(probability));
     let weighted_faults: Vec<_> =

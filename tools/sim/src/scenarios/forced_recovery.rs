@@ -31,6 +31,8 @@ const CHECK: &str = "forced recovery";
 const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 const APPENDS_PER_STREAM: usize = 12;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
+/// Extends the faults before and after the recovery, so that a moved survivor publishes a position during them.
+const SURVIVOR_RETURN_DELAY: Duration = Duration::from_secs(30);
 
 /// What clients have seen of one incarnation.
 struct Observed {
@@ -161,7 +163,7 @@ async fn run_operator(cluster: &Cluster, history: &History, lost_nodes: &[NodeId
 }
 
 /// Takes away a majority, or a minority while the others reboot. Then recovers, and lets them return.
-async fn lose_quorum(cluster: &Rc<Cluster>, history: &History) {
+async fn lose_quorum(cluster: &Rc<Cluster>, history: &History, copies_survivor: bool) {
     let survivor = Some(cluster.draw_leader()).filter(|leader| !leader.may_lack_data());
     // A node with a second disk is among the lost ones, so an older disk can return after the recovery.
     let (mut lost_machines, mut others): (Vec<_>, Vec<_>) =
@@ -196,7 +198,7 @@ async fn lose_quorum(cluster: &Rc<Cluster>, history: &History) {
         () = run_operator(cluster, history, &lost_nodes) => {}
         () = end_faults_later => {}
     }
-    if draw_chance(0.5) {
+    if copies_survivor || draw_chance(0.5) {
         let cluster = cluster.clone();
         cluster.clone().spawn_fault(async move { move_and_return(&cluster, &survivor).await });
     }
@@ -206,7 +208,7 @@ async fn lose_quorum(cluster: &Rc<Cluster>, history: &History) {
         machine.require_distrust();
     }
     drop(outages);
-    sleep(draw_duration(10, 8000)).await;
+    sleep(if copies_survivor { SURVIVOR_RETURN_DELAY } else { draw_duration(10, 8000) }).await;
 }
 
 async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
@@ -246,10 +248,14 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
     }
 }
 
-pub(super) async fn run_forced_recovery() {
+/// With `copies_survivor`, the survivor always moves to a copy of its disk, and no other node has a second disk.
+pub(super) async fn run_forced_recovery(copies_survivor: bool) {
     let mut settings = Settings::draw_swarm();
     settings.replica_count = settings.replica_count.max(3);
     settings.node_count = settings.node_count.max(3);
+    if copies_survivor {
+        settings.fault_duration += SURVIVOR_RETURN_DELAY;
+    }
     // The lost voters must not delete an object that the survivor refers to.
     settings.node.lifecycle = Default::default();
     settings.node.lifecycle.compaction_interval = draw_duration(200, 3000);
@@ -257,12 +263,13 @@ pub(super) async fn run_forced_recovery() {
     for _ in 0..draw_range(2..6) {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
-    let keeps_disks = |name: &str| {
+    let keeps_disks = move |name: &str| {
         !["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"].iter().any(|word| name.contains(word))
+            && !(copies_survivor && name.contains("duplicate"))
     };
     cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
     sleep(draw_duration(500, 5000)).await;
-    lose_quorum(&cluster, &history).await;
+    lose_quorum(&cluster, &history, copies_survivor).await;
     cluster.end_faults().await;
     // A wiped node, or a reboot while nodes were lost, can have stopped further groups.
     run_operator(&cluster, &history, &[]).await;
