@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tailwater_replica_store::{Checkpoint, GroupAction, GroupCheckpoint, StagedSnapshot};
-use tailwater_replication::{CheckpointAction, GroupCapture};
+use tailwater_replication::{CheckpointAction, GroupCapture, encode_checkpoint_batch, encode_empty_batch};
 use tailwater_types::Priority;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -124,11 +124,15 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
         return Ok(0);
     }
 
+    let replaces_replica =
+        captures.iter().any(|(capture, _)| !matches!(capture.action, CheckpointAction::Update(_)));
+    if replaces_replica {
+        // `minimum_next_sequence` must distinguish this checkpoint from all earlier ones.
+        shared.wal.queue.submit(&encode_empty_batch());
+    }
     // Recovery would take a checkpoint that is ahead of the synced WAL for a loss of data.
     let minimum_next_sequence = shared.wal.queue.get_next_sequence();
-    while shared.wal.synced_sequence.load(Ordering::Acquire) + 1 < minimum_next_sequence {
-        sleep(SYNC_POLL_INTERVAL).await;
-    }
+    wait_for_wal_sync(shared, minimum_next_sequence - 1).await;
     let (store, group_count) = (shared.store.clone(), captures.len());
     let write = move || {
         let groups = captures.into_iter().map(convert_capture).collect();
@@ -142,12 +146,22 @@ async fn write_checkpoint(node: &LocalNode, shared: &Arc<Shared>) -> Result<usiz
         .map_err(NodeError::wrap_io_error("write a checkpoint"))?;
     *shared.disk_health.checkpoint_start_time.lock() = None;
 
+    if replaces_replica {
+        let sequence = shared.wal.queue.submit(&encode_checkpoint_batch(minimum_next_sequence));
+        wait_for_wal_sync(shared, sequence).await;
+    }
     node.workers.call_all(WorkerRequest::FinishCheckpoint).await;
     shared.wal.queue.release_before(wal_replay_from);
     shared.checkpoints.committed_count.fetch_add(1, Ordering::Relaxed);
     shared.checkpoints.committed.notify_one();
     tracing::debug!(group_count, wal_replay_from, duration = ?start_time.elapsed(), "wrote a checkpoint");
     Ok(group_count)
+}
+
+async fn wait_for_wal_sync(shared: &Shared, sequence: u64) {
+    while shared.wal.synced_sequence.load(Ordering::Acquire) < sequence {
+        sleep(SYNC_POLL_INTERVAL).await;
+    }
 }
 
 async fn capture_groups(node: &LocalNode) -> Vec<Capture> {

@@ -8,10 +8,10 @@ use tailwater_replica_store::{
     Checkpoint, GroupAction, GroupCheckpoint, Recovered, ReplicaStore, SavedGroup, StoreConfig,
 };
 use tailwater_replication::{
-    FormatError, RecoveredGroup, Recovery, encode_distrust_batch, encode_empty_batch,
-    encode_initial_voter_state,
+    FormatError, RecoveredGroup, Recovery, encode_checkpoint_batch, encode_distrust_batch,
+    encode_empty_batch, encode_initial_voter_state,
 };
-use tailwater_storage::{Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
+use tailwater_storage::{CorruptionError, Wal, WalOptions, WalQueue, WalRecovery, WalWriter};
 use tailwater_types::{LogIndex, Trust};
 
 use crate::clean_stop::remove_stop_record;
@@ -21,6 +21,9 @@ use crate::run_history::RunHistory;
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerParts};
+
+/// The `minimum_next_sequence` of an initial voter's first checkpoint. That of an empty row store is zero.
+const FIRST_CHECKPOINT_SEQUENCE: u64 = 1;
 
 /// Everything that a host must run.
 pub struct NodeParts {
@@ -77,6 +80,7 @@ impl JoinedNode {
         if identity.needs_bootstrap && checkpoint.groups.is_empty() {
             let initial_map = ClusterMap::create_initial(&identity.descriptor);
             checkpoint.groups = self.write_initial_voter_checkpoint(&store, &initial_map)?;
+            checkpoint.minimum_next_sequence = FIRST_CHECKPOINT_SEQUENCE;
         }
         let is_session_file_absent = self.ownership.load_local_sessions();
         let ReplayedWal { groups, queue, writer, trust, rejoin_progress, run_history } =
@@ -127,7 +131,11 @@ impl JoinedNode {
         });
         store
             .write_checkpoint(
-                Checkpoint { groups: groups.collect(), ..Checkpoint::default() },
+                Checkpoint {
+                    wal_replay_from: 0,
+                    minimum_next_sequence: FIRST_CHECKPOINT_SEQUENCE,
+                    groups: groups.collect(),
+                },
                 self.node.get_wall_time(),
             )
             .map_err(NodeError::wrap_io_error("write the first checkpoint"))?;
@@ -140,7 +148,7 @@ impl JoinedNode {
         checkpoint: Recovered,
         claim: StopClaim,
     ) -> Result<ReplayedWal, NodeError> {
-        let mut recovery = Recovery::default();
+        let mut recovery = Recovery::new(checkpoint.minimum_next_sequence);
         for SavedGroup { group, raft_state, header } in checkpoint.groups {
             recovery.add_group(group, &raft_state, header)?;
         }
@@ -159,6 +167,10 @@ impl JoinedNode {
         })
         .map_err(NodeError::wrap_io_error("open the WAL"))?;
         replay_result?;
+        if recovery.has_checkpoint_mismatch() {
+            let cause = CorruptionError::build_io_error("`rows/` lacks the checkpoint that `wal/` continues");
+            return Err(NodeError::Corrupt { operation: "replay the WAL", cause });
+        }
         let run_history = RunHistory::record_run(&*self.node.environment.disk, outcome.tip)
             .map_err(NodeError::wrap_io_error("update the file `runs`"))?;
 
@@ -172,7 +184,13 @@ impl JoinedNode {
         );
         // Syncing this batch also updates the freshness marker, so an initial voter needs it too.
         // It also moves the end of the log out of a corrupt file, before the node counts as repaired.
-        if outcome.trust != Trust::Verified || claim != StopClaim::Absent || queue.has_found_corruption() {
+        // The previous run may have ended between a checkpoint that replaces a replica and its WAL record.
+        let may_lack_checkpoint_record = checkpoint.wal_replay_from < checkpoint.minimum_next_sequence;
+        if outcome.trust != Trust::Verified
+            || claim != StopClaim::Absent
+            || queue.has_found_corruption()
+            || may_lack_checkpoint_record
+        {
             let batch =
                 if trust == Trust::Verified { encode_empty_batch() } else { encode_distrust_batch(trust) };
             // A marker also verifies the frame after its position. The second frame keeps the marker on the
@@ -180,6 +198,7 @@ impl JoinedNode {
             let frame_count = if matches!(claim, StopClaim::Won(_)) { 2 } else { 1 };
             for _ in 0..frame_count {
                 recovery.replay_batch(queue.submit(&batch), &batch)?;
+                queue.submit(&encode_checkpoint_batch(checkpoint.minimum_next_sequence));
                 writer.write_pending().map_err(NodeError::wrap_io_error("write and fsync the WAL"))?;
             }
         }

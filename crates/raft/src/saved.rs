@@ -72,16 +72,20 @@ impl SavedReplica {
         self.hard_state.trust = self.hard_state.trust.max(trust);
     }
 
+    /// Returns whether entries before `first_index` are missing.
+    pub fn has_gap_before(&self, first_index: LogIndex) -> bool {
+        first_index.saturating_distance_from(self.applied.index + 1) > self.entries.len() as u64
+    }
+
     /// Replaces the log from `first_index` with `entries`, as saved from [`crate::Unsaved`].
     ///
     /// If entries before `first_index` are missing, the log stays unchanged and the trust is lost.
     pub fn replay_entries(&mut self, first_index: LogIndex, entries: Vec<Entry>) {
-        let first_unapplied_index = self.applied.index + 1;
-        let kept_count = first_index.saturating_distance_from(first_unapplied_index) as usize;
-        if kept_count > self.entries.len() {
+        if self.has_gap_before(first_index) {
             return self.lower_trust(Trust::Lost);
         }
-        self.entries.truncate(kept_count);
+        let first_unapplied_index = self.applied.index + 1;
+        self.entries.truncate(first_index.saturating_distance_from(first_unapplied_index) as usize);
         self.entries.extend(
             entries.into_iter().skip(first_unapplied_index.saturating_distance_from(first_index) as usize),
         );

@@ -39,7 +39,7 @@ impl RaftState {
     pub(crate) fn decode(mut input: &[u8]) -> Result<Self, FormatError> {
         match codec::decode_next(&mut input)? {
             1 => Ok(codec::decode::<version_1::RaftState>(input)?.into()),
-            FORMAT_VERSION => Ok(codec::decode(input)?),
+            2..=FORMAT_VERSION => Ok(codec::decode(input)?),
             version => Err(FormatError::UnknownVersion(version)),
         }
     }
@@ -54,6 +54,21 @@ pub fn encode_initial_voter_state(voters: &[NodeId]) -> Bytes {
 /// Returns the last entry that a checkpoint with `raft_state` has applied.
 pub fn decode_applied_position(raft_state: &[u8]) -> Result<LogPosition, FormatError> {
     Ok(RaftState::decode(raft_state)?.replica.applied)
+}
+
+/// Returns `raft_state` without its unapplied entries. They have no size limit, and a snapshot does not use them.
+pub fn remove_log_entries(raft_state: &[u8]) -> Result<Bytes, FormatError> {
+    let mut state = RaftState::decode(raft_state)?;
+    state.replica.entries.clear();
+    Ok(state.encode())
+}
+
+/// Returns the WAL batch that binds all later batches to the checkpoint with `minimum_next_sequence`.
+///
+/// The WAL does not record the creation, snapshot or removal of a replica. Over a checkpoint from before such a
+/// change, later records would extend the wrong log.
+pub fn encode_checkpoint_batch(minimum_next_sequence: u64) -> Vec<u8> {
+    codec::encode(&(FORMAT_VERSION, WalRecord::<Entry>::Checkpoint { minimum_next_sequence }))
 }
 
 /// Returns a WAL batch that changes nothing.
@@ -86,9 +101,22 @@ pub struct RecoveredGroup {
 #[derive(Debug, Default)]
 pub struct Recovery {
     groups: BTreeMap<GroupId, RecoveredGroup>,
+    /// Identifies the checkpoint.
+    minimum_next_sequence: u64,
+    has_checkpoint_mismatch: bool,
 }
 
 impl Recovery {
+    /// Starts from the checkpoint with `minimum_next_sequence`.
+    pub fn new(minimum_next_sequence: u64) -> Self {
+        Self { minimum_next_sequence, ..Self::default() }
+    }
+
+    /// Returns whether a replayed batch continues another checkpoint. No replica may then be used.
+    pub fn has_checkpoint_mismatch(&self) -> bool {
+        self.has_checkpoint_mismatch
+    }
+
     /// Adds a group of the last checkpoint.
     pub fn add_group(
         &mut self,
@@ -105,7 +133,7 @@ impl Recovery {
     pub fn replay_batch(&mut self, sequence: u64, mut batch: &[u8]) -> Result<(), FormatError> {
         match codec::decode_next(&mut batch)? {
             1 => self.replay_records::<version_1::HardState>(sequence, batch),
-            FORMAT_VERSION => self.replay_records::<HardState>(sequence, batch),
+            2..=FORMAT_VERSION => self.replay_records::<HardState>(sequence, batch),
             version => Err(FormatError::UnknownVersion(version)),
         }
     }
@@ -118,9 +146,16 @@ impl Recovery {
         while !input.is_empty() {
             match codec::decode_next::<WalRecord<Entry, H>>(&mut input)? {
                 WalRecord::Entry { group, index, entry } => {
+                    let mut has_gap = false;
                     self.update_replica(group, sequence, |replica| {
+                        has_gap = replica.has_gap_before(index);
                         replica.replay_entries(index, vec![entry])
                     });
+                    self.has_checkpoint_mismatch |= has_gap;
+                }
+                // The replay for any later checkpoint starts after this record.
+                WalRecord::Checkpoint { minimum_next_sequence } => {
+                    self.has_checkpoint_mismatch |= minimum_next_sequence != self.minimum_next_sequence;
                 }
                 WalRecord::HardState { group, hard_state } => {
                     self.update_replica(group, sequence, |replica| replica.hard_state = hard_state.into());
@@ -172,13 +207,26 @@ mod tests {
     #[test]
     fn refuse_unknown_version_of_raft_state() {
         let mut raft_state = encode_initial_voter_state(&[NodeId(1)]).to_vec();
-        raft_state[0] = 3;
+        raft_state[0] = 4;
         let error = decode_applied_position(&raft_state).unwrap_err();
-        assert_eq!(error.to_string(), "Raft state has format version 3; this release reads versions 1 to 2");
+        assert_eq!(error.to_string(), "Raft state has format version 4; this release reads versions 1 to 3");
     }
 
     #[test]
     fn refuse_unknown_version_of_wal_batch() {
-        assert_eq!(Recovery::default().replay_batch(1, &[3]), Err(FormatError::UnknownVersion(3)));
+        assert_eq!(Recovery::default().replay_batch(1, &[4]), Err(FormatError::UnknownVersion(4)));
+    }
+
+    #[test]
+    fn report_gap_in_version_2_despite_later_hard_state() {
+        let (group, mut replica) = (GroupId(0), SavedReplica::create_initial_voter(&[NodeId(1)]));
+        let (index, entry) = (tailwater_types::LogIndex(2), replica.entries.remove(0));
+        let records = [
+            WalRecord::Entry { group, index, entry },
+            WalRecord::HardState { group, hard_state: replica.hard_state },
+        ];
+        let mut recovery = Recovery::default();
+        recovery.replay_batch(1, &codec::encode(&(2_u8, records))).unwrap();
+        assert!(recovery.has_checkpoint_mismatch());
     }
 }

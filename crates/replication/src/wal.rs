@@ -8,7 +8,7 @@ use tailwater_raft::{HardState, Replica, Unsaved};
 use tailwater_types::{Entry, GroupId, LogIndex, LogPosition, NodeId, RaftMessage, Trust, codec};
 
 /// The first byte of every WAL batch and of every saved Raft state.
-pub(crate) const FORMAT_VERSION: u8 = 2;
+pub(crate) const FORMAT_VERSION: u8 = 3;
 /// A batch is submitted early once it reaches this size.
 const MAX_BATCH_BYTES: usize = 8 << 20;
 
@@ -29,6 +29,8 @@ pub(crate) enum WalRecord<E = Entry, H = HardState> {
     Distrust(Trust),
     /// The entry at `position` is committed. A forced recovery after a restart can then keep it.
     Commit { group: GroupId, position: LogPosition },
+    /// The later records apply only to the checkpoint with this `minimum_next_sequence`. Added in version 3.
+    Checkpoint { minimum_next_sequence: u64 },
 }
 
 /// What happens when a batch is durable.

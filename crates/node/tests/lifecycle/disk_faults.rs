@@ -37,7 +37,7 @@ fn corrupt_hot_files(machine: &Machine) {
     }
 }
 
-async fn count_snapshots(process: &Process) -> u64 {
+pub async fn count_snapshots(process: &Process) -> u64 {
     process.node.get_stats().await.shards.iter().map(|shard| shard.installed_snapshot_count).sum()
 }
 

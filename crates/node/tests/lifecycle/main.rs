@@ -8,6 +8,7 @@ mod forced_recovery;
 mod format_versions;
 mod identity;
 mod membership;
+mod old_rows;
 mod ownership;
 mod pipelining;
 mod restore;
