@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use tailwater_placement::ClusterDescriptor;
-use tailwater_replica_store::{ReplicaStore, SnapshotConfig, SnapshotServer, SnapshotService};
+use tailwater_replica_store::{ReplicaStore, SnapshotConfig, SnapshotServer, SnapshotService, StoreError};
+use tailwater_replication::remove_log_entries;
 use tailwater_tiering::{StoredReader, TieringConfig, TieringContext, run_tiering};
 use tailwater_types::{Bytes, NodeId};
 use tokio::sync::mpsc::{Receiver, Sender, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
@@ -72,6 +73,7 @@ impl Shared {
             },
             environment.run_id,
             Arc::new(move |destination, message| workers.send_message(destination, message)),
+            |state| remove_log_entries(state).map_err(|error| StoreError::Corrupt(error.to_string())),
         );
         let (read_jobs, read_receiver) = unbounded_channel();
         let (maintenance_jobs, maintenance_receiver) = unbounded_channel();

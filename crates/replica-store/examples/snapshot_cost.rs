@@ -65,8 +65,14 @@ fn connect_stores(stores: [&Arc<ReplicaStore>; 2]) -> SnapshotService {
     let send = Arc::new(move |destination, message| drop(sender.send((destination, message))));
     let services = stores.map(|store| {
         let config = SnapshotConfig::default();
-        let (service, server) =
-            SnapshotService::new(store.clone(), Arc::new(InlineExecutor), config, RunId(1), send.clone());
+        let (service, server) = SnapshotService::new(
+            store.clone(),
+            Arc::new(InlineExecutor),
+            config,
+            RunId(1),
+            send.clone(),
+            |state| Ok(state.clone()),
+        );
         tokio::spawn(server.run());
         service
     });

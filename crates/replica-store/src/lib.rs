@@ -35,7 +35,8 @@ pub use config::StoreConfig;
 pub use corruption::ScrubCursor;
 pub use error::StoreError;
 pub use snapshot::{
-    FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotService, SnapshotStats,
+    FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotServer, SnapshotService,
+    SnapshotStats,
 };
 pub use staging::StagedSnapshot;
 pub use store::{ReplicaStore, StoreStats};

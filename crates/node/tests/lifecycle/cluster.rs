@@ -19,6 +19,7 @@ use tailwater_node_host::{Platform, START_TIME, Wal, start_node};
 use tailwater_router::RouterHandle;
 use tailwater_storage::{MemoryDisk, MemoryMarker, MemoryRowStore};
 use tailwater_tiering::LifecycleConfig;
+use tailwater_types::limits::MAX_MESSAGE_BYTES;
 use tailwater_types::{BlockingExecutor, Bytes, Message, NodeId, Outbox, Priority, RunId, WorkerIndex};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, LocalSet, spawn_local};
@@ -93,6 +94,9 @@ struct MemorySender {
 
 impl Outbox for MemorySender {
     fn send(&mut self, destination: NodeId, message: Message) {
+        if let Message::Snapshot(payload) = &message {
+            assert!(payload.len() <= MAX_MESSAGE_BYTES, "a snapshot message has {} bytes", payload.len());
+        }
         if self.network.faults.lock().cut_links.contains(&(self.source.get_config().node_id.0, destination.0))
         {
             return;

@@ -16,7 +16,7 @@ mod service;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tailwater_types::{Message, NodeId};
+use tailwater_types::{Bytes, Message, NodeId};
 
 pub(crate) use page::Page;
 pub use server::SnapshotServer;
@@ -26,6 +26,9 @@ use crate::StoreError;
 
 /// Queues a message for a node without blocking. The message may be lost.
 pub type MessageSender = Arc<dyn Fn(NodeId, Message) + Send + Sync>;
+
+/// Returns the part of a checkpoint's Raft state that a snapshot carries. It must fit in one message.
+pub type RaftStateFilter = fn(&Bytes) -> Result<Bytes, StoreError>;
 
 /// Limits of a [`SnapshotService`].
 #[derive(Debug, Clone)]

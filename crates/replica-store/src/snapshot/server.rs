@@ -10,6 +10,7 @@ use tailwater_types::{GroupId, Message, NodeId, Priority};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+use super::RaftStateFilter;
 use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::service::Context;
@@ -104,11 +105,13 @@ impl SnapshotServer {
             Err(refusal) => return (self.context.send)(key.0, encode(refusal.into())),
         };
         let (context, page_bytes) = (self.context.clone(), self.context.config.page_bytes);
+        let filter_raft_state = context.filter_raft_state;
         let read = move || {
-            let response = read_response(&view, start, page_bytes).unwrap_or_else(|error| {
-                tracing::error!(%error, "cannot read a snapshot page");
-                Response::Failed { message: error.to_string() }
-            });
+            let response =
+                read_response(&view, start, page_bytes, filter_raft_state).unwrap_or_else(|error| {
+                    tracing::error!(%error, "cannot read a snapshot page");
+                    Response::Failed { message: error.to_string() }
+                });
             // A longer transfer stays open until `Close`, because its last page may be requested again.
             let ends_session = match &response {
                 Response::Opened { page, .. } => page.next_cursor.is_none(),
@@ -176,14 +179,19 @@ impl From<SessionError> for Response {
     }
 }
 
-fn read_response(view: &GroupView, start: PageStart, page_bytes: usize) -> Result<Response, StoreError> {
+fn read_response(
+    view: &GroupView,
+    start: PageStart,
+    page_bytes: usize,
+    filter_raft_state: RaftStateFilter,
+) -> Result<Response, StoreError> {
     let Some(record) = view.get_record() else { return Ok(Response::NoCheckpoint) };
     Ok(match start {
         PageStart::Next(cursor) => Response::Continued { page: Page::read(view, &cursor, page_bytes)? },
         PageStart::First(base) => {
             let cursor = Cursor::create_first(view, base)?;
             Response::Opened {
-                raft_state: record.raft_state.clone(),
+                raft_state: filter_raft_state(&record.raft_state)?,
                 header: view.get_header().cloned(),
                 is_delta: cursor.base.is_some(),
                 page: Page::read(view, &cursor, page_bytes)?,

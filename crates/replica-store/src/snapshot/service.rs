@@ -15,7 +15,7 @@ use super::pacer::Pacer;
 use super::page::{Cursor, DeltaBase, Page};
 use super::protocol::{Request, Response, SnapshotMessage, TransferId};
 use super::server::IncomingRequest;
-use super::{FetchError, MessageSender, SnapshotConfig, SnapshotServer, SnapshotStats};
+use super::{FetchError, MessageSender, RaftStateFilter, SnapshotConfig, SnapshotServer, SnapshotStats};
 use crate::staging::StagedDelta;
 use crate::{ReplicaStore, StagedSnapshot};
 
@@ -31,6 +31,7 @@ pub(super) struct Context {
     pub executor: Arc<dyn BlockingExecutor>,
     pub config: SnapshotConfig,
     pub send: MessageSender,
+    pub filter_raft_state: RaftStateFilter,
     run_id: RunId,
     next_sequence: AtomicU64,
     fetch_permits: Semaphore,
@@ -106,6 +107,7 @@ impl SnapshotService {
         config: SnapshotConfig,
         run_id: RunId,
         send: MessageSender,
+        filter_raft_state: RaftStateFilter,
     ) -> (Self, SnapshotServer) {
         assert!(
             config.max_fetch_count > 0 && config.max_session_count > 0 && config.max_bytes_per_second > 0,
@@ -119,6 +121,7 @@ impl SnapshotService {
             stats: Mutex::default(),
             config,
             send,
+            filter_raft_state,
             run_id,
             next_sequence: AtomicU64::new(0),
             waiters: Mutex::default(),

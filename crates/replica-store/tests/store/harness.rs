@@ -147,6 +147,7 @@ impl Network {
                 config.clone(),
                 RunId(1),
                 send.clone(),
+                |state| Ok(state.clone()),
             );
             tasks.spawn(server.run());
             service

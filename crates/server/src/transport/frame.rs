@@ -14,11 +14,15 @@ const HEADER_BYTES: usize = 8;
 /// Set in the length of a compressed frame, whose header has the decompressed length in place of a checksum.
 /// It holds whole frames, with their checksums.
 const COMPRESSED_FLAG: u32 = 1 << 31;
+/// Set in the length, and flipped in the checksum, of a frame whose payload continues in the next frame.
+const CONTINUED_FLAG: u32 = 1 << 30;
+/// A reader joins payloads of at most this many times its limit for one frame.
+const MAX_JOINED_FRAME_COUNT: usize = 16;
 /// Ends a connection on which no message was lost.
 pub(super) const EMPTY_FRAME: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// A frame ends after the message that takes it past this size.
 const TARGET_FRAME_BYTES: usize = 128 << 10;
-/// Largest payload of a frame of messages.
+/// Largest payload of a frame of messages. A longer one continues in further frames.
 pub(super) const MAX_FRAME_BYTES: usize = TARGET_FRAME_BYTES + MAX_MESSAGE_BYTES;
 const MIN_READ_BYTES: usize = 4 << 10;
 const MAX_READ_BYTES: usize = 256 << 10;
@@ -55,17 +59,18 @@ impl FrameWriter {
 
     /// Completes the open frame, if there is one.
     pub fn finish_frame(&mut self) {
-        if let Some((header, payload)) =
+        while let Some((header, remainder)) =
             self.buffer[self.complete_offset..].split_at_mut_checked(HEADER_BYTES)
         {
-            assert!(
-                payload.len() <= MAX_FRAME_BYTES,
-                "frame of {} bytes exceeds MAX_FRAME_BYTES",
-                payload.len()
-            );
-            header[..4].copy_from_slice(&(payload.len() as u32).to_le_bytes());
-            header[4..].copy_from_slice(&compute_checksum(payload).to_le_bytes());
-            self.complete_offset = self.buffer.len();
+            let payload = &remainder[..remainder.len().min(MAX_FRAME_BYTES)];
+            let is_continued = payload.len() < remainder.len();
+            let flags = if is_continued { CONTINUED_FLAG } else { 0 };
+            header[..4].copy_from_slice(&(payload.len() as u32 | flags).to_le_bytes());
+            header[4..].copy_from_slice(&(compute_checksum(payload) ^ flags).to_le_bytes());
+            self.complete_offset += HEADER_BYTES + payload.len();
+            if is_continued {
+                self.buffer.splice(self.complete_offset..self.complete_offset, [0; HEADER_BYTES]);
+            }
         }
     }
 
@@ -133,6 +138,8 @@ pub(super) struct FrameReader {
     /// The remaining frames of the last compressed frame.
     decompressed_frames: BytesMut,
     decompressor: Option<Decompressor>,
+    /// The payloads of the frames with [`CONTINUED_FLAG`] since the last frame without it.
+    continued_payload: BytesMut,
 }
 
 impl FrameReader {
@@ -143,6 +150,7 @@ impl FrameReader {
             read_size: MIN_READ_BYTES,
             decompressed_frames: BytesMut::new(),
             decompressor: None,
+            continued_payload: BytesMut::new(),
         }
     }
 
@@ -165,8 +173,26 @@ impl FrameReader {
         Ok(())
     }
 
-    /// Removes the next frame from the buffer and returns its payload, if it is complete.
+    /// Removes the next frame and its continuations from the buffer and returns their payload, if it is complete.
     pub fn take_frame(&mut self) -> io::Result<Option<BytesMut>> {
+        while let Some((payload, is_continued)) = self.take_single_frame()? {
+            self.continued_payload.unsplit(payload);
+            let (length, limit) =
+                (self.continued_payload.len(), MAX_JOINED_FRAME_COUNT * self.max_payload_bytes);
+            if length > limit {
+                return Err(build_protocol_error(format!(
+                    "message length {length} exceeds the limit of {limit}"
+                )));
+            }
+            if !is_continued {
+                return Ok(Some(std::mem::take(&mut self.continued_payload)));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns the payload of the next complete frame, and whether it has [`CONTINUED_FLAG`].
+    fn take_single_frame(&mut self) -> io::Result<Option<(BytesMut, bool)>> {
         let is_nested = !self.decompressed_frames.is_empty();
         let buffer = if is_nested { &mut self.decompressed_frames } else { &mut self.buffer };
         let report_incomplete_frame = || match is_nested {
@@ -176,7 +202,8 @@ impl FrameReader {
         let Some(mut header) = buffer.get(..HEADER_BYTES) else { return report_incomplete_frame() };
         let (length, expected_checksum) = (header.get_u32_le(), header.get_u32_le());
         let is_compressed = length & COMPRESSED_FLAG != 0 && !is_nested;
-        let length = if is_compressed { length - COMPRESSED_FLAG } else { length } as usize;
+        let flags = length & CONTINUED_FLAG;
+        let length = (length & !(if is_compressed { COMPRESSED_FLAG } else { CONTINUED_FLAG })) as usize;
         if length > self.max_payload_bytes {
             let limit = self.max_payload_bytes;
             return Err(build_protocol_error(format!("frame length {length} exceeds the limit of {limit}")));
@@ -196,12 +223,12 @@ impl FrameReader {
             };
             self.decompressed_frames =
                 Bytes::from(decompressor.decompress_bytes(&payload, expected_checksum as usize)?).into();
-            return self.take_frame();
+            return self.take_single_frame();
         }
-        if compute_checksum(&payload) != expected_checksum {
+        if compute_checksum(&payload) ^ flags != expected_checksum {
             return Err(build_protocol_error(format!("frame of {length} bytes has a wrong checksum")));
         }
-        Ok(Some(payload))
+        Ok(Some((payload, flags != 0)))
     }
 }
 

@@ -286,3 +286,33 @@ async fn merge_the_messages_of_all_workers_while_the_node_is_busy() {
     };
     LocalSet::new().run_until(test).await;
 }
+
+#[tokio::test]
+async fn deliver_message_that_exceeds_one_frame() {
+    let test = async {
+        let (address, mailboxes) = start_receiver().await;
+        let (mut sender, _) = create_sender(CLUSTER, &address);
+        let payload = b"period of 18 bytes".repeat(frame::MAX_FRAME_BYTES / 16);
+        let messages = [build_message(0), Message::Snapshot(payload.into()), build_message(2)];
+        messages.iter().for_each(|message| sender.send(RECEIVER, message.clone()));
+        sender.flush();
+        assert!(wait_for_events(&mailboxes, 0, 3).await == messages.map(Some));
+    };
+    LocalSet::new().run_until(test).await;
+}
+
+#[tokio::test]
+async fn deliver_control_response_that_exceeds_one_frame() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let expected_response = Bytes::from(b"period of 18 bytes".repeat(frame::MAX_FRAME_BYTES / 8));
+    let (security, metrics) = (PeerSecurity::default(), TransportMetrics::default());
+    let serve_request = async {
+        let (stream, _) = listener.accept().await.unwrap();
+        let handle_control = |_| async { Ok(expected_response.clone()) };
+        serve_peer_connection(stream, &security, async { None }, handle_control, &metrics).await;
+    };
+    let transport = TcpControlTransport(PeerSecurity::default());
+    let (response, ()) = tokio::join!(transport.call(&address, Bytes::new()), serve_request);
+    assert!(response.unwrap() == expected_response);
+}
