@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tailwater_placement::{MemberChange, MemberChangeError};
+use tailwater_placement::{MapVersion, MemberChange, MemberChangeError, MemberState};
 use tailwater_types::{ClusterId, NodeId};
 use tokio::time::sleep;
 
-use super::ClusterView;
+use super::{ClusterView, MapUpdate};
 use crate::NodeError;
 use crate::bootstrap::{MAX_POLL_INTERVAL, MIN_POLL_INTERVAL, POLLED_SEED_COUNT};
 use crate::control::{ControlRequest, Introduction};
@@ -31,7 +31,7 @@ impl ClusterView {
     }
 
     /// Exchanges addresses with the first seeds once, retrying until they answer. Fails if most of them
-    /// belong to one other cluster, because this node then has the wrong data directory.
+    /// belong to one other cluster that expects this node, because this node then has the wrong data directory.
     pub(crate) async fn introduce_to_seeds(&self) -> Result<(), NodeError> {
         let own_introduction = self.node.build_introduction(Some(self.descriptor.cluster_id));
         let own_cluster_id = self.descriptor.cluster_id;
@@ -51,7 +51,8 @@ impl ClusterView {
                         tracing::error!(%address, %seed_cluster_id, %own_cluster_id, "seed belongs to another cluster");
                         let seed_count = foreign_seed_counts.entry(seed_cluster_id).or_default();
                         *seed_count += 1;
-                        if 2 * *seed_count > asked_count {
+                        if 2 * *seed_count > asked_count && self.is_listed_by(&address, seed_cluster_id).await
+                        {
                             return Err(NodeError::WrongCluster { own_cluster_id, seed_cluster_id });
                         }
                     }
@@ -63,6 +64,18 @@ impl ClusterView {
             poll_interval = MAX_POLL_INTERVAL.min(2 * poll_interval);
         }
         Ok(())
+    }
+
+    /// Returns whether the map of cluster `cluster_id` at `address` has a member with this node's ID and address.
+    /// A cluster that has only reused the address of a removed or moved seed has none.
+    async fn is_listed_by(&self, address: &str, cluster_id: ClusterId) -> bool {
+        let request = ControlRequest::GetMapUpdate { cluster_id, base_version: MapVersion::default() };
+        let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(address, &request).await else {
+            return false;
+        };
+        changes.members.get(&self.node.config.node_id).is_some_and(|member| {
+            member.state != MemberState::Removed && member.address == self.node.config.address
+        })
     }
 
     pub(crate) fn record_address(&self, introduction: &Introduction) {

@@ -165,3 +165,22 @@ fn stay_unready_after_restart_during_rejoin_with_outdated_map() {
         assert!(!process.node.list_group_statuses().await.is_empty());
     });
 }
+
+#[test]
+fn keep_serving_when_another_cluster_reuses_the_seed_addresses() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        for (index, machine) in machines.iter().enumerate() {
+            drop(processes.remove(0));
+            processes
+                .push(launcher.start_node_at(index as u32 + 1, &format!("moved{index}"), machine).unwrap());
+            sleep(Duration::from_secs(5)).await;
+        }
+        let _other_cluster = launcher.create_cluster().await;
+        drop(processes.remove(0));
+        processes.push(launcher.start_node_at(1, "moved0", &machines[0]).unwrap());
+        sleep(Duration::from_secs(10)).await;
+        assert!(processes.iter().all(|process| !process.task.is_finished()));
+        create_streams(&processes[2], 0..20).await;
+    });
+}
