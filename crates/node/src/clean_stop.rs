@@ -3,9 +3,13 @@
 //! The stopping node saves its last WAL position in the file `clean-stop`. While that file exists, the
 //! freshness marker can reveal a rollback but verifies nothing. Instead, the one process that creates the
 //! position's object under `<cluster ID>/claims/` is verified. Any other rejoins as after a reboot.
+//!
+//! The object holds the ID of the freshness marker, so a later process with that marker resumes an interrupted
+//! start. Once a start has written to the WAL, the marker shows every other copy of the directory as rolled back.
 
+use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -15,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_placement::ClusterDescriptor;
 use tailwater_replication::encode_empty_batch;
 use tailwater_storage::{Disk, FileFormat, WalPosition, WalQueue, WalRecovery, WalWriter};
-use tailwater_types::{Priority, Trust};
+use tailwater_types::{Bytes, Priority, RunId, Trust};
 use tokio::time::{sleep, timeout};
 
 use crate::NodeError;
@@ -26,6 +30,8 @@ use crate::store_binding::StoreBinding;
 use crate::wal::SharedWal;
 
 const PATH: &str = "clean-stop";
+/// Has a line with the name and the token of each attempt of this directory to claim its last stop.
+const ATTEMPTS_PATH: &str = "claim-attempts";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWCS", version: 1, corruption_message: "it is damaged" };
 /// Limit on the check of the object store, and again on the disk writes, of a stopping node.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
@@ -34,7 +40,7 @@ const CLAIM_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const WAIT_MESSAGE: &str = "not starting until the object store or every other voter answers";
 
-/// The file holds `None` until the last WAL frame is durable.
+/// Until the last WAL frame is durable, `position.sequence` is zero. Earlier releases saved `None` instead.
 #[derive(Debug, Serialize, Deserialize)]
 struct StopRecord {
     position: WalPosition,
@@ -60,6 +66,8 @@ impl StopClaim {
     pub(crate) fn decide_trust(self, outcome: &WalRecovery) -> Trust {
         match self {
             Self::Absent => outcome.trust,
+            // An interrupted stop or start leaves a WAL that ends after `position`.
+            Self::Won(_) if outcome.trust == Trust::Verified => Trust::Verified,
             Self::Won(position) if position == outcome.tip && outcome.trust != Trust::Lost => Trust::Verified,
             Self::Won(_) | Self::Lost | Self::Failed => outcome.trust.max(Trust::Unverified),
         }
@@ -73,7 +81,7 @@ enum ClaimError {
     #[error("the object store does not enforce create-only PUTs")]
     NotEnforced,
     #[error("another process has created {0}")]
-    Taken(Path),
+    Taken(Path, Bytes),
 }
 
 fn normalize_store_address(url: &str, endpoint: Option<&str>) -> (String, Option<String>) {
@@ -98,19 +106,39 @@ pub(crate) fn remove_stop_record(disk: &dyn Disk) -> Result<(), NodeError> {
 }
 
 /// The frame between the two writes moves the marker past every state of the directory that lacks the file.
+/// The first record names no frame, so its claim verifies the directory only together with the marker.
 fn save_stop_record(
     disk: &dyn Disk,
     queue: &WalQueue,
     writer: &mut WalWriter,
     store_address: (String, Option<String>),
 ) -> io::Result<()> {
-    disk.replace_file(PATH, &FORMAT.encode(&None::<StopRecord>))?;
+    let mut record =
+        StopRecord { position: WalPosition { sequence: 0, ..writer.get_synced_position() }, store_address };
+    disk.replace_file(PATH, &FORMAT.encode(&Some(&record)))?;
     let sequence = queue.submit(&encode_empty_batch());
     while writer.get_synced_position().sequence < sequence {
         writer.write_pending()?;
     }
-    let record = StopRecord { position: writer.get_synced_position(), store_address };
+    record.position = writer.get_synced_position();
     disk.replace_file(PATH, &FORMAT.encode(&Some(record)))
+}
+
+/// Saves an attempt to create the claim `name` with `token`, and returns the tokens of all such attempts.
+fn record_attempt(disk: &dyn Disk, name: &str, token: &str) -> io::Result<BTreeSet<String>> {
+    let (content, prefix) = (disk.read_file(ATTEMPTS_PATH)?.unwrap_or_default(), format!("{name} "));
+    let mut tokens: BTreeSet<_> = String::from_utf8_lossy(&content)
+        .lines()
+        .filter_map(|line| line.strip_prefix(&prefix))
+        .map(String::from)
+        .collect();
+    tokens.insert(token.into());
+    let lines: String = tokens.iter().map(|token| format!("{prefix}{token}\n")).collect();
+    match disk.replace_file(ATTEMPTS_PATH, lines.as_bytes()) {
+        // Without the file, the claim only counts as another directory's after a reboot during this start.
+        Err(error) if error.kind() != io::ErrorKind::StorageFull => Err(error),
+        _ => Ok(tokens),
+    }
 }
 
 /// Records and claims clean stops.
@@ -118,6 +146,8 @@ pub(crate) struct StopClaims {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
+    /// Set by the first PUT of a claim or by [`Self::cancel_claim`], whichever is first.
+    is_cancelled: OnceLock<bool>,
 }
 
 impl StopClaims {
@@ -126,7 +156,17 @@ impl StopClaims {
         cluster: &Arc<ClusterView>,
         binding: &Arc<StoreBinding>,
     ) -> Self {
-        Self { node: node.clone(), cluster: cluster.clone(), binding: binding.clone() }
+        Self {
+            node: node.clone(),
+            cluster: cluster.clone(),
+            binding: binding.clone(),
+            is_cancelled: OnceLock::new(),
+        }
+    }
+
+    /// Keeps this process from starting a claim. Returns false if it has started one.
+    pub(crate) fn cancel_claim(&self) -> bool {
+        *self.is_cancelled.get_or_init(|| true)
     }
 
     /// A sole voter verifies itself, but it inherits its serving permit only if it wins the claim.
@@ -156,6 +196,7 @@ impl StopClaims {
         &self,
         url: &str,
         endpoint: Option<&str>,
+        marker_id: RunId,
     ) -> Result<StopClaim, NodeError> {
         let disk = self.node.environment.disk.clone();
         let content =
@@ -177,18 +218,22 @@ impl StopClaims {
             }
         };
         let name = format!("{}-{}", self.node.config.node_id, position.run_id);
-        while let Err(cause) =
-            self.create_claim(&name, &self.node.environment.run_id.to_string(), CLAIM_TIMEOUT).await
-        {
+        let (disk, token) = (self.node.environment.disk.clone(), marker_id.to_string());
+        let attempt = (name.clone(), token.clone());
+        let save_attempt = move || record_attempt(&*disk, &attempt.0, &attempt.1);
+        let own_tokens = self.node.environment.executor.run(Priority::Checkpoint, save_attempt).await;
+        let own_tokens = own_tokens.map_err(NodeError::wrap_io_error("update the file `claim-attempts`"))?;
+        while let Err(cause) = self.create_claim(&name, &token, CLAIM_TIMEOUT).await {
             if matches!(cause, ClaimError::Unavailable(_)) && !self.can_reach_all_voters().await {
                 tracing::warn!(%cause, "{WAIT_MESSAGE}");
                 continue;
             }
             tracing::warn!(%cause, "cannot claim the clean stop; replicas must rejoin");
-            return Ok(if matches!(cause, ClaimError::Taken(_)) {
-                StopClaim::Lost
-            } else {
-                StopClaim::Failed
+            return Ok(match cause {
+                ClaimError::Taken(_, content) if own_tokens.iter().all(|token| content != *token) => {
+                    StopClaim::Lost
+                }
+                _ => StopClaim::Failed,
             });
         }
         Ok(StopClaim::Won(position))
@@ -214,7 +259,8 @@ impl StopClaims {
         let mut cause = format!("the object store did not answer in {max_duration:?}");
         let create_and_read = async {
             let mut is_created = false;
-            while !self.binding.verify_catalog(max_duration).await {
+            while !self.binding.verify_catalog(max_duration).await || *self.is_cancelled.get_or_init(|| false)
+            {
                 sleep(RETRY_INTERVAL).await;
             }
             loop {
@@ -231,7 +277,7 @@ impl StopClaims {
                     };
                 match result {
                     Ok(content) if content == token => return Ok(()),
-                    Ok(_) => return Err(ClaimError::Taken(path)),
+                    Ok(content) => return Err(ClaimError::Taken(path, content)),
                     Err(error) => cause = error.to_string(),
                 }
                 sleep(RETRY_INTERVAL).await;

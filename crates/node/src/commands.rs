@@ -133,6 +133,12 @@ impl Node {
         }
     }
 
+    /// Prepares the exit of a node that is not serving yet. Returns false if it has begun to claim a clean stop.
+    /// It should then finish its start and record a new stop, or only its freshness marker can verify its disk.
+    pub fn cancel_start(&self) -> bool {
+        self.get_joined().is_none_or(|joined| joined.stop_claims.cancel_claim())
+    }
+
     /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
     /// accept a claim now. The process must then exit.
     pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {

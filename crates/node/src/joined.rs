@@ -64,7 +64,8 @@ impl JoinedNode {
     ///
     /// 1. Waits until no peer hears another process with this node's ID, or fails if that one keeps running.
     /// 2. Waits while an object store that is new to this data directory lacks the catalog.
-    /// 3. Claims the clean stop that the data directory records, if any.
+    /// 3. Selects this node's freshness marker.
+    /// 4. Claims the clean stop that the data directory records, if any.
     pub async fn run_startup_checks(
         &self,
         url: &str,
@@ -72,6 +73,11 @@ impl JoinedNode {
     ) -> Result<StopClaim, NodeError> {
         self.duplicate_detector.wait_for_exclusive_id().await?;
         self.binding.wait_for_cluster_store(url, endpoint).await?;
-        self.stop_claims.claim_clean_stop(url, endpoint).await
+        let environment = &self.node.environment;
+        let marker_id = environment
+            .marker
+            .select_owner(self.cluster.descriptor.cluster_id, self.node.config.node_id, environment.run_id)
+            .map_err(NodeError::wrap_io_error("open the freshness marker"))?;
+        self.stop_claims.claim_clean_stop(url, endpoint, marker_id).await
     }
 }

@@ -35,6 +35,8 @@ const TOKEN_CACHE_DIVISOR: usize = 64;
 const SERVICE_THREAD_COUNT: usize = 2;
 /// Limit on handing over leadership, and again on finishing requests, after SIGTERM.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Limit on finishing a start that has begun to claim a clean stop, after SIGTERM.
+const START_COMPLETION_TIMEOUT: Duration = Duration::from_secs(15);
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Whether a node process accepts stream requests.
@@ -253,7 +255,11 @@ fn run_wal_committer(mut committer: WalCommitter) -> Result<(), NodeError> {
 async fn drain_node(server: &Server, client_acceptor: tokio::task::AbortHandle) {
     tracing::info!("shutting down");
     client_acceptor.abort();
-    if *server.phase.borrow() != Phase::Serving {
+    let is_starting = *server.phase.borrow() != Phase::Serving;
+    if is_starting
+        && (server.node.cancel_start()
+            || timeout(START_COMPLETION_TIMEOUT, server.wait_for_workers()).await.is_err())
+    {
         return;
     }
     server.phase.send_replace(Phase::Draining);

@@ -2,18 +2,22 @@
 //!
 //! A disk cannot show that it was rolled back. The marker survives a process crash but not a
 //! reboot, so a WAL that contains the marker's position holds everything that the node promised.
+//!
+//! Containers and successive clusters can use one path, so its file has a record for each node of each cluster.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use memmap2::MmapRaw;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tailwater_types::RunId;
+use tailwater_types::{ClusterId, NodeId, RunId};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// The last batch of a group commit. Run IDs are random, so it also identifies the WAL.
@@ -27,6 +31,11 @@ pub struct WalPosition {
 
 /// Holds one [`WalPosition`] until the machine reboots. It has a single writer.
 pub trait FreshnessMarker: Send + Sync {
+    /// Selects the marker of node `node_id` of cluster `cluster_id`. Call it before the other methods.
+    ///
+    /// Returns the marker's ID: the `run_id` of the first such call since the last reboot.
+    fn select_owner(&self, cluster_id: ClusterId, node_id: NodeId, run_id: RunId) -> io::Result<RunId>;
+
     /// Returns the position stored since the last reboot, if any.
     fn load_position(&self) -> Option<WalPosition>;
 
@@ -37,6 +46,7 @@ pub trait FreshnessMarker: Send + Sync {
 /// A marker in process memory, for simulation and for platforms without a boot ID.
 #[derive(Debug, Default)]
 pub struct MemoryMarker {
+    id: Mutex<Option<RunId>>,
     position: Mutex<Option<WalPosition>>,
 }
 
@@ -46,13 +56,18 @@ impl MemoryMarker {
         Self::default()
     }
 
-    /// Discards the position, as a reboot does.
+    /// Discards the position and the ID, as a reboot does.
     pub fn clear_position(&self) {
+        *self.id.lock() = None;
         *self.position.lock() = None;
     }
 }
 
 impl FreshnessMarker for MemoryMarker {
+    fn select_owner(&self, _: ClusterId, _: NodeId, run_id: RunId) -> io::Result<RunId> {
+        Ok(*self.id.lock().get_or_insert(run_id))
+    }
+
     fn load_position(&self) -> Option<WalPosition> {
         *self.position.lock()
     }
@@ -65,7 +80,9 @@ impl FreshnessMarker for MemoryMarker {
 const FORMAT_VERSION: u64 = 1;
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
-/// The content of the marker file, in native byte order.
+/// One record of the marker file, in native byte order.
+///
+/// The first record has no owner. Earlier releases use only its fields up to `slots`.
 #[repr(C)]
 struct MarkerLayout {
     format_version: AtomicU64,
@@ -74,12 +91,84 @@ struct MarkerLayout {
     store_count: AtomicU64,
     /// Pairs of sequence number and run ID.
     slots: [[AtomicU64; 2]; 2],
+    /// A hash of the cluster ID and the node ID.
+    owner_hash: AtomicU64,
+    /// The result of [`FreshnessMarker::select_owner`].
+    id: AtomicU64,
+}
+
+const RECORD_BYTES: usize = size_of::<MarkerLayout>();
+
+impl MarkerLayout {
+    fn load_position(&self) -> Option<WalPosition> {
+        let store_count = self.store_count.load(Ordering::Acquire);
+        let [sequence, run_id] = &self.slots[(store_count % 2) as usize];
+        (store_count != 0).then(|| WalPosition {
+            sequence: sequence.load(Ordering::Relaxed),
+            run_id: RunId(run_id.load(Ordering::Relaxed)),
+        })
+    }
+
+    fn store_position(&self, position: WalPosition) {
+        let store_count = self.store_count.load(Ordering::Acquire) + 1;
+        let [sequence, run_id] = &self.slots[(store_count % 2) as usize];
+        sequence.store(position.sequence, Ordering::Relaxed);
+        run_id.store(position.run_id.0, Ordering::Relaxed);
+        self.store_count.store(store_count, Ordering::Release);
+    }
+
+    /// Unless the record is of the boot with `boot_id_hash`, discards its position and gives it the ID `id`.
+    fn reset_after_reboot(&self, boot_id_hash: u64, id: RunId) {
+        if self.boot_id_hash.load(Ordering::SeqCst) != boot_id_hash {
+            self.store_count.store(0, Ordering::SeqCst);
+            self.id.store(id.0, Ordering::SeqCst);
+            self.boot_id_hash.store(boot_id_hash, Ordering::SeqCst);
+        }
+    }
+}
+
+/// Extends `file` with zeros to at least `min_record_count` records, and maps all of it.
+fn map_records(file: &File, min_record_count: usize) -> io::Result<MmapRaw> {
+    let length = file.metadata()?.len();
+    // Unlike `set_len`, a write allocates the page, so a full tmpfs cannot raise SIGBUS.
+    file.write_all_at(&vec![0; (min_record_count * RECORD_BYTES).saturating_sub(length as usize)], length)?;
+    MmapRaw::map_raw(file)
+}
+
+fn get_records(mapping: &MmapRaw) -> &[MarkerLayout] {
+    // SAFETY: the mapping is page-aligned and writable, and the slice neither exceeds nor outlives it.
+    // The layout consists of atomics, for which every bit pattern is valid.
+    unsafe { std::slice::from_raw_parts(mapping.as_ptr().cast(), mapping.len() / RECORD_BYTES) }
+}
+
+/// Runs the `fcntl` lock `command` with `lock_type` on the record at `index`.
+fn change_record_lock(
+    file: &File,
+    index: usize,
+    command: libc::c_int,
+    lock_type: libc::c_short,
+) -> io::Result<()> {
+    let lock = libc::flock {
+        l_type: lock_type,
+        l_whence: libc::SEEK_SET as _,
+        l_start: (index * RECORD_BYTES) as _,
+        l_len: RECORD_BYTES as _,
+        l_pid: 0,
+    };
+    // SAFETY: `file` is open, and a lock command reads only the `flock` that its argument points to.
+    match unsafe { libc::fcntl(file.as_raw_fd(), command, &lock) } {
+        -1 => Err(io::Error::last_os_error()),
+        _ => Ok(()),
+    }
 }
 
 /// A marker in a memory-mapped file. An update costs three stores and no system call.
 #[derive(Debug)]
 pub struct MappedMarker {
-    mapping: MmapRaw,
+    file: File,
+    boot_id_hash: u64,
+    /// The mapping of `file`, and the index of the owner's record.
+    selection: OnceLock<(MmapRaw, usize)>,
 }
 
 impl MappedMarker {
@@ -109,54 +198,73 @@ impl MappedMarker {
             let message = format!("file is owned by another user (UID {})", metadata.uid());
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
-        if metadata.len() < size_of::<MarkerLayout>() as u64 {
-            // Unlike `set_len`, a write allocates the page, so a full tmpfs cannot raise SIGBUS.
-            file.write_all_at(&[0; size_of::<MarkerLayout>()], 0)?;
-        }
-        let mapping = memmap2::MmapOptions::new().len(size_of::<MarkerLayout>()).map_raw(&file)?;
-        let marker = Self { mapping };
-        marker.initialize_layout(xxh3_64(boot_id))?;
+        let marker = Self { file, boot_id_hash: xxh3_64(boot_id), selection: OnceLock::new() };
+        marker.run_exclusively(|| marker.initialize_layout())?;
         Ok(marker)
     }
 
-    fn initialize_layout(&self, boot_id_hash: u64) -> io::Result<()> {
-        let layout = self.get_layout();
+    /// Runs `operation` while no other process extends the file or assigns a record.
+    fn run_exclusively<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        change_record_lock(&self.file, 0, libc::F_OFD_SETLKW, libc::F_WRLCK as _)?;
+        let result = operation();
+        change_record_lock(&self.file, 0, libc::F_OFD_SETLK, libc::F_UNLCK as _).and(result)
+    }
+
+    fn initialize_layout(&self) -> io::Result<()> {
+        let mapping = map_records(&self.file, 1)?;
+        let layout = &get_records(&mapping)[0];
         match layout.format_version.load(Ordering::SeqCst) {
             0 | FORMAT_VERSION => layout.format_version.store(FORMAT_VERSION, Ordering::SeqCst),
             version => return Err(crate::error::build_version_error("file", version, FORMAT_VERSION)),
         }
-        if layout.boot_id_hash.load(Ordering::SeqCst) != boot_id_hash {
-            layout.store_count.store(0, Ordering::SeqCst);
-            layout.boot_id_hash.store(boot_id_hash, Ordering::SeqCst);
-        }
+        layout.reset_after_reboot(self.boot_id_hash, RunId::default());
         Ok(())
     }
 
+    /// Finds or appends the record with `owner_hash`, and locks it until `self` is dropped.
+    fn acquire_record(&self, owner_hash: u64, run_id: RunId) -> io::Result<(MmapRaw, usize)> {
+        let mapping = map_records(&self.file, 1)?;
+        let is_foreign = |record: &&MarkerLayout| record.owner_hash.load(Ordering::SeqCst) != owner_hash;
+        let index = get_records(&mapping).iter().take_while(is_foreign).count();
+        change_record_lock(&self.file, index, libc::F_OFD_SETLK, libc::F_WRLCK as _).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("another process with this node.id may be using it: {error}"),
+            )
+        })?;
+        let mapping = map_records(&self.file, index + 1)?;
+        let records = get_records(&mapping);
+        records[index].owner_hash.store(owner_hash, Ordering::SeqCst);
+        records[index].reset_after_reboot(self.boot_id_hash, run_id);
+        // Only an earlier release stores this position, so it is later than that of any other record.
+        if let Some(position) = records[0].load_position() {
+            records[index].store_position(position);
+            records[0].store_count.store(0, Ordering::SeqCst);
+        }
+        Ok((mapping, index))
+    }
+
     fn get_layout(&self) -> &MarkerLayout {
-        // SAFETY: the mapping is page-aligned, writable, as long as `MarkerLayout` and lives as long
-        // as `self`. The layout consists of atomics, for which every bit pattern is valid.
-        unsafe { &*self.mapping.as_ptr().cast() }
+        let (mapping, index) = self.selection.get().expect("select_owner precedes the use of a marker");
+        &get_records(mapping)[*index]
     }
 }
 
 impl FreshnessMarker for MappedMarker {
+    fn select_owner(&self, cluster_id: ClusterId, node_id: NodeId, run_id: RunId) -> io::Result<RunId> {
+        // The hash is never zero, as that of a record without an owner is.
+        let owner_hash = xxh3_64(format!("{cluster_id} {node_id}").as_bytes()) | 1;
+        let selection = self.run_exclusively(|| self.acquire_record(owner_hash, run_id))?;
+        self.selection.set(selection).expect("select_owner is called once");
+        Ok(RunId(self.get_layout().id.load(Ordering::SeqCst)))
+    }
+
     fn load_position(&self) -> Option<WalPosition> {
-        let layout = self.get_layout();
-        let store_count = layout.store_count.load(Ordering::Acquire);
-        let [sequence, run_id] = &layout.slots[(store_count % 2) as usize];
-        (store_count != 0).then(|| WalPosition {
-            sequence: sequence.load(Ordering::Relaxed),
-            run_id: RunId(run_id.load(Ordering::Relaxed)),
-        })
+        self.get_layout().load_position()
     }
 
     fn store_position(&self, position: WalPosition) {
-        let layout = self.get_layout();
-        let store_count = layout.store_count.load(Ordering::Acquire) + 1;
-        let [sequence, run_id] = &layout.slots[(store_count % 2) as usize];
-        sequence.store(position.sequence, Ordering::Relaxed);
-        run_id.store(position.run_id.0, Ordering::Relaxed);
-        layout.store_count.store(store_count, Ordering::Release);
+        self.get_layout().store_position(position);
     }
 }
 
@@ -164,11 +272,53 @@ impl FreshnessMarker for MappedMarker {
 mod tests {
     use super::*;
 
+    /// Returns the marker of the cluster and node in `owner`, and its ID.
+    fn select_marker(
+        path: &Path,
+        boot_id: &[u8],
+        owner: (u64, u32),
+        run_id: u64,
+    ) -> io::Result<(MappedMarker, RunId)> {
+        let marker = MappedMarker::open_path(path, boot_id)?;
+        let id = marker.select_owner(ClusterId(owner.0), NodeId(owner.1), RunId(run_id))?;
+        Ok((marker, id))
+    }
+
+    #[test]
+    fn separate_owners_of_one_path() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let owners = [(1, 1), (1, 2), (2, 1)];
+        let build_position = |sequence| WalPosition { sequence, run_id: RunId(sequence) };
+        let mut markers = Vec::new();
+        for (run_id, owner) in (1..).zip(owners) {
+            let (marker, _) = select_marker(file.path(), b"boot", owner, run_id).unwrap();
+            assert_eq!(marker.load_position(), None);
+            marker.store_position(build_position(run_id));
+            markers.push(marker);
+        }
+        select_marker(file.path(), b"boot", owners[0], 8).unwrap_err();
+        drop(markers);
+        for (run_id, owner) in (1..).zip(owners) {
+            let (marker, id) = select_marker(file.path(), b"boot", owner, 8).unwrap();
+            assert_eq!((marker.load_position(), id), (Some(build_position(run_id)), RunId(run_id)));
+        }
+        assert_eq!(select_marker(file.path(), b"reboot", owners[0], 9).unwrap().1, RunId(9));
+    }
+
+    #[test]
+    fn give_position_of_earlier_release_to_first_owner() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(file.path(), [1, xxh3_64(b"boot"), 1, 0, 0, 5, 6].map(u64::to_ne_bytes).concat()).unwrap();
+        let load_position = |owner| select_marker(file.path(), b"boot", owner, 7).unwrap().0.load_position();
+        let position = Some(WalPosition { sequence: 5, run_id: RunId(6) });
+        assert_eq!([(1, 1), (1, 2), (1, 1)].map(load_position), [position, None, position]);
+    }
+
     #[test]
     fn retain_position_until_boot_id_changes() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("marker");
-        let open_marker = |boot_id: &[u8]| MappedMarker::open_path(&path, boot_id).unwrap();
+        let open_marker = |boot_id: &[u8]| select_marker(&path, boot_id, (1, 1), 1).unwrap().0;
         assert_eq!(open_marker(b"first").load_position(), None);
         for sequence in 1..4 {
             let position = WalPosition { sequence, run_id: RunId(sequence + 7) };

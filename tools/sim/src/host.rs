@@ -1,5 +1,6 @@
 //! Starts and restarts a machine's node, as the server and a process supervisor do.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,7 +8,7 @@ use std::time::Duration;
 
 use tailwater_node::{Environment, Node, NodeConfig, NodeError, NodeStats, PeerSender, StopClaim};
 use tailwater_node_host::{Platform, START_TIME, Wal, start_node};
-use tailwater_types::{Trust, UnixMillis, WorkerIndex};
+use tailwater_types::{RunId, Trust, UnixMillis, WorkerIndex};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
@@ -73,6 +74,7 @@ fn start_process(cluster: &Rc<Cluster>, machine: &Rc<Machine>) -> Rc<Process> {
         machine: machine.clone(),
         process: process.clone(),
         wal_submission: Rc::default(),
+        claimed_run: Cell::default(),
     });
     host.spawn_fallible(host.clone().run_node());
     process
@@ -84,6 +86,8 @@ struct Host {
     process: Rc<Process>,
     /// Notified when a worker has submitted a batch to the WAL.
     wal_submission: Rc<Notify>,
+    /// The run whose clean stop this process has claimed.
+    claimed_run: Cell<Option<RunId>>,
 }
 
 impl Platform for Host {
@@ -120,6 +124,7 @@ impl Platform for Host {
 
     fn record_recovery(&self, trust: Trust) {
         self.check_trust(trust);
+        self.consume_claim(trust);
         self.record_wal_sync();
     }
 
@@ -187,10 +192,24 @@ impl Host {
     fn inherit_trust(&self, claim: StopClaim) {
         let StopClaim::Won(position) = claim else { return };
         count_path("clean stop claimed");
-        let distrust_count = self.machine.unclaimed_stops.borrow_mut().remove(&position.run_id);
-        verify!("one successor", distrust_count.is_some(), "two processes claimed the stop at {position:?}");
-        self.process.distrust_count.set(distrust_count.unwrap_or_default());
-        self.machine.distrust_count.set(self.process.distrust_count.get());
+        self.claimed_run.set(Some(position.run_id));
+        if position.sequence > 0
+            && let Some(&distrust_count) = self.machine.unclaimed_stops.borrow().get(&position.run_id)
+        {
+            self.process.distrust_count.set(distrust_count);
+            self.machine.distrust_count.set(distrust_count);
+        }
+    }
+
+    /// A claim can be resumed until one recovery has finished. Any later claimant must detect its rollback.
+    fn consume_claim(&self, trust: Trust) {
+        let Some(run_id) = self.claimed_run.get() else { return };
+        let is_first = self.machine.unclaimed_stops.borrow_mut().remove(&run_id).is_some();
+        verify!(
+            "one successor",
+            is_first || trust == Trust::Lost,
+            "two processes claimed the stop of run {run_id}"
+        );
     }
 
     /// Peers repair a node that has lost its data, so clients would notice only if it happened to a majority.

@@ -112,7 +112,7 @@ fn stop_replaced_process_when_it_reconnects() {
 }
 
 /// Starts node 2 without its peers, and returns the trust of its first replica.
-async fn get_startup_trust(launcher: &mut Launcher, machine: &Machine) -> Trust {
+pub async fn get_startup_trust(launcher: &mut Launcher, machine: &Machine) -> Trust {
     let process = launcher.start_node(2, machine).unwrap();
     process.wait_for_router().await;
     process.node.list_group_statuses().await[0].trust

@@ -7,6 +7,7 @@ mod failover;
 mod forced_recovery;
 mod format_versions;
 mod identity;
+mod interrupted_restarts;
 mod large_snapshots;
 mod membership;
 mod old_rows;

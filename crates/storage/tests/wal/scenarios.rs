@@ -3,8 +3,10 @@
 use std::io::ErrorKind;
 use std::sync::Arc;
 
-use tailwater_storage::{Disk, DiskOperation, LocalDisk, MAX_WAL_BATCH_BYTES, MappedMarker, Wal, WalOptions};
-use tailwater_types::{RunId, Trust};
+use tailwater_storage::{
+    Disk, DiskOperation, FreshnessMarker, LocalDisk, MAX_WAL_BATCH_BYTES, MappedMarker, Wal, WalOptions,
+};
+use tailwater_types::{ClusterId, NodeId, RunId, Trust};
 
 use crate::harness::{FILE_BYTES, Machine};
 
@@ -159,6 +161,7 @@ fn replay_concurrent_and_maximum_batches_from_local_disk() {
     let disk = Arc::new(LocalDisk::open(directory.path().join("data")).unwrap());
     let open_wal = |run_id, replayed: &mut Vec<_>| {
         let marker = Arc::new(MappedMarker::open(directory.path(), disk.get_root()).unwrap());
+        marker.select_owner(ClusterId(1), NodeId(1), RunId(run_id)).unwrap();
         let options = WalOptions {
             replay_from_sequence: 0,
             minimum_next_sequence: 0,

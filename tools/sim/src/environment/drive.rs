@@ -9,6 +9,7 @@ use tailwater_storage::{
     Disk, DiskOperation, FreshnessMarker, MemoryDisk, MemoryMarker, MemoryRowStore, RowChange, RowSnapshot,
     RowStore, WalPosition,
 };
+use tailwater_types::{ClusterId, NodeId, RunId};
 
 pub(crate) const HOT_DIRECTORY: &str = "hot";
 
@@ -113,6 +114,10 @@ struct InterruptibleMarker {
 }
 
 impl FreshnessMarker for InterruptibleMarker {
+    fn select_owner(&self, cluster_id: ClusterId, node_id: NodeId, run_id: RunId) -> io::Result<RunId> {
+        self.marker.select_owner(cluster_id, node_id, run_id)
+    }
+
     fn load_position(&self) -> Option<WalPosition> {
         self.marker.load_position()
     }

@@ -1,0 +1,72 @@
+//! Processes that end while they record or claim a clean stop.
+
+use tailwater_storage::{Disk, DiskOperation};
+use tailwater_types::{NodeId, Trust};
+
+use crate::cluster::{Launcher, Machine, run_test};
+use crate::identity::{copy_to_new_machine, get_startup_trust};
+
+/// Returns the machine of node 2, which has stopped cleanly. The other nodes have crashed.
+async fn stop_node_2_cleanly(launcher: &mut Launcher) -> Machine {
+    let (machines, processes) = launcher.create_cluster().await;
+    processes[1].node.record_clean_stop(launcher.store_url, None).await;
+    machines[1].clone()
+}
+
+/// Starts node 2, and kills it between its claim and its recovery.
+async fn interrupt_start(launcher: &mut Launcher, machine: &Machine) {
+    let process = launcher.start_node(2, machine).unwrap();
+    process.task.abort();
+    let joined = process.node.wait_for_cluster().await.unwrap();
+    joined.run_startup_checks(launcher.store_url, None).await.unwrap();
+}
+
+#[test]
+fn resume_interrupted_claim_only_with_its_marker() {
+    run_test(async |mut launcher| {
+        let machine = copy_to_new_machine(&stop_node_2_cleanly(&mut launcher).await);
+        interrupt_start(&mut launcher, &machine).await;
+        let (copy, backup) = (copy_to_new_machine(&machine), machine.copy_disk());
+        assert_eq!(get_startup_trust(&mut launcher, &copy).await, Trust::Unverified);
+        assert_eq!(get_startup_trust(&mut launcher, &machine).await, Trust::Verified);
+        assert_eq!(get_startup_trust(&mut launcher, &backup).await, Trust::Lost);
+    });
+}
+
+#[test]
+fn verify_start_that_ended_before_removal_of_stop_record() {
+    run_test(async |mut launcher| {
+        let machine = stop_node_2_cleanly(&mut launcher).await;
+        let record = machine.disk.read_file("clean-stop").unwrap().unwrap();
+        get_startup_trust(&mut launcher, &machine).await;
+        machine.disk.replace_file("clean-stop", &record).unwrap();
+        assert_eq!(get_startup_trust(&mut launcher, &machine).await, Trust::Verified);
+    });
+}
+
+#[test]
+fn trust_disk_after_reboot_during_its_own_claim() {
+    run_test(async |mut launcher| {
+        let machine = stop_node_2_cleanly(&mut launcher).await;
+        interrupt_start(&mut launcher, &machine).await;
+        machine.marker.clear_position();
+        let process = launcher.start_node(2, &machine).unwrap();
+        process.wait_for_router().await;
+        assert_eq!(process.node.trust_disk(NodeId(2), false).await.unwrap(), 9);
+    });
+}
+
+#[test]
+fn verify_interrupted_stop_with_its_marker() {
+    for sync_count in 0..6 {
+        run_test(async |mut launcher| {
+            let (machines, processes) = launcher.create_cluster().await;
+            machines[1].disk.inject_error(DiskOperation::Sync, sync_count);
+            processes[1].node.record_clean_stop(launcher.store_url, None).await;
+            drop(processes);
+            let (original, copy) = (machines[1].copy_disk(), copy_to_new_machine(&machines[1]));
+            assert_eq!(get_startup_trust(&mut launcher, &original).await, Trust::Verified, "{sync_count}");
+            assert_eq!(get_startup_trust(&mut launcher, &copy).await, Trust::Unverified, "{sync_count}");
+        });
+    }
+}
