@@ -48,8 +48,11 @@ pub(crate) fn recover_writer(
         Some(value) => {
             let version;
             (version, writer.metadata) = Metadata::decode(&value)?;
-            if version == 1 {
-                migrate_from_version_1(&mut writer)?;
+            // Version 3 added the removal history, and version 2 the service clock's two fields.
+            match version {
+                1 => prepend_header_fields(&mut writer, &codec::encode(&(None::<()>, None::<u64>, 0u64)))?,
+                2 => prepend_header_fields(&mut writer, &codec::encode(&None::<()>))?,
+                _ => {}
             }
         }
         None if is_initialized || !file_ids.is_empty() => {
@@ -67,16 +70,14 @@ pub(crate) fn recover_writer(
     Ok(writer)
 }
 
-/// Prepends the service clock's fields to each group's header, in one commit with the new version.
-fn migrate_from_version_1(writer: &mut Writer) -> Result<(), StoreError> {
+/// Prepends `encoded_fields` to each group's header, in one commit with the new version.
+fn prepend_header_fields(writer: &mut Writer, encoded_fields: &[u8]) -> Result<(), StoreError> {
     type FieldsBeforeHeader = (Bytes, Option<(Generation, Generation, LogIndex, ChangeLink)>);
     visit_rows(&*writer.row_store.snapshot(), Table::Groups.get_range(), |key, value| {
         let mut suffix = &value[..];
         if let (_, Some(_)) = codec::decode_next::<FieldsBeforeHeader>(&mut suffix)? {
             let prefix = &value[..value.len() - suffix.len()];
-            writer
-                .transaction
-                .put_encoded(key, [prefix, &codec::encode(&(None::<u64>, 0u64)), suffix].concat().into());
+            writer.transaction.put_encoded(key, [prefix, encoded_fields, suffix].concat().into());
         }
         Ok(())
     })?;

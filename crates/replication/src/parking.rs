@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use tailwater_types::limits::{MAX_APPEND_BYTES, SMALL_BODY_BYTES};
-use tailwater_types::{ProducerTuple, Reply, StreamCommand, Unavailability};
+use tailwater_types::{IncarnationCondition, ProducerTuple, Reply, StreamCommand, Unavailability};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -165,7 +165,7 @@ impl Group {
     /// Parks `command`. Without capacity, it is answered with `rejection`, or else refused.
     pub(crate) fn park_write(
         &mut self,
-        command: StreamCommand,
+        mut command: StreamCommand,
         requester: Requester,
         rejection: Option<Reply>,
         context: &mut Context,
@@ -178,6 +178,10 @@ impl Group {
         {
             return context
                 .send_reply(requester, rejection.unwrap_or(Reply::Refused(Unavailability::GroupOverloaded)));
+        }
+        // Otherwise a predecessor in a later stream with this name could release the append.
+        if let Some(stream_id) = context.machines.find_incarnation(self.id, &command) {
+            command.condition = Some(IncarnationCondition::Equals(stream_id));
         }
         let is_busy = !requester.is_quiet && command.operation.get_byte_count() <= SMALL_BODY_BYTES;
         let deadline = context.now + if is_busy { BUSY_PARK_TIMEOUT } else { PARK_TIMEOUT };

@@ -64,6 +64,10 @@ impl Group {
 
     fn serve_query(&mut self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
         let (requester, reserved_bytes) = (pending.requester, pending.query.estimate_answer_bytes());
+        if context.is_restoring(self.id) {
+            context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
+            return Ok(());
+        }
         match context.machines.plan_query(
             self.id,
             &pending.query,

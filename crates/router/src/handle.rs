@@ -8,8 +8,8 @@ use std::time::Duration;
 use futures::FutureExt;
 use tailwater_types::cpu_cache::prefetch_value;
 use tailwater_types::{
-    Answer, GroupId, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest, ReadResult, ReadStart,
-    StreamError, StreamName, TailEvent,
+    Answer, GroupId, IncarnationCondition, Message, NodeId, Operation, Outbox, Outcome, Query, ReadRequest,
+    ReadResult, ReadStart, StreamError, StreamName, TailEvent,
 };
 
 use crate::futures::{JoinFuture, ReplyFuture};
@@ -164,7 +164,19 @@ impl RouterHandle {
         operation: Operation,
         class: ClientClass,
     ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
-        let slot = self.update_router(|router| router.requests.submit_write(name, operation, class));
+        self.submit_conditional_write(name, operation, None, class)
+    }
+
+    /// Like [`Self::submit_client_write`], for a write that takes effect only if `condition` holds.
+    pub fn submit_conditional_write(
+        &self,
+        name: StreamName,
+        operation: Operation,
+        condition: Option<IncarnationCondition>,
+        class: ClientClass,
+    ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
+        let slot =
+            self.update_router(|router| router.requests.submit_write(name, operation, condition, class));
         ReplyFuture::new(self.clone(), slot)
     }
 

@@ -25,7 +25,7 @@ const POSITION: LogPosition = LogPosition { term: Term(1), index: LogIndex(1) };
 fn build_record(stream_index: usize, operation: Operation) -> (GroupId, LogRecord) {
     let name = StreamName::parse(&format!("chat/{stream_index:035}")).unwrap();
     let group = name.get_group(GROUP_COUNT);
-    let command = Command::Stream(StreamCommand { name, session: None, operation });
+    let command = Command::Stream(StreamCommand { name, session: None, condition: None, operation });
     (
         group,
         LogRecord {

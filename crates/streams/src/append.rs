@@ -6,8 +6,8 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{
-    Acknowledgement, Append, Outcome, ProducerPosition, ProducerTuple, StreamError, StreamId, StreamOffset,
-    TailEvent,
+    Acknowledgement, Append, Outcome, ProducerFence, ProducerPosition, ProducerTuple, StreamError, StreamId,
+    StreamOffset, TailEvent,
 };
 
 use crate::buffer::BufferId;
@@ -57,6 +57,26 @@ impl Transition<'_> {
         result
     }
 
+    /// Applies [`tailwater_types::Operation::FenceProducer`]. A closed stream needs no fence.
+    pub fn fence_producer(
+        &mut self,
+        row: &mut Option<StreamRow>,
+        spilled_producer: Option<&mut Option<Producer>>,
+        fence: &ProducerFence,
+    ) -> Result<Outcome, StreamError> {
+        let stream = self.find_visible_stream(row)?;
+        if stream.lifecycle.close_reason.is_none() {
+            let inline_index = stream.find_inline_producer(fence.id.as_bytes());
+            let producer =
+                find_or_add_producer(&mut stream.producers, inline_index, spilled_producer, &fence.id);
+            if producer.epoch <= fence.epoch {
+                start_epoch(producer, fence.epoch + 1);
+                self.is_row_changed = true;
+            }
+        }
+        Ok(Outcome::Appended(build_acknowledgement(stream, None)))
+    }
+
     #[inline]
     fn append_to_stream(
         &mut self,
@@ -74,25 +94,17 @@ impl Transition<'_> {
             .prefetch_buffers(stream.last_buffer, producer.map_or(0, |producer| producer.last_buffer));
         // Retries come before closure: an append that was stored is never reported as refused.
         if let (Some(tuple), Some(producer)) = (&append.producer, producer)
-            && (tuple.epoch, tuple.sequence) <= (producer.epoch, producer.sequence)
+            && producer.has_passed_tuple(tuple)
         {
-            return self.answer_retry(stream, producer, tuple);
+            return self.answer_retry(stream, producer, tuple, append.close.is_some());
         }
         if let Err(outcome) = validate_append(stream, producer, append) {
             return WriteResult::Outcome(outcome);
         }
         self.store_append(stream, append);
         if let Some(tuple) = &append.producer {
-            let create_producer =
-                || Producer { id: SmallVec::from_slice(tuple.id.as_bytes()), ..Producer::default() };
-            let producer = match (spilled_producer, inline_index) {
-                (Some(row), _) => row.get_or_insert_with(create_producer),
-                (None, Some(index)) => &mut stream.producers[index],
-                (None, None) => {
-                    stream.producers.push(create_producer());
-                    stream.producers.last_mut().expect("a producer was just added")
-                }
-            };
+            let producer =
+                find_or_add_producer(&mut stream.producers, inline_index, spilled_producer, &tuple.id);
             self.record_receipt(producer, tuple, stream.stream_id, stream.last_buffer, stream.tail_offset);
         }
         let position = (append.producer.as_ref())
@@ -131,8 +143,7 @@ impl Transition<'_> {
         end_offset: StreamOffset,
     ) {
         if tuple.epoch != producer.epoch {
-            let id = std::mem::take(&mut producer.id);
-            *producer = Producer { id, epoch: tuple.epoch, ..Producer::default() };
+            start_epoch(producer, tuple.epoch);
         }
         if !self.buffers.are_receipts_writable(producer.last_buffer) {
             let segment_id = self.header.open_segment;
@@ -148,18 +159,30 @@ impl Transition<'_> {
     }
 
     /// Answers a `tuple` that is not after the position of `producer`.
-    fn answer_retry(&self, stream: &StreamRow, producer: &Producer, tuple: &ProducerTuple) -> WriteResult {
+    fn answer_retry(
+        &self,
+        stream: &StreamRow,
+        producer: &Producer,
+        tuple: &ProducerTuple,
+        is_closing: bool,
+    ) -> WriteResult {
         if tuple.epoch < producer.epoch {
             let rejection = StreamError::StaleEpoch { current_epoch: producer.epoch };
             return WriteResult::Outcome(Outcome::Rejected(rejection));
         }
         let position = ProducerPosition { epoch: producer.epoch, sequence: producer.sequence };
+        let acknowledgement = build_acknowledgement(stream, Some(position));
+        // Clients take the offset of a closing request for the final one.
+        let is_at_tail = (tuple.sequence, producer.end_offset) == (producer.sequence, stream.tail_offset);
+        if let Some(reason) = acknowledgement.close_reason.filter(|_| is_closing && !is_at_tail) {
+            return Err(StreamError::Closed { end: acknowledgement.end, reason }).into();
+        }
         let query = ReceiptQuery {
             name: self.name.clone(),
             stream_id: stream.stream_id,
             group_epoch: self.header.epoch,
             producer: tuple.clone(),
-            acknowledgement: build_acknowledgement(stream, Some(position)),
+            acknowledgement,
         };
         let end_offset = if tuple.sequence == producer.sequence {
             Some(producer.end_offset)
@@ -171,6 +194,28 @@ impl Transition<'_> {
             None => WriteResult::NeedsReceipt(query),
         }
     }
+}
+
+#[inline]
+fn find_or_add_producer<'a>(
+    inline_producers: &'a mut SmallVec<[Producer; 1]>,
+    inline_index: Option<usize>,
+    spilled_producer: Option<&'a mut Option<Producer>>,
+    id: &str,
+) -> &'a mut Producer {
+    let create_producer = || Producer { id: SmallVec::from_slice(id.as_bytes()), ..Producer::default() };
+    match (spilled_producer, inline_index) {
+        (Some(row), _) => row.get_or_insert_with(create_producer),
+        (None, Some(index)) => &mut inline_producers[index],
+        (None, None) => {
+            inline_producers.push(create_producer());
+            inline_producers.last_mut().expect("a producer was just added")
+        }
+    }
+}
+
+fn start_epoch(producer: &mut Producer, epoch: u64) {
+    *producer = Producer { id: std::mem::take(&mut producer.id), epoch, ..Producer::default() };
 }
 
 fn build_acknowledgement(stream: &StreamRow, producer: Option<ProducerPosition>) -> Acknowledgement {
@@ -212,7 +257,7 @@ fn validate_append(
 #[inline]
 fn validate_sequence(producer: Option<&Producer>, tuple: &ProducerTuple) -> Result<(), StreamError> {
     let expected_sequence = match producer {
-        Some(producer) if producer.epoch == tuple.epoch => producer.sequence + 1,
+        Some(producer) if producer.epoch == tuple.epoch => producer.get_next_sequence(),
         Some(_) if tuple.sequence != 0 => return Err(StreamError::EpochMustStartAtZero),
         _ => 0,
     };

@@ -3,8 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Acknowledgement, Append, ObjectDescriptor, ObjectKey, Outcome, ProducerTuple, QuorumTime, SegmentId,
-    SessionTag, StreamCommand, StreamError, StreamId, StreamName, StreamOffset, TailEvent, UnixMillis, codec,
+    Acknowledgement, Append, CommandTags, IncarnationCondition, ObjectDescriptor, ObjectKey, Outcome,
+    ProducerTuple, QuorumTime, SegmentId, SessionTag, StreamCommand, StreamError, StreamId, StreamName,
+    StreamOffset, TailEvent, UnixMillis, codec,
 };
 
 use crate::manifest::Replacement;
@@ -128,11 +129,12 @@ impl LogRecord {
     }
 }
 
-/// A [`LogRecord`] of an unconditional append, whose bytes stay in the log entry.
+/// A [`LogRecord`] of an append without a precondition, whose bytes stay in the log entry.
 pub(crate) struct AppendRecord<'a> {
     pub time: GroupTime,
     pub name: StreamName,
     pub session: Option<SessionTag>,
+    pub condition: Option<IncarnationCondition>,
     pub append: Append<&'a [u8]>,
 }
 
@@ -146,10 +148,11 @@ impl<'a> AppendRecord<'a> {
         let (wall, command_index) = codec::decode_next::<(QuorumTime, u32)>(&mut input).ok()?;
         (command_index == Self::VARIANT_INDEXES.0).then_some(())?;
         let name = codec::decode_next(&mut input).ok()?;
-        let (session, operation_index) = codec::decode_next::<(_, u32)>(&mut input).ok()?;
+        let (tags, operation_index) = codec::decode_next::<(CommandTags, u32)>(&mut input).ok()?;
+        let (session, condition) = tags.into_parts();
         (operation_index == Self::VARIANT_INDEXES.1).then_some(())?;
         let append = codec::decode_next(&mut input).ok()?;
-        Some(Self { time: decode_time(wall, input).ok()?, name, session, append })
+        Some(Self { time: decode_time(wall, input).ok()?, name, session, condition, append })
     }
 }
 

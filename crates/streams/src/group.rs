@@ -6,8 +6,8 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    LogIndex, LogPosition, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId, SessionTag,
-    StreamCommand, StreamError, StreamName,
+    IncarnationCondition, LogIndex, LogPosition, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId,
+    SessionTag, StreamCommand, StreamError, StreamId, StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -51,6 +51,8 @@ pub(crate) struct Group {
     /// Whether a command that changes no cached row was accepted since the last capture.
     is_header_changed: bool,
     capture: Option<Capture>,
+    /// The index of the entry that is being applied.
+    entry_index: LogIndex,
 }
 
 impl Group {
@@ -64,6 +66,7 @@ impl Group {
             dirty_slots: Vec::new(),
             is_header_changed: false,
             capture: None,
+            entry_index: LogIndex::ZERO,
         }
     }
 
@@ -95,10 +98,22 @@ impl Group {
         self.find_command_slots(cache, command);
     }
 
+    pub fn find_incarnation(&self, cache: &mut RowCache, command: &StreamCommand) -> Option<StreamId> {
+        let slot = self.find_stream_slot(cache, &command.name);
+        self.find_addressed_stream(cache.get_row(slot), command).map(|stream| stream.stream_id)
+    }
+
+    /// Returns the stream in `row` if it meets the condition of `command`, whether or not it has expired.
+    fn find_addressed_stream<'r>(&self, row: &'r Row, command: &StreamCommand) -> Option<&'r StreamRow> {
+        let Row::Stream(Some(stream)) = row else { return None };
+        let is_met = |condition| self.header.check_condition(condition, &command.name, Some(stream)).is_ok();
+        command.condition.is_none_or(is_met).then_some(stream)
+    }
+
     pub fn find_next_sequence(&self, cache: &mut RowCache, command: &StreamCommand) -> Option<u64> {
         let tuple = command.operation.get_producer()?;
         let slots = self.find_command_slots(cache, command);
-        let Row::Stream(Some(stream)) = cache.get_row(slots.stream) else { return None };
+        let stream = self.find_addressed_stream(cache.get_row(slots.stream), command)?;
         let producer = match slots.producer.map(|slot| cache.get_row(slot)) {
             Some(Row::Producer(producer)) => producer.as_ref(),
             Some(_) => return None,
@@ -107,7 +122,7 @@ impl Group {
         match producer {
             _ if stream.lifecycle.close_reason.is_some() => None,
             Some(producer) if producer.epoch > tuple.epoch => None,
-            Some(producer) if producer.epoch == tuple.epoch => Some(producer.sequence + 1),
+            Some(producer) if producer.epoch == tuple.epoch => Some(producer.get_next_sequence()),
             _ => Some(0),
         }
     }
@@ -119,6 +134,7 @@ impl Group {
         position: LogPosition,
         record: &LogRecord,
     ) -> Result<Applied<bool>, RowMiss> {
+        self.entry_index = position.index;
         let applied = self.execute_record(cache, position, record)?;
         self.save_service_time(record.time);
         Ok(applied)
@@ -132,6 +148,7 @@ impl Group {
         time: GroupTime,
         command: &StreamCommand,
     ) -> Result<Applied<WriteResult>, RowMiss> {
+        self.entry_index = position.index;
         let applied = self.execute_write(cache, position, time, command)?;
         self.save_service_time(time);
         Ok(applied)
@@ -280,7 +297,9 @@ impl Group {
         cache.require_loaded(&[Some(slots.stream), second_slot, slots.sessions])?;
         let session = command.session.as_ref().zip(slots.sessions);
         Ok(self.apply_once(cache, position.index, time, session, |group, cache| {
-            group.apply_operation(cache, &slots, time, command)
+            group
+                .enforce_condition(cache, &slots, &command.name, time, command.condition)
+                .unwrap_or_else(|| group.apply_operation(cache, &slots, time, command))
         }))
     }
 
@@ -290,14 +309,17 @@ impl Group {
         &mut self,
         cache: &mut RowCache,
         index: LogIndex,
-        &AppendRecord { time, ref name, ref session, ref append }: &AppendRecord<'_>,
+        &AppendRecord { time, ref name, ref session, condition, ref append }: &AppendRecord<'_>,
     ) -> Result<(), RowMiss> {
+        self.entry_index = index;
         self.buffers.prefetch_arena_end(2 * append.data.len());
         let slots = self.find_slots(cache, name, append.producer.as_ref(), session.as_ref());
         cache.require_loaded(&[Some(slots.stream), slots.producer, slots.sessions])?;
         self.apply_once(cache, index, time, session.as_ref().zip(slots.sessions), |group, cache| {
-            group.change_stream(cache, &slots, name, time, |change, row, producer| {
-                change.apply_append(row, producer, append)
+            group.enforce_condition(cache, &slots, name, time, condition).unwrap_or_else(|| {
+                group.change_stream(cache, &slots, name, time, |change, row, producer| {
+                    change.apply_append(row, producer, append)
+                })
             })
         });
         self.save_service_time(time);
@@ -325,6 +347,27 @@ impl Group {
             cache.get_sessions(slot).record_outcome(tag, outcome.clone());
         }
         applied
+    }
+
+    /// Returns the refusal of a write whose `condition` fails. An expired stream is still removed, so that
+    /// the next creation token is valid.
+    #[inline]
+    fn enforce_condition(
+        &mut self,
+        cache: &mut RowCache,
+        slots: &CommandSlots,
+        name: &StreamName,
+        time: GroupTime,
+        condition: Option<IncarnationCondition>,
+    ) -> Option<Applied<WriteResult>> {
+        let condition = condition?;
+        self.is_header_changed |= self.header.start_removal_history(self.entry_index);
+        let (row, _) = cache.get_stream_rows(slots.stream, None);
+        let stream = row.as_ref().filter(|stream| !stream.is_expired(time, None));
+        let rejection = self.header.check_condition(condition, name, stream).err()?;
+        let applied = self
+            .change_stream(cache, slots, name, time, |change, row, _| change.remove_if_expired(row, None));
+        Some(applied.map_result(|_| Err(rejection).into()))
     }
 
     #[inline]
@@ -356,6 +399,11 @@ impl Group {
             Operation::Conditional(precondition, mutation) => {
                 self.change_stream(cache, slots, name, time, |change, row, producer| {
                     change.apply_conditional_operation(row, producer, precondition, mutation)
+                })
+            }
+            Operation::FenceProducer(fence) => {
+                self.change_stream(cache, slots, name, time, |change, row, producer| {
+                    change.fence_producer(row, producer, fence).into()
                 })
             }
             Operation::Fork(step) => self.apply_fork_step(cache, slots, name, time, step),
@@ -399,9 +447,16 @@ impl Group {
             is_row_changed: false,
         };
         let (row, producer) = cache.get_stream_rows(slots.stream, slots.producer);
+        let previous_id = row.as_ref().and_then(StreamRow::get_published_id);
         transition.close_if_regressed(row);
         let result = change(&mut transition, row, producer);
         let Transition { event, is_row_changed, .. } = transition;
+        if let Some(stream_id) =
+            previous_id.filter(|&id| row.as_ref().is_none_or(|stream| stream.stream_id != id))
+            && let Some(history) = &mut self.header.removals
+        {
+            history.record_removal(name, stream_id, self.entry_index);
+        }
         if is_row_changed {
             self.mark_dirty(cache, slots.stream);
             slots.producer.inspect(|&slot| self.mark_dirty(cache, slot));
@@ -426,7 +481,12 @@ impl Group {
 
     #[inline]
     fn find_command_slots(&self, cache: &mut RowCache, command: &StreamCommand) -> CommandSlots {
-        self.find_slots(cache, &command.name, command.operation.get_producer(), command.session.as_ref())
+        let mut slots =
+            self.find_slots(cache, &command.name, command.operation.get_producer(), command.session.as_ref());
+        if let Operation::FenceProducer(fence) = &command.operation {
+            slots.producer = self.find_producer_slot(cache, slots.stream, &fence.id);
+        }
+        slots
     }
 
     #[inline]
@@ -438,7 +498,7 @@ impl Group {
         session: Option<&SessionTag>,
     ) -> CommandSlots {
         let stream = self.find_stream_slot(cache, name);
-        let producer = tuple.and_then(|tuple| self.find_producer_slot(cache, stream, tuple));
+        let producer = tuple.and_then(|tuple| self.find_producer_slot(cache, stream, &tuple.id));
         // A producer tuple deduplicates by itself, and its answer may not be known at apply.
         let sessions = session.filter(|_| tuple.is_none()).map(|tag| {
             cache.find_or_load(self.owner, keys::SESSION_TAG, &[sessions::get_bucket_index(tag.session_id)])
@@ -447,17 +507,12 @@ impl Group {
     }
 
     #[inline]
-    fn find_producer_slot(
-        &self,
-        cache: &mut RowCache,
-        stream_slot: Slot,
-        tuple: &ProducerTuple,
-    ) -> Option<Slot> {
+    fn find_producer_slot(&self, cache: &mut RowCache, stream_slot: Slot, producer_id: &str) -> Option<Slot> {
         let Row::Stream(Some(stream)) = cache.get_row(stream_slot) else { return None };
-        if !stream.is_producer_spilled(tuple.id.as_bytes()) {
+        if !stream.is_producer_spilled(producer_id.as_bytes()) {
             return None;
         }
-        let key = keys::build_producer_key(stream.stream_id, tuple.id.as_bytes());
+        let key = keys::build_producer_key(stream.stream_id, producer_id.as_bytes());
         Some(cache.find_or_load(self.owner, key[0], &key[1..]))
     }
 }

@@ -7,6 +7,7 @@ use tailwater_types::limits::MAX_TOKEN_NUMBER;
 use tailwater_types::{ObjectKey, SegmentId, StreamId, Term, UnixMillis};
 
 use crate::manifest::ErasureProgress;
+use crate::removals::RemovalHistory;
 use crate::restore::RestoreProgress;
 use crate::time::ServiceMillis;
 
@@ -16,6 +17,9 @@ pub(crate) const STREAM_IDS_PER_EPOCH: u64 = 10_000_000_000_000;
 /// A group's counters, saved with every checkpoint.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupHeader {
+    /// Absent before the first entry with a condition, because replicas are upgraded at different
+    /// checkpoints and must not record the entries that they replay. The migration prepends this field.
+    pub removals: Option<Box<RemovalHistory>>,
     /// The service time of the last entry that had one. The migration of release 0.1's headers
     /// prepends this field and the next.
     pub service_time: Option<ServiceMillis>,

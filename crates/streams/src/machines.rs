@@ -1,7 +1,7 @@
 //! The state machines of all of one shard's groups.
 
 use bytes::Bytes;
-use tailwater_types::{GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand};
+use tailwater_types::{GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand, StreamId};
 
 use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
@@ -92,6 +92,12 @@ impl StateMachines {
     /// `command`. Returns `None` if a row is not loaded, or if no number would be accepted.
     pub fn find_next_sequence(&mut self, group: GroupId, command: &StreamCommand) -> Option<u64> {
         get_group(&mut self.groups, group).find_next_sequence(&mut self.cache, command)
+    }
+
+    /// Returns the incarnation that `command` addresses in the applied state. Returns `None` if there is
+    /// none, its row is not loaded, or it does not meet the command's condition.
+    pub fn find_incarnation(&mut self, group: GroupId, command: &StreamCommand) -> Option<StreamId> {
+        get_group(&mut self.groups, group).find_incarnation(&mut self.cache, command)
     }
 
     /// Applies the committed entry at `position`. The result is whether its command was accepted.

@@ -52,5 +52,5 @@ fn is_past_tuple(
         Some(row) => row.as_ref(),
         None => stream.find_inline_producer(tuple.id.as_bytes()).map(|index| &stream.producers[index]),
     };
-    producer.is_some_and(|producer| (tuple.epoch, tuple.sequence) <= (producer.epoch, producer.sequence))
+    producer.is_some_and(|producer| producer.has_passed_tuple(tuple))
 }

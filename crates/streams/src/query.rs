@@ -81,6 +81,7 @@ pub(crate) fn plan_query(
         (Query::DescribeSource(_), _) => {
             return QueryPlan::Ready(Answer::Source(stream.and_then(describe_source)));
         }
+        (Query::DescribeName(_), _) => return QueryPlan::Ready(Answer::Name(header.describe_name(stream))),
         (Query::Inspect(_), None) => return QueryPlan::Ready(Answer::Report(None)),
         (Query::Inspect(_), Some(stream)) => {
             let kind = StoredQueryKind::Inspect(Box::new(start_report(stream, time)), stream.extents.clone());
@@ -120,9 +121,10 @@ fn describe_source(stream: &StreamRow) -> Option<SourceState> {
     })
 }
 
-fn describe_producer(producer: &Producer) -> ProducerTuple {
+/// Returns `None` for a fenced producer without a later append.
+fn describe_producer(producer: &Producer) -> Option<ProducerTuple> {
     let id = String::from_utf8_lossy(&producer.id).into_owned().into();
-    ProducerTuple { id, epoch: producer.epoch, sequence: producer.sequence }
+    Some(ProducerTuple { id, epoch: producer.epoch, sequence: producer.get_next_sequence().checked_sub(1)? })
 }
 
 /// The ranges and spilled producers are added off the shard; the replicas and subscribers by the shard.
@@ -135,7 +137,7 @@ fn start_report(stream: &StreamRow, time: GroupTime) -> StreamReport {
         fork_count: stream.extension.as_ref().map_or(0, |extension| extension.pin_count),
         hot_range: StreamOffset::ZERO..StreamOffset::ZERO,
         cold_range: StreamOffset::ZERO..StreamOffset::ZERO,
-        producers: stream.producers.iter().map(describe_producer).collect(),
+        producers: stream.producers.iter().filter_map(describe_producer).collect(),
         group: GroupId::default(),
         leader: NodeId::default(),
         voters: NodeList::new(),
@@ -240,7 +242,7 @@ impl RowScan {
         is_segment_local: impl Fn(SegmentId) -> bool,
     ) -> io::Result<StreamReport> {
         let producer_rows = self.scan_rows(rows, MAX_QUERY_ENTRY_COUNT - report.producers.len())?;
-        report.producers.extend(decode_values(&producer_rows)?.iter().map(describe_producer));
+        report.producers.extend(decode_values(&producer_rows)?.iter().filter_map(describe_producer));
 
         let Range { start, end } = report.info.start_offset..report.info.tail_offset;
         let (mut hot_start, mut cold_end): (StreamOffset, StreamOffset) = (start, start);

@@ -8,8 +8,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tailwater_types::{
-    Expiry, MediaType, OffsetToken, SegmentId, StreamError, StreamId, StreamInfo, StreamOffset, UnixMillis,
-    codec,
+    Expiry, MediaType, OffsetToken, ProducerTuple, SegmentId, StreamError, StreamId, StreamInfo,
+    StreamOffset, UnixMillis, codec,
 };
 
 use crate::buffer::BufferId;
@@ -88,7 +88,8 @@ pub(crate) struct Producer {
     pub sequence: u64,
     /// The receipt of `sequence`.
     pub end_offset: StreamOffset,
-    /// The segments that hold the latest receipts. Earlier entries are in page rows.
+    /// The segments that hold the latest receipts. Earlier entries are in page rows. Empty only after a
+    /// fence, until `epoch` has its first append; `sequence` and `end_offset` then have no meaning.
     pub segments: SegmentIndex,
     /// The newest receipt buffer of this epoch. Local to the replica.
     #[serde(skip)]
@@ -96,6 +97,18 @@ pub(crate) struct Producer {
 }
 
 impl Producer {
+    /// Returns the sequence number of the next append in `epoch`.
+    #[inline]
+    pub fn get_next_sequence(&self) -> u64 {
+        if self.segments.is_empty() { 0 } else { self.sequence + 1 }
+    }
+
+    /// Returns whether `tuple` is stored or fenced, so that its append changes nothing.
+    #[inline]
+    pub fn has_passed_tuple(&self, tuple: &ProducerTuple) -> bool {
+        (tuple.epoch, tuple.sequence) < (self.epoch, self.get_next_sequence())
+    }
+
     pub fn get_heap_bytes(&self) -> usize {
         self.segments.get_heap_bytes() + if self.id.spilled() { self.id.capacity() } else { 0 }
     }
@@ -143,6 +156,12 @@ impl StreamRow {
             extension: None,
             last_buffer: 0,
         }
+    }
+
+    /// Returns the ID, unless the stream is an incomplete fork, which no client has seen.
+    #[inline]
+    pub fn get_published_id(&self) -> Option<StreamId> {
+        (self.get_visibility() != tailwater_types::Visibility::Copying).then_some(self.stream_id)
     }
 
     pub fn get_info(&self) -> StreamInfo {

@@ -34,6 +34,10 @@ impl SegmentIndex {
         page
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns the first position of the first entry.
     pub(crate) fn get_start(&self) -> u64 {
         self.0.first().map_or(0, |&(start, _)| start)

@@ -2,11 +2,11 @@
 
 use bytes::Bytes;
 use bytestring::ByteString;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
-    CloseReason, Expiry, ForkStep, LogIndex, MediaType, Mutation, OffsetToken, Precondition, ShortString,
-    StreamName, UnixMillis,
+    CloseReason, Expiry, ForkStep, IncarnationCondition, LogIndex, MediaType, Mutation, OffsetToken,
+    Precondition, ShortString, StreamName, UnixMillis,
 };
 
 /// An idempotent producer's identity for one append.
@@ -61,6 +61,15 @@ impl<Data: std::ops::Deref<Target = [u8]>> Append<Data> {
     }
 }
 
+/// Ends a producer's epochs without an append, so that none of their delayed appends is stored.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProducerFence {
+    /// `Producer-Id`.
+    pub id: ShortString,
+    /// The last epoch that ends. The next one can still start at sequence number zero.
+    pub epoch: u64,
+}
+
 /// A change to one stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Operation {
@@ -78,6 +87,8 @@ pub enum Operation {
     CheckTimer,
     /// Performs the mutation if the precondition holds when the entry is applied.
     Conditional(Box<Precondition>, Box<Mutation>),
+    /// See [`ProducerFence`].
+    FenceProducer(ProducerFence),
 }
 
 impl Operation {
@@ -94,7 +105,7 @@ impl Operation {
                 Mutation::Create(Create { data, .. }) | Mutation::Append(Append { data, .. }) => data.len(),
                 Mutation::Delete => 0,
             },
-            Self::Delete | Self::Trim(_) | Self::CheckTimer => 0,
+            Self::Delete | Self::Trim(_) | Self::CheckTimer | Self::FenceProducer(_) => 0,
         }
     }
 
@@ -139,14 +150,58 @@ pub struct SessionTag {
 }
 
 /// An operation addressed to a stream.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct StreamCommand {
     /// The stream.
     pub name: StreamName,
     /// Present unless the operation has a producer tuple.
     pub session: Option<SessionTag>,
+    /// A router adds one to every operation with a producer tuple.
+    pub condition: Option<IncarnationCondition>,
     /// The change.
     pub operation: Operation,
+}
+
+/// The encoding of a [`StreamCommand`]'s session and condition. Earlier releases wrote an
+/// `Option<SessionTag>`, which has the encoding of the first two variants.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub enum CommandTags {
+    /// Neither is present.
+    Empty,
+    /// Only a session.
+    Session(SessionTag),
+    /// A condition, with or without a session.
+    Conditional(Option<SessionTag>, IncarnationCondition),
+}
+
+impl CommandTags {
+    /// Returns the session and the condition.
+    #[inline]
+    pub fn into_parts(self) -> (Option<SessionTag>, Option<IncarnationCondition>) {
+        match self {
+            Self::Empty => (None, None),
+            Self::Session(session) => (Some(session), None),
+            Self::Conditional(session, condition) => (session, Some(condition)),
+        }
+    }
+}
+
+impl Serialize for StreamCommand {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let tags = match self.condition {
+            Some(condition) => CommandTags::Conditional(self.session, condition),
+            None => self.session.map_or(CommandTags::Empty, CommandTags::Session),
+        };
+        (&self.name, tags, &self.operation).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for StreamCommand {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (name, tags, operation) = Deserialize::deserialize(deserializer)?;
+        let (session, condition) = CommandTags::into_parts(tags);
+        Ok(Self { name, session, condition, operation })
+    }
 }
 
 /// Bounds on the wall-clock time that hold even if one node's clock is wrong.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, ForkOutcome, OffsetToken, StreamInfo};
+use crate::{CloseReason, ForkOutcome, OffsetToken, StreamId, StreamInfo};
 
 /// A producer's state after an accepted or duplicate append.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,7 @@ pub enum Outcome {
     Created(StreamInfo),
     /// The stream already exists with the same configuration.
     Exists(StreamInfo),
-    /// The append was stored. Also answers a close without bytes or producer on a closed stream.
+    /// The append was stored. Also answers a fence, and a close without bytes or producer on a closed stream.
     Appended(Acknowledgement),
     /// The producer tuple had been stored before.
     Duplicate(Acknowledgement),
@@ -77,7 +77,7 @@ pub enum StreamError {
         /// The next sequence number that will be accepted.
         expected_sequence: u64,
     },
-    /// The offset token belongs to another incarnation of the name.
+    /// The offset token or the command's condition belongs to another incarnation of the name.
     IncarnationMismatch,
     /// The offset is before the first retained byte.
     OffsetTrimmed(OffsetToken),
@@ -97,4 +97,8 @@ pub enum StreamError {
     OffsetInsideMessage,
     /// The operation's [`crate::Precondition`] does not hold.
     PreconditionFailed,
+    /// [`crate::IncarnationCondition::NotRemovedAfter`] may not hold. The value is the current incarnation.
+    PossiblyRecreated(StreamId),
+    /// [`crate::IncarnationCondition::CreationToken`] may not hold.
+    StaleCreationToken,
 }

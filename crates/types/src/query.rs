@@ -7,8 +7,8 @@ use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    GroupId, Incarnation, NodeId, NodeList, PinRelease, ProducerTuple, StreamId, StreamInfo, StreamName,
-    StreamOffset, UnixMillis,
+    GroupId, Incarnation, NameState, NodeId, NodeList, PinRelease, ProducerTuple, StreamId, StreamInfo,
+    StreamName, StreamOffset, UnixMillis,
 };
 
 /// Most entries in the answer to a [`Query`].
@@ -46,6 +46,8 @@ pub enum Query {
         /// Skips the timers that have been due for longer, and the row store's records of their deletion.
         lookback_ms: u64,
     },
+    /// Answered by [`Answer::Name`].
+    DescribeName(StreamName),
 }
 
 impl Query {
@@ -54,6 +56,7 @@ impl Query {
         match self {
             Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
             Self::DescribeSource(_) | Self::Inspect(_) | Self::ListPendingTasks { .. } => 4096,
+            Self::DescribeName(_) => size_of::<Answer>(),
         }
     }
 }
@@ -76,6 +79,8 @@ pub enum Answer {
     Pins(Vec<Incarnation>),
     /// See [`PendingTasks`].
     PendingTasks(PendingTasks),
+    /// See [`NameState`].
+    Name(NameState),
 }
 
 /// Whether clients can access a stream.

@@ -78,11 +78,14 @@ fn is_request_valid(request: &Request) -> bool {
 }
 
 fn is_operation_valid(operation: &Operation) -> bool {
-    let is_producer_valid = |producer: &ProducerTuple| {
-        producer.id.len() <= MAX_HEADER_VALUE_BYTES
-            && producer.epoch.max(producer.sequence) <= MAX_PRODUCER_NUMBER
-    };
-    operation.get_byte_count() <= MAX_APPEND_BYTES && operation.get_producer().is_none_or(is_producer_valid)
+    let is_producer_valid =
+        |id: &str, number: u64| id.len() <= MAX_HEADER_VALUE_BYTES && number <= MAX_PRODUCER_NUMBER;
+    if let Operation::FenceProducer(fence) = operation {
+        return is_producer_valid(&fence.id, fence.epoch);
+    }
+    let is_tuple_valid =
+        |tuple: &ProducerTuple| is_producer_valid(&tuple.id, tuple.epoch.max(tuple.sequence));
+    operation.get_byte_count() <= MAX_APPEND_BYTES && operation.get_producer().is_none_or(is_tuple_valid)
 }
 
 fn is_reply_valid(reply: &Reply) -> bool {

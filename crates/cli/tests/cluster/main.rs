@@ -15,6 +15,7 @@ mod forced_recovery;
 mod forks;
 mod http2;
 mod identity;
+mod incarnations;
 mod lifecycle;
 mod main_job;
 mod monitoring;

@@ -1,8 +1,10 @@
-//! Requests that take several steps: forks, and the extensions for trimming, purging and inspection.
+//! Requests that take several steps: forks, and the extensions for trimming, purging, fencing and inspection.
 
 use tailwater_router::{ForkRequest, MAX_LISTING_COUNT};
 use tailwater_types::limits::MAX_NAME_BYTES;
-use tailwater_types::{ByteString, Create, Expiry, OffsetToken, ReadStart, StreamName};
+use tailwater_types::{
+    ByteString, Create, Expiry, OffsetToken, ProducerFence, ReadStart, StreamId, StreamName,
+};
 
 use super::problem::{ErrorCode, Problem};
 use super::request::{
@@ -18,17 +20,24 @@ const INSPECT_PATH_PREFIX: &str = "/v1/inspect/";
 #[derive(Debug)]
 pub enum ExtendedRequest {
     Fork { request: ForkRequest, location: Option<String> },
-    Trim { name: StreamName, end: ReadStart },
-    Purge(StreamName),
+    Trim { name: StreamName, stream_id: Option<StreamId>, end: ReadStart },
+    Purge { name: StreamName, stream_id: Option<StreamId> },
+    Fence { name: StreamName, stream_id: Option<StreamId>, fence: ProducerFence },
+    DescribeName(StreamName),
     Inspect(StreamName),
     List { prefix: ByteString, after: Option<StreamName>, limit: usize, includes_deleted: bool },
 }
 
 impl ExtendedRequest {
     /// Parses a request outside [`STREAM_PATH_PREFIX`]. Returns `None` unless it is an extension's.
-    pub fn parse(method: &str, path: &str, query: &str) -> Option<Result<Self, Problem>> {
+    pub fn parse(
+        method: &str,
+        path: &str,
+        query: &str,
+        headers: &RequestHeaders<'_>,
+    ) -> Option<Result<Self, Problem>> {
         match method {
-            "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query)),
+            "POST" => path.strip_prefix(TRIM_PATH_PREFIX).map(|name| parse_trim(name, query, headers)),
             "GET" if path.strip_suffix('/').unwrap_or(path) == LIST_PATH => Some(parse_list(query)),
             "GET" => path.strip_prefix(INSPECT_PATH_PREFIX).map(|name| parse_name(name).map(Self::Inspect)),
             _ => None,
@@ -36,10 +45,18 @@ impl ExtendedRequest {
     }
 }
 
-fn parse_trim(encoded_name: &str, query: &str) -> Result<ExtendedRequest, Problem> {
+fn parse_trim(
+    encoded_name: &str,
+    query: &str,
+    headers: &RequestHeaders<'_>,
+) -> Result<ExtendedRequest, Problem> {
     let [offset] = find_parameters(query, ["offset"])?;
     let offset = offset.ok_or_else(|| reject_query("a trim requires offset, the first byte to keep"))?;
-    Ok(ExtendedRequest::Trim { name: parse_name(encoded_name)?, end: parse_start("offset", &offset)? })
+    Ok(ExtendedRequest::Trim {
+        name: parse_name(encoded_name)?,
+        stream_id: headers.parse_incarnation()?,
+        end: parse_start("offset", &offset)?,
+    })
 }
 
 fn parse_list(query: &str) -> Result<ExtendedRequest, Problem> {
@@ -69,7 +86,8 @@ pub fn parse_purge(query: &str) -> Result<bool, Problem> {
     parse_flag(query, "purge")
 }
 
-fn parse_flag(query: &str, name: &'static str) -> Result<bool, Problem> {
+/// Returns the value of the boolean parameter `name`, by default false.
+pub fn parse_flag(query: &str, name: &'static str) -> Result<bool, Problem> {
     let [flag] = find_parameters(query, [name])?;
     match flag.map(|value| value.to_ascii_lowercase()).as_deref() {
         None | Some("false") => Ok(false),
@@ -84,8 +102,12 @@ pub fn parse_fork(
     create: &Create,
     headers: &RequestHeaders<'_>,
 ) -> Result<Option<ForkRequest>, Problem> {
+    let source_id = headers.parse_source_incarnation()?;
     let Some(source_path) = headers.forked_from else {
         return match (headers.fork_offset, headers.fork_sub_offset) {
+            _ if source_id.is_some() => {
+                Err(reject_header("Stream-Source-Incarnation", "requires Stream-Forked-From"))
+            }
             (None, None) => Ok(None),
             (Some(_), _) => Err(reject_header("Stream-Fork-Offset", "requires Stream-Forked-From")),
             (None, Some(_)) => Err(reject_header("Stream-Fork-Sub-Offset", "requires Stream-Forked-From")),
@@ -109,6 +131,8 @@ pub fn parse_fork(
         expiry: Some(create.expiry).filter(|&expiry| expiry != Expiry::Retention),
         close: create.close,
         writer_timeout_seconds: create.writer_timeout_seconds,
+        source_id,
+        creation_token: headers.parse_creation_token()?,
         ..ForkRequest::new(name.clone(), parse_name(encoded_source)?)
     }))
 }

@@ -27,7 +27,7 @@ macro_rules! define_error_codes {
             #[cfg(test)]
             const ALL: &[Self] = &[$(Self::$variant,)*];
 
-            fn get_status_and_code(self) -> (u16, &'static str) {
+            pub fn get_status_and_code(self) -> (u16, &'static str) {
                 match self {
                     $(Self::$variant => ($status, $code),)*
                 }
@@ -70,6 +70,7 @@ define_error_codes! {
     StreamRecreated = 410 "stream_recreated",
     OffsetTrimmed = 410 "offset_trimmed",
     PreconditionFailed = 412 "precondition_failed",
+    StaleCreationToken = 412 "stale_creation_token",
     BodyTooLarge = 413 "body_too_large",
     StreamFull = 413 "stream_full",
     UnsupportedEncoding = 415 "unsupported_encoding",
@@ -127,6 +128,7 @@ impl Problem {
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("application/problem+json")),
             cache_policy: Some(CachePolicy::NoStore),
+            error_code: Some(code),
             needs_refusal_delay: code == ErrorCode::Overloaded,
             ..ResponseHead::new(code.get_status_and_code().0)
         };
@@ -211,7 +213,7 @@ impl From<StreamError> for Problem {
                     .update_head(|head| head.expected_sequence = Some(expected_sequence))
             }
             StreamError::IncarnationMismatch => {
-                Self::new(Code::StreamRecreated, "offset belongs to another incarnation of the stream")
+                Self::new(Code::StreamRecreated, "the request names another incarnation of the stream")
             }
             StreamError::OffsetTrimmed(start) => {
                 Self::new(Code::OffsetTrimmed, format!("offset is before the first retained byte, {start}"))
@@ -237,7 +239,11 @@ impl From<StreamError> for Problem {
             StreamError::PreconditionFailed => {
                 Self::new(Code::PreconditionFailed, "the stream does not satisfy If-Match or If-None-Match")
             }
-            StreamError::SessionExpired => RouteError::Unknown.into(),
+            StreamError::StaleCreationToken => Self::new(
+                Code::StaleCreationToken,
+                "a stream with this name may have been removed since Stream-Creation-Token was issued",
+            ),
+            StreamError::SessionExpired | StreamError::PossiblyRecreated(_) => RouteError::Unknown.into(),
         }
     }
 }

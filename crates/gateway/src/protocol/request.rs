@@ -7,12 +7,13 @@ use percent_encoding::percent_decode_str;
 use tailwater_access::{Action, Denial};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{
-    Append, ByteString, ClusterId, Create, MediaType, OffsetToken, Precondition, ReadStart, StreamName,
+    Append, ByteString, ClusterId, Create, IncarnationCondition, MediaType, OffsetToken, Precondition,
+    ReadStart, StreamName,
 };
 use tokio::time::Instant;
 
 use super::entity_tag::ConditionalHeaders;
-use super::extended::{ExtendedRequest, parse_fork, parse_purge};
+use super::extended::{ExtendedRequest, parse_flag, parse_fork, parse_purge};
 use super::json;
 use super::problem::{ErrorCode, Problem};
 use super::request_headers::{RequestHeaders, reject_header};
@@ -44,17 +45,19 @@ pub struct RequestHead<'a> {
     pub cluster_id: ClusterId,
 }
 
+/// What must hold when a write is applied.
+#[derive(Debug, Default)]
+pub struct WriteConditions {
+    pub incarnation: Option<IncarnationCondition>,
+    pub precondition: Option<Box<Precondition>>,
+}
+
 /// A valid request, without its body.
 #[derive(Debug)]
 pub enum StreamRequest {
-    Create {
-        name: StreamName,
-        create: Create,
-        location: Option<String>,
-        precondition: Option<Box<Precondition>>,
-    },
+    Create { name: StreamName, create: Create, location: Option<String>, conditions: WriteConditions },
     Append(AppendHead),
-    Delete(StreamName, Option<Box<Precondition>>),
+    Delete(StreamName, WriteConditions),
     Head(StreamName, ConditionalHeaders),
     Read(ReadQuery),
     Preflight,
@@ -66,7 +69,7 @@ pub enum StreamRequest {
 pub struct AppendHead {
     pub name: StreamName,
     pub append: Append,
-    pub precondition: Option<Box<Precondition>>,
+    pub conditions: WriteConditions,
     pub trace: Option<std::rc::Rc<crate::service::timing::TraceOptions>>,
     /// False if the token may close the stream, but not append to it.
     pub allows_body: bool,
@@ -108,7 +111,7 @@ impl StreamRequest {
             Self::Append(AppendHead { name, .. }) | Self::Read(ReadQuery { name, .. }) => Some(name),
             Self::Extended(request) => match &**request {
                 ExtendedRequest::Fork { request, .. } => Some(&request.name),
-                ExtendedRequest::Trim { name, .. } => Some(name),
+                ExtendedRequest::Trim { name, .. } | ExtendedRequest::DescribeName(name) => Some(name),
                 _ => None,
             },
             Self::Preflight => None,
@@ -119,18 +122,35 @@ impl StreamRequest {
         let conditions = &head.headers.conditions;
         let parse_precondition = || conditions.parse_precondition(head.cluster_id);
         match head.method {
+            "POST" if head.headers.is_fence() => {
+                conditions.require_absence()?;
+                Ok(Self::Extended(Box::new(ExtendedRequest::Fence {
+                    name: parse_name(head.encoded_name)?,
+                    stream_id: head.headers.parse_incarnation()?,
+                    fence: head.headers.parse_fence()?,
+                })))
+            }
             "POST" => {
-                let append = AppendHead::from_headers(&head.headers, || parse_name(head.encoded_name))?;
-                Ok(Self::Append(AppendHead { precondition: parse_precondition(), ..append }))
+                let mut append = AppendHead::from_headers(&head.headers, || parse_name(head.encoded_name))?;
+                append.conditions.precondition = parse_precondition();
+                Ok(Self::Append(append))
             }
             "GET" => ReadQuery::parse(head).map(Self::Read),
             "PUT" => parse_create(head),
+            "HEAD" if parse_flag(head.query, "incarnation")? => {
+                Ok(Self::Extended(Box::new(ExtendedRequest::DescribeName(parse_name(head.encoded_name)?))))
+            }
             "HEAD" => Ok(Self::Head(parse_name(head.encoded_name)?, conditions.clone())),
             "DELETE" if parse_purge(head.query)? => {
                 conditions.require_absence()?;
-                Ok(Self::Extended(Box::new(ExtendedRequest::Purge(parse_name(head.encoded_name)?))))
+                let (name, stream_id) = (parse_name(head.encoded_name)?, head.headers.parse_incarnation()?);
+                Ok(Self::Extended(Box::new(ExtendedRequest::Purge { name, stream_id })))
             }
-            "DELETE" => Ok(Self::Delete(parse_name(head.encoded_name)?, parse_precondition())),
+            "DELETE" => {
+                let incarnation = head.headers.parse_incarnation()?.map(IncarnationCondition::Equals);
+                let conditions = WriteConditions { incarnation, precondition: parse_precondition() };
+                Ok(Self::Delete(parse_name(head.encoded_name)?, conditions))
+            }
             method => Err(Problem::new(
                 ErrorCode::MethodNotAllowed,
                 format!("method {method} is not supported on streams"),
@@ -140,7 +160,9 @@ impl StreamRequest {
 
     pub fn uses_body(&self) -> bool {
         match self {
-            Self::Extended(request) => matches!(**request, ExtendedRequest::Fork { .. }),
+            Self::Extended(request) => {
+                matches!(**request, ExtendedRequest::Fork { .. } | ExtendedRequest::Fence { .. })
+            }
             _ => matches!(self, Self::Create { .. } | Self::Append(_)),
         }
     }
@@ -165,7 +187,10 @@ impl AppendHead {
         Ok(Self {
             name: parse_name()?,
             append,
-            precondition: None,
+            conditions: WriteConditions {
+                incarnation: headers.parse_incarnation()?.map(IncarnationCondition::Equals),
+                precondition: None,
+            },
             trace: None,
             allows_body: true,
             is_keep_alive: headers.is_keep_alive(),
@@ -230,6 +255,7 @@ pub fn reject_body_size(limit_bytes: usize) -> Problem {
 fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
     let headers = &head.headers;
     let name = parse_name(head.encoded_name)?;
+    headers.reject_incarnation("is not supported on a PUT; send Stream-Creation-Token")?;
     let default_type = ByteString::from_static("application/octet-stream");
     let create = Create {
         content_type: headers.parse_content_type()?.map_or(default_type, ByteString::from),
@@ -251,7 +277,10 @@ fn parse_create(head: &RequestHead<'_>) -> Result<StreamRequest, Problem> {
             name,
             create,
             location,
-            precondition: headers.conditions.parse_precondition(head.cluster_id),
+            conditions: WriteConditions {
+                incarnation: headers.parse_creation_token()?.map(IncarnationCondition::CreationToken),
+                precondition: headers.conditions.parse_precondition(head.cluster_id),
+            },
         },
     })
 }

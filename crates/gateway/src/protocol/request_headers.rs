@@ -1,8 +1,8 @@
 //! The request headers that the protocol reads.
 
 use chrono::DateTime;
-use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER};
-use tailwater_types::{CloseReason, Expiry, ProducerTuple, UnixMillis};
+use tailwater_types::limits::{MAX_HEADER_VALUE_BYTES, MAX_PRODUCER_NUMBER, MAX_TOKEN_NUMBER};
+use tailwater_types::{CloseReason, Expiry, ProducerFence, ProducerTuple, StreamId, UnixMillis};
 
 use super::entity_tag::ConditionalHeaders;
 use super::problem::{ErrorCode, Problem};
@@ -33,6 +33,10 @@ pub struct RequestHeaders<'a> {
     producer_id: Option<&'a [u8]>,
     producer_epoch: Option<&'a [u8]>,
     producer_sequence: Option<&'a [u8]>,
+    producer_fence: Option<&'a [u8]>,
+    incarnation: Option<&'a [u8]>,
+    source_incarnation: Option<&'a [u8]>,
+    creation_token: Option<&'a [u8]>,
 }
 
 impl<'a> RequestHeaders<'a> {
@@ -43,6 +47,10 @@ impl<'a> RequestHeaders<'a> {
             "producer-id" => (&mut self.producer_id, false),
             "producer-epoch" => (&mut self.producer_epoch, false),
             "producer-seq" => (&mut self.producer_sequence, false),
+            "producer-fence" => (&mut self.producer_fence, false),
+            "stream-incarnation" => (&mut self.incarnation, false),
+            "stream-source-incarnation" => (&mut self.source_incarnation, false),
+            "stream-creation-token" => (&mut self.creation_token, false),
             "stream-seq" => (&mut self.stream_sequence, false),
             "stream-closed" => (&mut self.closed, false),
             "stream-close-reason" => (&mut self.close_reason, false),
@@ -131,6 +139,43 @@ impl<'a> RequestHeaders<'a> {
         self.stream_sequence.map(|value| check_length("Stream-Seq", value)).transpose()
     }
 
+    pub fn parse_incarnation(&self) -> Result<Option<StreamId>, Problem> {
+        parse_stream_id("Stream-Incarnation", self.incarnation)
+    }
+
+    /// Refuses `Stream-Incarnation` on a request that would ignore it.
+    pub fn reject_incarnation(&self, requirement: &str) -> Result<(), Problem> {
+        self.incarnation.map_or(Ok(()), |_| Err(reject_header("Stream-Incarnation", requirement)))
+    }
+
+    pub fn parse_source_incarnation(&self) -> Result<Option<StreamId>, Problem> {
+        parse_stream_id("Stream-Source-Incarnation", self.source_incarnation)
+    }
+
+    pub fn parse_creation_token(&self) -> Result<Option<StreamId>, Problem> {
+        parse_stream_id("Stream-Creation-Token", self.creation_token)
+    }
+
+    pub fn is_fence(&self) -> bool {
+        self.producer_fence.is_some_and(|value| value.eq_ignore_ascii_case(b"true"))
+    }
+
+    pub fn parse_fence(&self) -> Result<ProducerFence, Problem> {
+        let append_header =
+            self.producer_sequence.or(self.stream_sequence).or(self.closed).or(self.keep_alive);
+        match (self.producer_id, self.producer_epoch, append_header) {
+            (Some(id), Some(epoch), None) => Ok(ProducerFence {
+                epoch: parse_number("Producer-Epoch", epoch, MAX_PRODUCER_NUMBER)?,
+                id: parse_text("Producer-Id", id)?.into(),
+            }),
+            _ => Err(reject_header(
+                "Producer-Fence",
+                "requires Producer-Id and Producer-Epoch, and cannot be combined with Producer-Seq, \
+                 Stream-Seq, Stream-Closed or Stream-Keep-Alive",
+            )),
+        }
+    }
+
     pub fn parse_producer(&self) -> Result<Option<ProducerTuple>, Problem> {
         match (self.producer_id, self.producer_epoch, self.producer_sequence) {
             (None, None, None) => Ok(None),
@@ -179,6 +224,10 @@ pub fn parse_canonical_number(name: &str, value: &[u8], maximum: u64) -> Result<
         [b'0', _, ..] => Err(reject_header(name, "must not have leading zeros")),
         _ => parse_number(name, value, maximum),
     }
+}
+
+fn parse_stream_id(name: &str, value: Option<&[u8]>) -> Result<Option<StreamId>, Problem> {
+    value.map(|value| parse_number(name, value, MAX_TOKEN_NUMBER).map(StreamId)).transpose()
 }
 
 fn parse_number(name: &str, value: &[u8], maximum: u64) -> Result<u64, Problem> {

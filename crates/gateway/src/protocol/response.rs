@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 
 use chrono::{DateTime, SecondsFormat};
 use tailwater_router::RouteHint;
-use tailwater_types::{ByteString, CloseReason, Expiry, OffsetToken, StreamInfo, StreamOffset};
+use tailwater_types::{ByteString, CloseReason, Expiry, OffsetToken, StreamId, StreamInfo, StreamOffset};
+
+use super::problem::ErrorCode;
 
 macro_rules! define_headers {
     ($($variant:ident = $name:literal,)*) => {
@@ -35,13 +37,16 @@ define_headers! {
     ContentSecurityPolicy = "content-security-policy",
     ContentType = "content-type",
     ContentTypeOptions = "x-content-type-options",
+    CreationToken = "stream-creation-token",
     Cursor = "stream-cursor",
     DataEncoding = "stream-sse-data-encoding",
     EntityTag = "etag",
+    ErrorCode = "stream-error-code",
     ExpectedSequence = "producer-expected-seq",
     ExpiresAt = "stream-expires-at",
     ExposeHeaders = "access-control-expose-headers",
     HeartbeatInterval = "stream-heartbeat-interval",
+    Incarnation = "stream-incarnation",
     Location = "location",
     MaxAge = "access-control-max-age",
     NextOffset = "stream-next-offset",
@@ -77,6 +82,7 @@ const PREFLIGHT_HEADERS: &[(Header, &str)] = &[
         "Authorization, Content-Type, If-None-Match, Last-Event-ID, Producer-Id, Producer-Epoch, \
          Producer-Seq, Stream-Seq, Stream-TTL, Stream-Expires-At, Stream-Closed, Stream-Close-Reason, \
          Stream-Keep-Alive, Stream-Forked-From, Stream-Fork-Offset, Stream-Fork-Sub-Offset, Stream-Writer-Timeout, \
+         Stream-Incarnation, Stream-Source-Incarnation, Stream-Creation-Token, Producer-Fence, \
          If-Match, traceparent, tracestate, baggage, *",
     ),
 ];
@@ -109,6 +115,8 @@ pub enum CachePolicy {
 #[derive(Debug, Default)]
 pub struct ResponseHead {
     pub status: u16,
+    /// Repeats the `code` of an error body, which the answer to a `HEAD` lacks.
+    pub error_code: Option<ErrorCode>,
     pub content_type: Option<ByteString>,
     pub cache_policy: Option<CachePolicy>,
     pub entity_tag: Option<String>,
@@ -116,6 +124,8 @@ pub struct ResponseHead {
     pub server_timing: Option<Box<str>>,
     pub next_offset: Option<OffsetToken>,
     pub start_offset: Option<OffsetToken>,
+    pub stream_id: Option<StreamId>,
+    pub creation_token: Option<StreamId>,
     /// Marks a refusal that has not been delayed yet.
     pub needs_refusal_delay: bool,
     /// Added to the usual delay that a 503 asks for.
@@ -161,6 +171,7 @@ impl ResponseHead {
             cache_policy: Some(CachePolicy::NoStore),
             next_offset: Some(build_token(&info, info.tail_offset)),
             start_offset: Some(build_token(&info, info.start_offset)),
+            stream_id: Some(info.stream_id),
             close_reason: info.close_reason,
             expiry: info.expiry,
             writer_timeout_seconds: info.writer_timeout_seconds,
@@ -224,6 +235,8 @@ impl ResponseHead {
     fn write_stream_headers(&self, sink: &mut impl HeaderSink) {
         write_token(sink, Header::NextOffset, self.next_offset);
         write_token(sink, Header::StartOffset, self.start_offset);
+        write_number(sink, Header::Incarnation, self.stream_id.map(|stream_id| stream_id.0));
+        write_number(sink, Header::CreationToken, self.creation_token.map(|token| token.0));
         write_number(sink, Header::Cursor, self.cursor);
         write_number(sink, Header::ProducerEpoch, self.producer_epoch);
         write_number(sink, Header::ProducerSequence, self.producer_sequence);
@@ -239,6 +252,9 @@ impl ResponseHead {
             if self.reveals_endpoint {
                 sink.add_bytes(Header::PreferredEndpoint, hint.url.as_bytes());
             }
+        }
+        if let Some(code) = self.error_code {
+            sink.add_static(Header::ErrorCode, code.get_status_and_code().1);
         }
         if self.is_up_to_date {
             sink.add_static(Header::UpToDate, "true");

@@ -62,7 +62,7 @@ fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> 
 fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
     match request {
         StreamRequest::Append(head) => authorize_append(grant, head),
-        StreamRequest::Create { name, create: _, location: _, precondition: _ } => {
+        StreamRequest::Create { name, create: _, location: _, conditions: _ } => {
             grant.authorize_action(name.as_str(), Action::Write)
         }
         StreamRequest::Delete(name, _) => grant.authorize_action(name.as_str(), Action::Delete),
@@ -85,9 +85,19 @@ fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Resul
             grant.authorize_action(request.source.as_str(), Action::Read)?;
             grant.authorize_action(request.name.as_str(), Action::Write)
         }
-        ExtendedRequest::Trim { name, end: _ } => grant.authorize_action(name.as_str(), Action::Delete),
+        ExtendedRequest::Trim { name, stream_id: _, end: _ } => {
+            grant.authorize_action(name.as_str(), Action::Delete)
+        }
         // The forks that it deletes can have any name.
-        ExtendedRequest::Purge(_) => grant.authorize_prefix("", Action::Delete),
+        ExtendedRequest::Purge { name: _, stream_id: _ } => grant.authorize_prefix("", Action::Delete),
+        ExtendedRequest::Fence { name, stream_id: _, fence: _ } => {
+            grant.authorize_action(name.as_str(), Action::Write)
+        }
+        // Every write needs the incarnation, and so does a fork of this stream.
+        ExtendedRequest::DescribeName(name) => [Action::Close, Action::Delete, Action::Read]
+            .into_iter()
+            .find_map(|action| grant.authorize_action(name.as_str(), action).ok())
+            .map_or_else(|| grant.authorize_action(name.as_str(), Action::Write), Ok),
         ExtendedRequest::Inspect(name) => grant.authorize_action(name.as_str(), Action::Admin),
         ExtendedRequest::List { prefix, after: _, limit: _, includes_deleted: _ } => {
             grant.authorize_prefix(prefix, Action::Read)

@@ -309,12 +309,13 @@ fn parse_route<'a>(
             head.headers.conditions.require_absence()?;
         }
         if method == "POST" && path.trim_end_matches('/') == BATCH_PATH {
+            head.headers.reject_incarnation("is not supported on a batch; add it to each item")?;
             return Ok(Route::Batch(None));
         }
         if matches!(method, "GET" | "HEAD") && path.trim_end_matches('/') == ROUTES_PATH {
             return Ok(Route::Routes(head.headers.conditions));
         }
-        if let Some(request) = ExtendedRequest::parse(method, path, query) {
+        if let Some(request) = ExtendedRequest::parse(method, path, query, &head.headers) {
             return Ok(Route::Stream(StreamRequest::Extended(Box::new(request?))));
         }
         let method = method

@@ -1,8 +1,8 @@
-//! Fork, trim, purge, inspect and list.
+//! Fork, trim, purge, fence, inspect and list.
 
 use bytes::Bytes;
-use tailwater_router::{RouteError, UnavailableCause};
-use tailwater_types::ByteString;
+use tailwater_router::{AppendResult, ClientClass, FromOutcome, RouteError, UnavailableCause};
+use tailwater_types::{ByteString, IncarnationCondition, NameState, Operation};
 
 use super::write::respond_to_creation;
 use super::{Response, ResponseBody, StreamService};
@@ -10,6 +10,7 @@ use crate::protocol::extended::ExtendedRequest;
 use crate::protocol::metadata::{describe_listing, describe_report};
 use crate::protocol::problem::Problem;
 use crate::protocol::request::convert_to_stored_form;
+use crate::protocol::request_headers::reject_header;
 use crate::protocol::response::{CachePolicy, ResponseHead};
 
 /// Listings that one worker executes at a time. Each queries every group.
@@ -32,13 +33,30 @@ impl StreamService {
                     location,
                 )
             }
-            ExtendedRequest::Trim { name, end } => {
-                let head = ResponseHead::from_info(204, self.router.trim_stream(&name, end).await?);
+            ExtendedRequest::Trim { name, stream_id, end } => {
+                let head =
+                    ResponseHead::from_info(204, self.router.trim_stream(&name, stream_id, end).await?);
                 Ok(ResponseHead { content_type: None, ..head }.into())
             }
-            ExtendedRequest::Purge(name) => {
-                self.router.purge_stream(&name).await?;
+            ExtendedRequest::Purge { name, stream_id } => {
+                self.router.purge_stream(&name, stream_id).await?;
                 Ok(ResponseHead::new(204).into())
+            }
+            ExtendedRequest::Fence { .. } if !body.is_empty() => {
+                Err(reject_header("Producer-Fence", "cannot be combined with a body"))
+            }
+            ExtendedRequest::Fence { name, stream_id, fence } => {
+                let (operation, condition) =
+                    (Operation::FenceProducer(fence), stream_id.map(IncarnationCondition::Equals));
+                let write =
+                    self.router.submit_conditional_write(name, operation, condition, ClientClass::Busy);
+                AppendResult::from_outcome(write.await.0?)?;
+                Ok(ResponseHead::new(204).into())
+            }
+            ExtendedRequest::DescribeName(name) => {
+                let NameState { stream_id, creation_token } = self.router.describe_name(&name).await?;
+                let (creation_token, cache_policy) = (Some(creation_token), Some(CachePolicy::NoStore));
+                Ok(ResponseHead { stream_id, creation_token, cache_policy, ..ResponseHead::new(204) }.into())
             }
             ExtendedRequest::Inspect(name) => {
                 Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))

@@ -87,10 +87,10 @@ impl StreamService {
         // Reads are boxed: every waiting long-poll holds a future of this size.
         match request {
             StreamRequest::Append(head) => Box::pin(self.execute_bulk_append(head, body)).await,
-            StreamRequest::Create { name, create, location, precondition } => {
-                Box::pin(self.create_stream(name, create, location, precondition, body, class)).await
+            StreamRequest::Create { name, create, location, conditions } => {
+                Box::pin(self.create_stream(name, create, location, conditions, body, class)).await
             }
-            StreamRequest::Delete(name, precondition) => self.delete_stream(name, precondition).await,
+            StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions).await,
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
             StreamRequest::Read(query) => match query.mode {
                 ReadMode::CatchUp => Box::pin(self.read_range(&query, query.start, client)).await,

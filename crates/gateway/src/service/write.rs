@@ -5,13 +5,13 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures::FutureExt;
 use tailwater_router::{AppendResult, ClientClass, CreateResult, DeleteResult, FromOutcome, ProcedureError};
-use tailwater_types::{Create, MediaType, Mutation, Operation, Outcome, Precondition, StreamName};
+use tailwater_types::{Create, IncarnationCondition, MediaType, Mutation, Operation, Outcome, StreamName};
 
 use super::bulk_write::convert_body;
 use super::timing::TraceOptions;
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
-use crate::protocol::request::AppendHead;
+use crate::protocol::request::{AppendHead, WriteConditions};
 use crate::protocol::response::ResponseHead;
 
 /// How long the deletion of a fork waits for the release of its source.
@@ -22,14 +22,16 @@ const RELEASE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
 pub(super) struct CompleteAppend {
     name: StreamName,
     operation: Operation,
+    condition: Option<IncarnationCondition>,
     trace: Option<Rc<TraceOptions>>,
 }
 
 impl CompleteAppend {
     pub fn new(mut head: AppendHead, body: Bytes) -> Result<Self, Problem> {
-        let (precondition, trace) = (head.precondition.take(), head.trace.take());
+        let (conditions, trace) = (std::mem::take(&mut head.conditions), head.trace.take());
         let (name, append) = head.attach_body(body)?;
-        Ok(Self { name, operation: Mutation::Append(append).into_operation(precondition), trace })
+        let operation = Mutation::Append(append).into_operation(conditions.precondition);
+        Ok(Self { name, operation, condition: conditions.incarnation, trace })
     }
 }
 
@@ -37,16 +39,18 @@ impl StreamService {
     /// Submits an append at once, so that a caller's appends keep their order.
     pub(super) fn submit_append(
         &self,
-        CompleteAppend { name, operation, trace }: CompleteAppend,
+        CompleteAppend { name, operation, condition, trace }: CompleteAppend,
         class: ClientClass,
     ) -> impl Future<Output = Result<ResponseHead, Problem>> + Unpin {
         let byte_count = operation.get_byte_count();
         let sequence = operation.get_producer().map(|producer| producer.sequence);
         let start_time = std::time::Instant::now();
-        self.router.submit_client_write(name, operation, class).map(move |(outcome, timing)| {
-            let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
-            self.describe_append(outcome?, byte_count, sequence, server_timing)
-        })
+        self.router.submit_conditional_write(name, operation, condition, class).map(
+            move |(outcome, timing)| {
+                let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
+                self.describe_append(outcome?, byte_count, sequence, server_timing)
+            },
+        )
     }
 
     fn describe_append(
@@ -87,7 +91,7 @@ impl StreamService {
         name: StreamName,
         mut create: Create,
         location: Option<String>,
-        precondition: Option<Box<Precondition>>,
+        WriteConditions { incarnation, precondition }: WriteConditions,
         body: Bytes,
         class: ClientClass,
     ) -> Result<Response, Problem> {
@@ -95,17 +99,22 @@ impl StreamService {
         create.data = convert_body(MediaType::parse(&create.content_type), body).await?;
         let (byte_count, operation) =
             (create.data.len(), Mutation::Create(create).into_operation(precondition));
-        let submit =
-            async || Ok(self.router.submit_client_write(name.clone(), operation.clone(), class).await.0?);
+        let submit = async || {
+            let write =
+                self.router.submit_conditional_write(name.clone(), operation.clone(), incarnation, class);
+            Ok(write.await.0?)
+        };
         respond_to_creation(self.run_admitted_write(admission, byte_count, submit).await?, location)
     }
 
     pub(super) async fn delete_stream(
         &self,
         name: StreamName,
-        precondition: Option<Box<Precondition>>,
+        WriteConditions { incarnation, precondition }: WriteConditions,
     ) -> Result<Response, Problem> {
-        let outcome = self.router.submit_write(name, Mutation::Delete.into_operation(precondition)).await?;
+        let operation = Mutation::Delete.into_operation(precondition);
+        let outcome =
+            self.router.submit_conditional_write(name, operation, incarnation, ClientClass::Busy).await.0?;
         if let Some(release) = DeleteResult::from_outcome(outcome)?.release {
             // The fork's group has queued the release too, and performs it if this does not finish.
             Box::pin(tokio::time::timeout(RELEASE_TIMEOUT, self.router.release_pin(*release))).await.ok();

@@ -80,6 +80,7 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
             _ => json!({ "operation": "fork" }),
         },
         Operation::CheckTimer => json!({ "operation": "timeout" }),
+        Operation::FenceProducer(fence) => json!({ "operation": "fence", "producer": fence }),
     };
     line["stream"] = command.name.as_str().into();
     line["entry"] = format!("{group}-{}-{}", position.term, position.index).into();

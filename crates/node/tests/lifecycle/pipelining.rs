@@ -1,17 +1,17 @@
-//! A producer's appends that arrive out of order. All durations are simulated.
+//! A producer's appends that arrive out of order or repeatedly. All durations are simulated.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use tailwater_router::{RouteError, UnavailableCause};
+use tailwater_router::{RouteError, RouterHandle, UnavailableCause};
 use tailwater_types::StreamOffset;
 use tailwater_types::*;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Process, run_test};
 use crate::failover::build_append;
-use crate::{build_name, create_streams};
+use crate::{build_name, check_streams, create_streams};
 
 fn build_producer_append(sequence: u64, byte_count: usize) -> Operation {
     build_append_from("producer", sequence, byte_count)
@@ -136,5 +136,56 @@ fn accept_next_append_before_a_new_leader_has_applied_its_predecessor() {
         };
         let ((), commit_time) = futures::join!(append_to_streams(1), delay_first_commit);
         assert!(commit_time.elapsed() < Duration::from_millis(500), "{:?}", commit_time.elapsed());
+    });
+}
+
+async fn recreate_stream(process: &Process) {
+    let result = process.wait_for_router().await.submit_write(build_name(0), Operation::Delete).await;
+    assert_eq!(result, Ok(Outcome::Deleted));
+    create_streams(process, 0..1).await;
+}
+
+async fn store_append(router: &RouterHandle, sequence: u64) {
+    let result = router.submit_write(build_name(0), build_producer_append(sequence, 1)).await;
+    assert!(matches!(result, Ok(Outcome::Appended(_))), "sequence {sequence}: {result:?}");
+}
+
+#[test]
+fn keep_repeated_attempt_out_of_next_incarnation() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let report = processes[0].wait_for_router().await.inspect_stream(&build_name(0)).await.unwrap();
+        let (leader_id, follower_id) = (report.leader.0, report.leader.0 % 3 + 1);
+        let leader = &processes[leader_id as usize - 1];
+        let router = processes[follower_id as usize - 1].wait_for_router().await;
+
+        // The first attempt is stored, and its reply is lost.
+        launcher.add_faults(|faults| faults.cut_links.extend([(leader_id, follower_id)]));
+        let write = router.submit_write(build_name(0), build_producer_append(0, 1));
+        sleep(Duration::from_millis(50)).await;
+        recreate_stream(leader).await;
+        launcher.clear_faults();
+        assert_eq!(write.await, Err(RouteError::Unknown));
+        check_streams(leader, 1).await;
+
+        // A new request reaches the current incarnation, although its router has not seen the removal.
+        recreate_stream(leader).await;
+        store_append(&router, 0).await;
+    });
+}
+
+#[test]
+fn keep_parked_append_out_of_next_incarnation() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        let parked_write = router.submit_write(build_name(0), build_producer_append(1, 1));
+        sleep(Duration::from_millis(50)).await;
+        recreate_stream(&processes[0]).await;
+        store_append(&router, 0).await;
+        assert_eq!(parked_write.await, Ok(Outcome::Rejected(StreamError::NotFound)));
+        store_append(&router, 1).await;
     });
 }

@@ -8,7 +8,7 @@ use tailwater_types::{Bytes, GroupId, Message, RunId};
 
 use super::page::{Cursor, DeltaBase, Page};
 
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 const PREFIX_BYTES: usize = 5;
 
 /// Chosen by the receiving node. Never reused, also across restarts.

@@ -136,7 +136,7 @@ pub fn build_name(name: &str) -> StreamName {
 }
 
 pub fn build_write(operation: Operation) -> Request {
-    Request::Write(StreamCommand { name: build_name("stream"), session: None, operation })
+    Request::Write(StreamCommand { name: build_name("stream"), session: None, condition: None, operation })
 }
 
 /// Returns an append of `byte_count` bytes to the cluster's stream, from its only producer.

@@ -21,8 +21,10 @@ fn reject_fork_of_stream_id_that_leaves_no_higher_one() {
         may_create: true,
     };
     let operation = Operation::Fork(Box::new(ForkStep::Begin(begin)));
-    let reply = cluster
-        .call_node(1, Request::Write(StreamCommand { name: build_name("fork"), session: None, operation }));
+    let reply = cluster.call_node(
+        1,
+        Request::Write(StreamCommand { name: build_name("fork"), session: None, condition: None, operation }),
+    );
     assert!(
         matches!(reply, Reply::Applied { outcome: Outcome::Rejected(StreamError::NotFound), .. }),
         "{reply:?}"

@@ -42,6 +42,10 @@ pub struct ForkRequest {
     pub writer_timeout_seconds: Option<u32>,
     /// See [`BeginFork::copy_timeout_seconds`].
     pub copy_timeout_seconds: u32,
+    /// The source's incarnation; by default any.
+    pub source_id: Option<StreamId>,
+    /// See [`tailwater_types::IncarnationCondition::CreationToken`].
+    pub creation_token: Option<StreamId>,
 }
 
 impl ForkRequest {
@@ -60,6 +64,8 @@ impl ForkRequest {
             close: None,
             writer_timeout_seconds: None,
             copy_timeout_seconds: Self::DEFAULT_COPY_TIMEOUT_SECONDS,
+            source_id: None,
+            creation_token: None,
         }
     }
 }
@@ -112,7 +118,7 @@ impl RouterHandle {
         encode_data: impl Fn(&MediaType) -> std::result::Result<Bytes, E>,
     ) -> std::result::Result<Outcome, E> {
         for _ in 0..MAX_ATTEMPT_COUNT {
-            let source = self.describe_source(&request.source).await?;
+            let source = self.describe_source(&request.source, request.source_id).await?;
             let media_type = MediaType::parse(&source.info.content_type);
             if request.content_type.as_ref().is_some_and(|text| !media_type.matches_content_type(text)) {
                 return Err(ProcedureError::from(StreamError::MediaTypeMismatch).into());
@@ -180,7 +186,7 @@ impl Attempt<'_> {
             copy_timeout_seconds: request.copy_timeout_seconds,
             may_create: refusal.is_none(),
         };
-        match (self.execute_step(ForkStep::Begin(begin)).await, refusal) {
+        match (self.router.execute_begin(&request.name, begin, request.creation_token).await, refusal) {
             (Err(ProcedureError::Rejected(StreamError::NotFound)), Some(refusal)) => Err(refusal.into()),
             (result, _) => result.map_err(clear_ambiguity),
         }

@@ -15,8 +15,14 @@ const SCAN_PAGE_BYTES: u64 = 64 << 10;
 
 impl RouterHandle {
     /// Discards the bytes before `end`, which is a position or the tail. Returns the new metadata.
-    pub async fn trim_stream(&self, name: &StreamName, end: ReadStart) -> Result<StreamInfo> {
-        let source = self.describe_source(name).await?;
+    /// `expected_id` restricts the trim to one incarnation.
+    pub async fn trim_stream(
+        &self,
+        name: &StreamName,
+        expected_id: Option<StreamId>,
+        end: ReadStart,
+    ) -> Result<StreamInfo> {
+        let source = self.describe_source(name, expected_id).await?;
         let info = &source.info;
         if source.is_soft_deleted {
             return Err(StreamError::SoftDeleted.into());

@@ -9,7 +9,8 @@ mod removal;
 mod results;
 
 use tailwater_types::{
-    ForkStep, Operation, Outcome, Query, SourceState, StreamError, StreamName, StreamReport,
+    BeginFork, ForkStep, IncarnationCondition, NameState, Operation, Outcome, Query, SourceState,
+    StreamError, StreamId, StreamName, StreamReport,
 };
 
 pub use self::fork::ForkRequest;
@@ -17,7 +18,7 @@ pub use self::listing::{Listing, MAX_LISTING_COUNT};
 pub use self::pending_tasks::PendingTaskRunner;
 use self::results::FromAnswer;
 pub use self::results::{AppendResult, CreateResult, DeleteResult, FromOutcome};
-use crate::{RouteError, RouterHandle};
+use crate::{ClientClass, RouteError, RouterHandle};
 
 /// Why a procedure did not finish.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -38,6 +39,13 @@ impl From<StreamError> for ProcedureError {
 
 type Result<T> = std::result::Result<T, ProcedureError>;
 
+fn check_rejection(outcome: Outcome) -> Result<Outcome> {
+    match outcome {
+        Outcome::Rejected(rejection) => Err(rejection.into()),
+        outcome => Ok(outcome),
+    }
+}
+
 impl RouterHandle {
     /// Describes the row of `name`, also if it is a soft-deleted stream or an incomplete fork.
     pub async fn inspect_stream(&self, name: &StreamName) -> Result<StreamReport> {
@@ -45,10 +53,20 @@ impl RouterHandle {
         Ok(report.ok_or(StreamError::NotFound)?)
     }
 
-    async fn describe_source(&self, name: &StreamName) -> Result<SourceState> {
+    /// Returns the current incarnation of `name`, and the token for its creation.
+    pub async fn describe_name(&self, name: &StreamName) -> Result<NameState> {
+        self.query_stream(name, Query::DescribeName(name.clone())).await
+    }
+
+    /// Fails if `expected_id` is present and the stream is another incarnation.
+    async fn describe_source(&self, name: &StreamName, expected_id: Option<StreamId>) -> Result<SourceState> {
         let source: Option<SourceState> =
             self.query_stream(name, Query::DescribeSource(name.clone())).await?;
-        Ok(source.ok_or(StreamError::NotFound)?)
+        let source = source.ok_or(StreamError::NotFound)?;
+        if expected_id.is_some_and(|stream_id| stream_id != source.info.stream_id) {
+            return Err(StreamError::IncarnationMismatch.into());
+        }
+        Ok(source)
     }
 
     async fn query_stream<T: FromAnswer>(&self, name: &StreamName, query: Query) -> Result<T> {
@@ -58,13 +76,22 @@ impl RouterHandle {
 
     /// Like [`Self::submit_write`], but a rejection is an error, and overload delays the operation.
     async fn execute_operation(&self, name: &StreamName, operation: Operation) -> Result<Outcome> {
-        // Only the start of a fork is new load. Any other step continues work that was admitted.
-        let is_new_load = matches!(&operation, Operation::Fork(step) if matches!(**step, ForkStep::Begin(_)));
         let submit = || self.submit_write(name.clone(), operation.clone());
-        match if is_new_load { submit().await } else { self.retry_while_overloaded(submit).await }? {
-            Outcome::Rejected(rejection) => Err(rejection.into()),
-            outcome => Ok(outcome),
-        }
+        check_rejection(self.retry_while_overloaded(submit).await?)
+    }
+
+    /// The start of a fork is new load, which overload refuses. Any other step continues admitted work.
+    async fn execute_begin(
+        &self,
+        name: &StreamName,
+        begin: BeginFork,
+        creation_token: Option<StreamId>,
+    ) -> Result<Outcome> {
+        let operation = Operation::Fork(Box::new(ForkStep::Begin(begin)));
+        let condition = creation_token.map(IncarnationCondition::CreationToken);
+        let (result, _) =
+            self.submit_conditional_write(name.clone(), operation, condition, ClientClass::Busy).await;
+        check_rejection(result?)
     }
 
     async fn execute_step(&self, name: &StreamName, step: ForkStep) -> Result<Outcome> {

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use tailwater_types::{
-    ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamName,
+    ForkOutcome, ForkStep, Incarnation, Outcome, PinRelease, Query, StreamError, StreamId, StreamName,
 };
 
 use super::{ProcedureError, Result};
@@ -34,9 +34,9 @@ impl RouterHandle {
     /// Deletes a stream, which may be soft-deleted, and all its descendants.
     ///
     /// Streams are deleted from the root down, so none gains a fork meanwhile. After an interruption the
-    /// root is soft-deleted, and another call continues.
-    pub async fn purge_stream(&self, name: &StreamName) -> Result<()> {
-        let stream_id = self.describe_source(name).await?.info.stream_id;
+    /// root is soft-deleted, and another call continues. `expected_id` restricts the purge to one incarnation.
+    pub async fn purge_stream(&self, name: &StreamName, expected_id: Option<StreamId>) -> Result<()> {
+        let stream_id = self.describe_source(name, expected_id).await?.info.stream_id;
         let root = Incarnation { name: name.clone(), stream_id };
         self.remove_incarnation(&root).await?;
         self.remove_descendants(root).await.map_err(|error| match error {

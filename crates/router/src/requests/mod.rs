@@ -18,8 +18,8 @@ use rand::{Rng, SeedableRng};
 use slab::Slab;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{
-    GroupId, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Request, SessionTag, StreamCommand,
-    StreamName, UnixMillis,
+    GroupId, IncarnationCondition, Message, NodeId, Operation, Query, ReadRequest, ReadResult, Request,
+    SessionTag, StreamCommand, StreamName, UnixMillis,
 };
 
 pub use self::credits::ClientClass;
@@ -95,6 +95,8 @@ struct Entry {
     attempt_timeout: Millis,
     /// Whether an earlier attempt of this write may have been, or may yet be, executed.
     is_ambiguous: bool,
+    /// Whether the router has added the write's condition, which its client therefore does not know.
+    has_implicit_condition: bool,
     /// What the current attempt takes of its node's credit.
     credit_unit_count: u16,
     /// The node of the last attempt, and when that was sent.
@@ -250,15 +252,22 @@ impl Requests {
         &mut self,
         name: StreamName,
         operation: Operation,
+        condition: Option<IncarnationCondition>,
         class: ClientClass,
     ) -> Result<usize, RouteError> {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.get_byte_count();
         self.check_admission(byte_count)?;
         let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
-        let request = Request::Write(StreamCommand { name, session, operation });
+        // A producer tuple deduplicates attempts only within one incarnation.
+        let has_implicit_condition = session.is_none() && condition.is_none();
+        let known_index = self.routes[group.0 as usize].known_index;
+        let condition = condition
+            .or(has_implicit_condition.then_some(IncarnationCondition::NotRemovedAfter(known_index)));
+        let request = Request::Write(StreamCommand { name, session, condition, operation });
         let slot = self.insert_entry(group, request, Owner::Client(None), byte_count);
         self.entries[slot].client_class = class;
+        self.entries[slot].has_implicit_condition = has_implicit_condition;
         self.dispatch_request(slot);
         Ok(slot)
     }
@@ -331,6 +340,7 @@ impl Requests {
             deadline: self.now + REQUEST_TIMEOUT,
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,
+            has_implicit_condition: false,
             credit_unit_count: 0,
             last_attempt: (self.config.node_id, self.now),
             commit_microseconds: 0,

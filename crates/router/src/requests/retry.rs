@@ -1,7 +1,8 @@
 //! What follows an attempt: a result or another attempt.
 
 use tailwater_types::{
-    LeaderFeedback, NodeId, Outcome, Reply, Request, StreamCommand, StreamError, Unavailability,
+    IncarnationCondition, LeaderFeedback, NodeId, Outcome, Reply, Request, StreamCommand, StreamError,
+    Unavailability,
 };
 
 use super::credits::CREDIT_TIMEOUT;
@@ -108,6 +109,19 @@ impl Requests {
             Outcome::Rejected(StreamError::SessionExpired) => {
                 self.replace_session_tag(slot);
                 self.retry_request(slot);
+            }
+            Outcome::Rejected(StreamError::PossiblyRecreated(stream_id)) => {
+                // No attempt was or will be executed, so the write can still choose its incarnation.
+                if let Request::Write(command) = &mut self.entries[slot].request {
+                    command.condition = Some(IncarnationCondition::Equals(*stream_id));
+                }
+                self.retry_request(slot);
+            }
+            // The name was free at some time during the request.
+            Outcome::Rejected(StreamError::IncarnationMismatch)
+                if self.entries[slot].has_implicit_condition =>
+            {
+                self.finish_client_request(slot, Ok(Outcome::Rejected(StreamError::NotFound)));
             }
             _ => {
                 self.entries[slot].commit_microseconds = feedback.commit_microseconds;

@@ -43,7 +43,9 @@ impl Group {
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
         let slot = match query {
-            Query::DescribeSource(name) | Query::Inspect(name) => Some(self.find_stream_slot(cache, name)),
+            Query::DescribeSource(name) | Query::DescribeName(name) | Query::Inspect(name) => {
+                Some(self.find_stream_slot(cache, name))
+            }
             _ => None,
         };
         let stream = match slot.map(|slot| cache.get_row(slot)) {

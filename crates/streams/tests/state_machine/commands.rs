@@ -8,7 +8,7 @@ pub fn parse_name(name: &str) -> StreamName {
 }
 
 pub fn build_command(name: &str, session: Option<SessionTag>, operation: Operation) -> Command {
-    Command::Stream(StreamCommand { name: parse_name(name), session, operation })
+    Command::Stream(StreamCommand { name: parse_name(name), session, condition: None, operation })
 }
 
 pub fn build_create(name: &str, expiry: Expiry) -> Command {

@@ -68,7 +68,14 @@ impl ModelStream {
                 }
                 Some((epoch, receipts)) if tuple.epoch == *epoch => {
                     if let Some(&end_offset) = receipts.get(tuple.sequence as usize) {
-                        return Ok(Outcome::Duplicate(self.build_acknowledgement(append, end_offset)));
+                        let is_last = tuple.sequence as usize == receipts.len() - 1 && end_offset == offset;
+                        let acknowledgement = self.build_acknowledgement(append, end_offset);
+                        return match acknowledgement.close_reason {
+                            Some(reason) if append.close.is_some() && !is_last => {
+                                Err(StreamError::Closed { end: self.build_token(offset), reason })
+                            }
+                            _ => Ok(Outcome::Duplicate(acknowledgement)),
+                        };
                     }
                     let expected_sequence = receipts.len() as u64;
                     (tuple.sequence > expected_sequence)
@@ -220,7 +227,10 @@ impl Model {
                 stream.info.start_offset = stream.info.start_offset.max(stream.check_token(*token)?);
                 Ok(Outcome::Trimmed(stream.info.clone()))
             }
-            Operation::Fork(_) | Operation::CheckTimer | Operation::Conditional(..) => {
+            Operation::Fork(_)
+            | Operation::CheckTimer
+            | Operation::Conditional(..)
+            | Operation::FenceProducer(_) => {
                 unreachable!("the model has no forks or timers")
             }
             Operation::Delete => {

@@ -79,7 +79,7 @@ impl Shard {
 
     fn apply_write(&self, group: GroupId, name: StreamName, operation: Operation) -> WriteResult {
         let (position, time) = (self.allocate_position(), self.get_time().into());
-        let command = StreamCommand { name, session: None, operation };
+        let command = StreamCommand { name, session: None, condition: None, operation };
         self.run_with_rows(|machines| machines.apply_write(group, position, time, &command)).result
     }
 

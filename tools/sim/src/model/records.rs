@@ -55,7 +55,7 @@ impl StreamModel {
 
     /// Checks, at the end of a run, that all returned bytes are whole records that may be there.
     pub fn check_records(&self) {
-        let mut stored_records = BTreeSet::new();
+        let mut stored_counts = BTreeMap::<usize, u32>::new();
         for incarnation in self.incarnations.values() {
             let mut producer_positions = BTreeMap::new();
             let (indexes, is_complete) = self.parse_records(incarnation);
@@ -69,15 +69,17 @@ impl StreamModel {
                 if !incarnation.record_offsets.contains_key(&index) {
                     count_path("unacknowledged record is stored");
                 }
-                // A producer's state ends with its stream, so the next incarnation may store a retry.
-                let Some(ProducerTuple { id, epoch, sequence }) = &record.producer else {
-                    verify!(
-                        IDEMPOTENCE,
-                        stored_records.insert(index),
-                        "{name}: record {index} is stored twice"
-                    );
-                    continue;
-                };
+                // A producer's state ends with its stream, so the next incarnation may store a client's
+                // retry. No single request is stored twice.
+                let max_count = if record.producer.is_some() { record.possible_attempt_count } else { 1 };
+                let stored_count = stored_counts.entry(index).or_default();
+                *stored_count += 1;
+                verify!(
+                    IDEMPOTENCE,
+                    *stored_count <= max_count,
+                    "{name}: record {index} is stored {stored_count} times"
+                );
+                let Some(ProducerTuple { id, epoch, sequence }) = &record.producer else { continue };
                 let previous = producer_positions.insert(id, (*epoch, *sequence));
                 let is_next = *sequence == 0 || previous == Some((*epoch, sequence - 1)) || !is_complete;
                 verify!(

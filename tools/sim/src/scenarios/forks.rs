@@ -187,7 +187,7 @@ impl ForkClient {
     async fn purge_entry(&self, entry: &Entry) -> Result<()> {
         entry.is_purge_requested.set(true);
         let name = entry.name.clone();
-        self.send_request(async move |router| router.purge_stream(&name).await).await
+        self.send_request(async move |router| router.purge_stream(&name, None).await).await
     }
 
     async fn read_entry(&self, entry: &Entry) -> Result<()> {

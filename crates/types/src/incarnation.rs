@@ -1,0 +1,27 @@
+//! Conditions that keep a delayed or repeated write out of a later stream with the same name.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LogIndex, StreamId};
+
+/// Restricts a write to the incarnation that it was meant for. Checked when its entry is applied.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IncarnationCondition {
+    /// `Stream-Incarnation`: any other stream fails with [`crate::StreamError::IncarnationMismatch`].
+    Equals(StreamId),
+    /// No stream with this name was removed after this index, which a router saw applied before its first
+    /// attempt. So all attempts affect one incarnation. Fails with [`crate::StreamError::PossiblyRecreated`].
+    NotRemovedAfter(LogIndex),
+    /// `Stream-Creation-Token`: no stream with this name and a higher ID was removed. So at most one attempt
+    /// creates a stream. Fails with [`crate::StreamError::StaleCreationToken`].
+    CreationToken(StreamId),
+}
+
+/// The values from which a client builds its [`IncarnationCondition`]s for one name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameState {
+    /// Absent if the stream is neither visible nor soft-deleted.
+    pub stream_id: Option<StreamId>,
+    /// Below the ID of the current stream and of all later ones, and at least that of all earlier ones.
+    pub creation_token: StreamId,
+}
