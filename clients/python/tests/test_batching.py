@@ -122,7 +122,7 @@ async def test_bound_concurrent_requests(operation):
 
     async def count_request(request):
         nonlocal request_count, max_request_count
-        if request.method != "GET":
+        if request.method in (("HEAD", "PUT") if operation == "create" else ("POST",)):
             request_count += 1
             max_request_count = max(max_request_count, request_count)
             await asyncio.sleep(0.01)

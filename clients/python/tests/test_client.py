@@ -20,10 +20,12 @@ from tailwater import (
 
 
 def create_intercepted_client(endpoints, handle_request):
-    """`handle_request` receives each request, and a function that forwards it to the cluster."""
+    """`handle_request` receives each `POST` request, and a function that forwards it to the cluster."""
 
     class InterceptingTransport(httpx.AsyncHTTPTransport):
         async def handle_async_request(self, request):
+            if request.method != "POST":
+                return await super().handle_async_request(request)
             return await handle_request(request, super().handle_async_request)
 
     return Client(endpoints, http_client=httpx.AsyncClient(transport=InterceptingTransport()))
@@ -113,7 +115,7 @@ def test_stop_at_recreated_stream(stream):
     stream.delete()
     stream.delete()
     stream.create()
-    with pytest.raises(TailwaterError, match="producer_seq_gap"):
+    with pytest.raises(TailwaterError, match="stream_recreated"):
         producer.append("b")
     with pytest.raises(TailwaterError, match="stream_recreated"):
         read_text(stream, offset)
@@ -157,7 +159,7 @@ def test_retry_with_same_tuple(endpoints, stream):
 
 
 @pytest.mark.parametrize("code", ["shutting_down", "overloaded"])
-def test_send_no_retry_before_retry_after(endpoints, code):
+def test_send_no_retry_before_retry_after(endpoints, stream, code):
     ports = []
 
     async def refuse_request(request, _):
@@ -165,8 +167,9 @@ def test_send_no_retry_before_retry_after(endpoints, code):
         headers = {"Retry-After": "3600", "Content-Type": "application/problem+json"}
         return httpx.Response(503, headers=headers, json={"code": code, "detail": "", "status": 503})
 
+    stream.create()
     with create_intercepted_client(endpoints, refuse_request) as client, pytest.raises(RetryTimeoutError):
-        client.get_stream("refused").create_producer().append("a")
+        client.get_stream(stream.name).create_producer().append("a")
     assert len(ports) == len(set(ports)) == (1 if code == "overloaded" else len(endpoints))
 
 

@@ -34,7 +34,7 @@ async def test_retry_after_proxy_error(endpoints, status):
         async with stream.create_producer() as producer:
             await producer.append("once")
         assert await collect_text(stream.read_text()) == "once"
-    assert failed_methods == {"PUT", "POST", "GET"}
+    assert failed_methods == {"HEAD", "PUT", "POST", "GET"}
 
 
 async def test_report_corruption_without_retry(endpoints):
@@ -71,7 +71,7 @@ async def test_prefer_retry_after_ms_and_report_connection_states(endpoints):
         assert stream.connection_state == "connected"
         with pytest.raises(RetryTimeoutError):
             await producer.append("b")
-    assert states == ["reconnecting", "connected", "reconnecting", "disconnected"]
+    assert states == ["connected", "reconnecting", "connected", "reconnecting", "disconnected"]
 
 
 async def test_leave_silent_endpoint_once(endpoints):

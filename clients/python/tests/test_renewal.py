@@ -75,4 +75,4 @@ async def test_fetch_writer_timeout_once_and_renew_only_when_due(endpoints):
         await client.get_stream("short").create(writer_timeout_seconds=8)
         async with long_stream.create_producer(), client.get_stream("short").create_producer():
             assert [await renewed_paths.get() for _ in range(3)] == ["/v1/stream/short"] * 3
-        assert len(proxy.get_requests("HEAD")) == 1
+        assert sum("incarnation" not in request.query for request in proxy.get_requests("HEAD")) == 1

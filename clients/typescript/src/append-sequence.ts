@@ -14,7 +14,14 @@ import type { Batcher } from "./batcher.js";
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, type Encoding, type EncodingState } from "./encoding.js";
 import { ResponseError, TailwaterError } from "./errors.js";
-import { formatOffset, MAX_APPEND_BYTES, parseOffset, type ResultHeaders } from "./protocol.js";
+import { startFence } from "./fences.js";
+import {
+  type CloseReason,
+  formatOffset,
+  MAX_APPEND_BYTES,
+  parseOffset,
+  type ResultHeaders,
+} from "./protocol.js";
 import { createDeferred, type Deferred } from "./signals.js";
 
 /** Browsers open six HTTP/1.1 connections to a host, and readers need some. */
@@ -59,6 +66,9 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   #firstWaiter: Waiter | undefined;
   /** The appends that have finished before a predecessor, by sequence number. */
   #earlyAppends: Map<number | undefined, Append> | undefined;
+  /** Whether a node may yet execute an unacknowledged request, so that a failure needs a fence. */
+  #needsFence = false;
+  #handleCallerAbort: (() => void) | undefined;
   /** If set, the first append waits for its result. */
   checkEpoch: ((content: Content) => Promise<void>) | undefined;
 
@@ -104,6 +114,19 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     return this.#waitForAppends(this.#appendCount);
   }
 
+  /** Closes the stream. All appends must be acknowledged. */
+  sendClosure(reason: CloseReason): Promise<ResultHeaders> {
+    this.throwIfAborted();
+    const { promise, resolve } = createDeferred<ResultHeaders>();
+    const handleResult = (append: Append) => {
+      if (!append.result) return this.#applyFailure(append);
+      this.#setNeedsFence(false);
+      resolve(append.result);
+    };
+    this.#submitAppend(new Append(this, this.acknowledgedCount, "", 0, reason, { handleResult }));
+    return this.raceWithAbort(promise);
+  }
+
   handleResult(finishedAppend: Append): void {
     let append: Append | undefined = finishedAppend;
     if (append.sequence !== this.acknowledgedCount) {
@@ -116,23 +139,47 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
       append = this.#earlyAppends?.get(this.acknowledgedCount);
       this.#earlyAppends?.delete(this.acknowledgedCount);
     }
+    if (this.acknowledgedCount === this.#sentCount) this.#setNeedsFence(false);
     if (append?.failure) {
-      // A gap after acknowledged predecessors means that the stream was deleted and created again.
       if (append.mayOvertake && isSequenceGap(append.failure.error)) {
         append.mayOvertake = false;
         append.failure = undefined;
         this.batcher.submitAppend(append);
       } else {
-        this.abort(append.failure.error);
+        this.#applyFailure(append);
       }
     }
     if (this.#firstUnsent && !this.isAborted()) this.#sendUnsentValues();
   }
 
   override abort(reason: unknown): void {
+    if (this.#needsFence && this.incarnation) startFence(this.connection, this.buildFenceRequest());
+    this.#setNeedsFence(false);
     super.abort(reason);
     for (let waiter = this.#firstWaiter; waiter; waiter = waiter.next)
       waiter.acknowledgement.reject(this.signal.reason);
+  }
+
+  #setNeedsFence(needsFence: boolean): void {
+    if (needsFence === this.#needsFence) return;
+    this.#needsFence = needsFence;
+    if (!this.callerSignal) return;
+    // A permanent listener would keep this producer in memory for as long as the caller's signal.
+    this.#handleCallerAbort ??= () => this.abort(this.signal.reason);
+    if (needsFence) this.signal.addEventListener("abort", this.#handleCallerAbort);
+    else this.signal.removeEventListener("abort", this.#handleCallerAbort);
+  }
+
+  /** `append` is the first unacknowledged one. If it can never be stored, neither can its successors. */
+  #applyFailure(append: Append): void {
+    if (!append.retryState?.isOutcomeUnknown) this.#setNeedsFence(false);
+    this.abort(append.failure?.error);
+  }
+
+  #submitAppend(append: Append): void {
+    if (this.isAborted()) return;
+    this.#setNeedsFence(true);
+    this.batcher.submitAppend(append);
   }
 
   #applyAcknowledgement(result: ResultHeaders): void {
@@ -209,12 +256,12 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     const append = new Append(this, sequence, content, byteCount, undefined, this);
     append.mayOvertake = sequence > this.acknowledgedCount;
     if (sequence === 0 && this.checkEpoch) this.#sendAfter(this.checkEpoch(content), append);
-    else this.batcher.submitAppend(append);
+    else this.#submitAppend(append);
   }
 
   #sendAfter(precondition: Promise<void>, append: Append): void {
     precondition.then(
-      () => this.batcher.submitAppend(append),
+      () => this.#submitAppend(append),
       (error) => this.abort(error),
     );
   }

@@ -2,7 +2,16 @@
 
 import type { Connection } from "./connection.js";
 import { type Content, countBytes, encodeContents } from "./encoding.js";
-import { buildCloseHeaders, buildStreamPath, type CloseReason, type ResultHeaders } from "./protocol.js";
+import { hasErrorCode } from "./errors.js";
+import { completeFences, hasPendingFences } from "./fences.js";
+import { buildCondition, fetchIncarnation } from "./incarnation.js";
+import {
+  buildCloseHeaders,
+  buildStreamPath,
+  type CloseReason,
+  getStoredName,
+  type ResultHeaders,
+} from "./protocol.js";
 import type { RetryState } from "./retry.js";
 import type { RoutedStream } from "./routes.js";
 import { Abortable } from "./signals.js";
@@ -29,10 +38,16 @@ export class AppendSource extends Abortable implements RoutedStream {
   /** Called after each result. */
   onActivity: (() => void) | undefined;
   /** The start of an item's line, or `undefined` if a header would encode or trim a value differently. */
-  readonly linePrefix: string | undefined;
-  readonly linePrefixBytes: number;
+  linePrefix: string | undefined;
+  linePrefixBytes = 0;
+  /** The incarnation that every request names. It is set before the first request. */
+  incarnation: string | undefined;
+  /** Whether `incarnation` is from the handle's cache, and may be stale. Otherwise it never changes. */
+  isProvisional = false;
   readonly name: string;
   readonly headers: Record<string, string>;
+  #binding: Promise<void> | undefined;
+  #onFirstResult: (() => void) | undefined;
 
   constructor(
     readonly connection: Connection,
@@ -48,12 +63,88 @@ export class AppendSource extends Abortable implements RoutedStream {
       "Producer-Id": `${identity.id}`,
       "Producer-Epoch": `${identity.epoch}`,
     };
+    if (connection.incarnation && !hasPendingFences(this.name)) {
+      this.setIncarnation(connection.incarnation);
+      this.isProvisional = true;
+    }
+  }
+
+  /**
+   * Binds this producer to the current incarnation. The producer calls it on construction, because the stream
+   * may be replaced before its first value. It rejects with `stream_not_found` if the name is free.
+   */
+  startBinding(): Promise<void> {
+    if (this.#binding) return this.#binding;
+    const { pendingBindings } = this.connection.transport;
+    const storedName = getStoredName(this.name);
+    const binding = this.#selectIncarnation().finally(() => {
+      pendingBindings.deleteValue(storedName, binding);
+      this.#binding = undefined;
+    });
+    pendingBindings.addValue(storedName, binding);
+    this.#binding = binding;
+    return binding;
+  }
+
+  async #selectIncarnation(): Promise<void> {
+    const hasProvisionalRequest = () => this.isProvisional && this.pendingCount > 0;
+    // The result of an append that directly follows the construction makes the lookup unnecessary.
+    await undefined;
+    const incarnation = hasProvisionalRequest() ? undefined : await this.#fetchIncarnation();
+    if (hasProvisionalRequest()) {
+      await new Promise<void>((resolve) => {
+        this.#onFirstResult = resolve;
+      });
+    }
+    if (this.isProvisional || this.incarnation === undefined)
+      this.setIncarnation(incarnation ?? (await this.#fetchIncarnation()));
+  }
+
+  async #fetchIncarnation(): Promise<string> {
+    const signal = this.callerSignal && this.signal;
+    const incarnation = await fetchIncarnation(this.connection, this.name, signal);
+    await completeFences(this.connection, signal);
+    return incarnation;
+  }
+
+  /** Ends `isProvisional`. Returns whether the cache was stale, so that `append` must be sent again. */
+  applyFirstResult({ failure, retryState }: Append): boolean {
+    const mayBeStored = retryState?.isOutcomeUnknown || this.pendingCount > 1;
+    const isStale = hasErrorCode(failure?.error, "stream_recreated") && !mayBeStored;
+    this.isProvisional = false;
+    if (isStale) this.incarnation = undefined;
+    this.#onFirstResult?.();
+    return isStale;
+  }
+
+  /** Resolves when `incarnation` is set. */
+  async completeBinding(): Promise<void> {
+    await this.#binding?.catch((error) => {
+      // The stream may have been created after that request was answered.
+      if (!hasErrorCode(error, "stream_not_found")) throw error;
+    });
+    if (this.incarnation === undefined) await this.startBinding();
+    // A producer that was aborted before it had an incarnation has no fence, so it must send nothing.
+    this.throwIfAborted();
+  }
+
+  /** Has no effect once the producer is bound. */
+  setIncarnation(incarnation: string): void {
+    if (this.incarnation !== undefined && !this.isProvisional) return;
+    this.isProvisional = false;
+    this.incarnation = incarnation;
+    Object.assign(this.headers, buildCondition("Stream-Incarnation", incarnation));
     const entries = Object.entries(this.headers);
     if (entries.every(([, value]) => /^[!-~]([ -~]*[!-~])?$/.test(value))) {
       const fields = entries.map(([name, value]) => `"${name.toLowerCase()}":${JSON.stringify(value)}`);
       this.linePrefix = [`{"stream":${JSON.stringify(this.name)}`, ...fields, '"producer-seq":'].join();
     }
     this.linePrefixBytes = countBytes(this.linePrefix ?? "");
+  }
+
+  buildFenceRequest(): HttpRequest {
+    const headers = { ...this.headers, "Producer-Fence": "true" };
+    return { method: "POST", path: buildStreamPath(this.name), headers };
   }
 
   recordActivity(sendTime: number): void {
@@ -98,7 +189,7 @@ export function buildSingleRequest({
   const closeHeaders = closeReason && buildCloseHeaders(closeReason);
   const headers: Record<string, string> =
     sequence === undefined
-      ? { "Stream-Keep-Alive": "true" }
+      ? { "Stream-Keep-Alive": "true", ...buildCondition("Stream-Incarnation", source.incarnation) }
       : { ...source.headers, "Producer-Seq": `${sequence}`, ...closeHeaders };
   return {
     method: "POST",

@@ -3,6 +3,7 @@
 import type { Append } from "./append.js";
 import { type Content, encodeContents } from "./encoding.js";
 import { buildResponseError, type Problem, type ResponseError } from "./errors.js";
+import { buildCondition } from "./incarnation.js";
 import { formatOffset, OFFSET_DIGIT_COUNT, type ResultHeaders } from "./protocol.js";
 import type { HttpRequest } from "./transport.js";
 
@@ -35,9 +36,14 @@ export class Batch {
     this.#maxByteCount = maxByteCount;
     if (retryState) this.timeoutCount = Math.max(this.timeoutCount, retryState.timeoutCount);
     const parts = this.#textParts;
-    if (sequence === undefined)
-      parts.push(`{"stream":${JSON.stringify(source.name)},"stream-keep-alive":true`);
-    else parts.push(source.linePrefix ?? "", sequence);
+    if (sequence === undefined) {
+      const condition = buildCondition("stream-incarnation", source.incarnation);
+      parts.push(
+        JSON.stringify({ stream: source.name, "stream-keep-alive": true, ...condition }).slice(0, -1),
+      );
+    } else {
+      parts.push(source.linePrefix ?? "", sequence);
+    }
     if (closeReason) parts.push(`,"stream-closed":true,"stream-close-reason":"${closeReason}"`);
     parts.push(',"length":', byteCount, "}\n");
     if (typeof content === "string") {

@@ -61,24 +61,25 @@ export class Batcher {
     this.#dispatchAppend(append);
   }
 
-  sendAppend(
-    source: AppendSource,
-    sequence: Append["sequence"],
-    content: Content,
-    closeReason: Append["closeReason"],
-  ): Promise<ResultHeaders> {
+  /** Sends an append that stores nothing: a renewal, or one with `UNREACHABLE_SEQUENCE`. */
+  sendAppend(source: AppendSource, sequence: Append["sequence"], content: Content): Promise<ResultHeaders> {
     return new Promise((resolve, reject) => {
       const handleResult = ({ result, failure }: Append) =>
         result ? resolve(result) : reject(failure?.error);
-      const append = new Append(source, sequence, content, countBytes(content), closeReason, {
-        handleResult,
-      });
+      const append = new Append(source, sequence, content, countBytes(content), undefined, { handleResult });
       this.submitAppend(append);
     });
   }
 
   #dispatchAppend(append: Append): void {
     const { source } = append;
+    if (source.incarnation === undefined) {
+      source.completeBinding().then(
+        () => this.#dispatchAppend(append),
+        (error) => this.#failAppend(append, error),
+      );
+      return;
+    }
     let { token } = this.transport.options;
     if (typeof token === "function") {
       if (source.connection.needsToken) {
@@ -260,14 +261,21 @@ export class Batcher {
     append.retryState ??= new RetryState(connection, signal, startTime);
     append.retryState.prepareRetry(error, endpoint).then(
       () => this.#dispatchAppend(append),
-      (finalError) => {
-        append.failure = { error: finalError };
-        this.#finishAppend(append);
-      },
+      (finalError) => this.#failAppend(append, finalError),
     );
   }
 
+  #failAppend(append: Append, error: unknown): void {
+    append.failure = { error };
+    this.#finishAppend(append);
+  }
+
   #finishAppend(append: Append): void {
+    if (append.source.isProvisional && append.source.applyFirstResult(append)) {
+      append.failure = undefined;
+      this.#dispatchAppend(append);
+      return;
+    }
     this.#pendingCount--;
     append.source.pendingCount--;
     append.source.onActivity?.();

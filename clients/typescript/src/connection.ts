@@ -9,6 +9,8 @@ export interface RetriedRequest extends HttpRequest {
   signal?: AbortSignal | undefined;
   /** Whether the longest idle timeout applies, as for a request that a healthy node answers slowly. */
   isLongRunning?: boolean;
+  /** For a response without a header that identifies a node. Another 2xx, such as a login page, is retried. */
+  expectedStatus?: number;
 }
 
 /** Sends the requests for one stream name or prefix, and caches its token. */
@@ -16,6 +18,8 @@ export class Connection implements RoutedStream {
   groupIndex: number | undefined;
   /** Known only if this handle has created the stream. */
   writerTimeoutSeconds: number | undefined;
+  /** The last incarnation that this handle has seen. Another handle may have replaced it since. */
+  incarnation: string | undefined;
   token: string | undefined;
   /** Whether `loadToken` must complete before the next request. */
   needsToken: boolean;
@@ -48,10 +52,10 @@ export class Connection implements RoutedStream {
   async sendRequest<T>(
     request: RetriedRequest,
     parseResponse: (headers: ResultHeaders, body: string) => T,
+    retryState = new RetryState(this, request.signal),
   ): Promise<T> {
     const { transport } = this;
     const { signal } = request;
-    const retryState = new RetryState(this, signal);
     for (;;) {
       const endpoint = retryState.selectEndpoint();
       try {
@@ -61,6 +65,10 @@ export class Connection implements RoutedStream {
           const attempt = transport.startAttempt(timeoutCount, 0, signal);
           try {
             const response = await transport.fetchResponse(endpoint, request, this.token, attempt);
+            if (response.status !== (request.expectedStatus ?? response.status))
+              throw new Error(
+                `the response has status ${response.status} instead of ${request.expectedStatus}`,
+              );
             return parseResponse(response.headers, await attempt.readText(response));
           } finally {
             attempt.release();

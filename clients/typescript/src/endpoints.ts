@@ -84,6 +84,10 @@ export class EndpointList {
     this.current = current;
   }
 
+  sharesUrl(other: EndpointList): boolean {
+    return this.all.some(({ url }) => other.all.some((endpoint) => endpoint.url === url));
+  }
+
   /** Selects the next endpoint without a recent failure. Concurrent failures advance the list only once. */
   advanceFrom(endpoint: Endpoint): void {
     if (endpoint !== this.current) return;

@@ -48,6 +48,15 @@ export class RetryTimeoutError extends TailwaterError {
   }
 }
 
+export function hasErrorCode(error: unknown, code: string): boolean {
+  return error instanceof ResponseError && error.code === code;
+}
+
+/** Whether the stream, or the incarnation that the request names, does not exist or is soft-deleted. */
+export function isAbsentStream(error: unknown): boolean {
+  return error instanceof ResponseError && [404, 410].includes(error.status);
+}
+
 /** The body of a node's error response. */
 export interface Problem {
   code?: string;

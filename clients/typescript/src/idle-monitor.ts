@@ -3,8 +3,9 @@
 import type { AppendSource } from "./append.js";
 import type { Batcher } from "./batcher.js";
 import { ResponseError, StreamClosedError } from "./errors.js";
+import { parseIncarnation } from "./incarnation.js";
 import { buildCloseHeaders, buildStreamPath, parseClosure, type ResultHeaders } from "./protocol.js";
-import { Abortable } from "./signals.js";
+import { Abortable, startBackgroundTimer } from "./signals.js";
 
 const MAX_PROBE_INTERVAL_MS = 1000;
 const MIN_PROBES_PER_WRITER_TIMEOUT = 4;
@@ -26,9 +27,20 @@ function scheduleCheck(batcher: Batcher, monitor: IdleMonitor, time: number): vo
     schedule.delete(tickTime);
     for (const dueMonitor of monitors) dueMonitor.checkActivity();
   };
-  const timer: unknown = setTimeout(runChecks, Math.max(0, Math.ceil(tickTime - performance.now())));
-  // In Node.js, probes alone must not keep the process running.
-  (timer as { unref?: () => void }).unref?.();
+  startBackgroundTimer(runChecks, Math.max(0, Math.ceil(tickTime - performance.now())));
+}
+
+function rejectReplacement(source: AppendSource, headers: ResultHeaders): void {
+  const incarnation = parseIncarnation(headers);
+  if (!incarnation || source.isProvisional) return;
+  source.setIncarnation(incarnation);
+  if (source.incarnation && source.incarnation !== incarnation)
+    throw new ResponseError(
+      "stream_recreated",
+      "the stream was deleted and created again",
+      410,
+      new Headers(),
+    );
 }
 
 function rejectClosure(headers: ResultHeaders): void {
@@ -115,10 +127,13 @@ export class IdleMonitor {
     };
     try {
       if (this.#renewerCount > 0 && this.#supportsRenewals) {
-        await this.batcher.sendAppend(source, undefined, "", undefined);
+        await this.batcher.sendAppend(source, undefined, "");
       } else {
         const request = { method: "HEAD", path: buildStreamPath(source.name), signal: this.#stop.signal };
-        await source.connection.sendRequest(request, rejectClosure);
+        await source.connection.sendRequest(request, (headers) => {
+          rejectReplacement(source, headers);
+          rejectClosure(headers);
+        });
       }
     } catch (error) {
       // An outage does not fail a producer that has nothing to append.

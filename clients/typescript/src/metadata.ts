@@ -1,10 +1,14 @@
 /** The metadata of streams, from `HEAD` and from listings. */
 
 import type { Connection } from "./connection.js";
-import { ResponseError } from "./errors.js";
+import { isAbsentStream } from "./errors.js";
+import { completeFences } from "./fences.js";
+import { parseIncarnation } from "./incarnation.js";
 import {
   buildStreamPath,
   type CloseReason,
+  getAddressableName,
+  getStoredName,
   parseClosure,
   parseOffset,
   parseStartOffset,
@@ -12,6 +16,7 @@ import {
 } from "./protocol.js";
 
 export interface StreamMetadata {
+  /** The argument of `getStream` for this stream. */
   name: string;
   contentType: string;
   /** The first retained position. */
@@ -60,13 +65,18 @@ export async function fetchMetadata(connection: Connection, signal: AbortSignal 
     expiresAt: parseTime(headers.get("Stream-Expires-At")),
     writerTimeoutSeconds: parseSeconds(headers.get("Stream-Writer-Timeout")),
   });
+  await completeFences(connection, signal);
   try {
     return await connection.sendRequest(
       { method: "HEAD", path: buildStreamPath(name), signal },
-      parseMetadata,
+      (headers) => {
+        connection.incarnation = parseIncarnation(headers);
+        return parseMetadata(headers);
+      },
     );
   } catch (error) {
-    if (error instanceof ResponseError && [404, 410].includes(error.status)) return undefined;
+    connection.incarnation = undefined;
+    if (isAbsentStream(error)) return undefined;
     throw error;
   }
 }
@@ -75,7 +85,7 @@ export async function* listStreams(
   connection: Connection,
   { prefix = "", after, pageSize = 1000, signal }: ListOptions,
 ): AsyncGenerator<StreamMetadata> {
-  let cursor = after ?? null;
+  let cursor = after?.endsWith("//") ? getStoredName(after) : (after ?? null);
   do {
     const query = { prefix, limit: `${pageSize}`, ...(cursor && { after: cursor }) };
     const page: { streams: ListEntry[]; next_after: string | null } = await connection.sendRequest(
@@ -84,7 +94,7 @@ export async function* listStreams(
     );
     for (const entry of page.streams) {
       yield {
-        name: entry.name,
+        name: getAddressableName(entry.name),
         contentType: entry.content_type,
         startOffset: entry.start_offset,
         nextOffset: entry.next_offset,

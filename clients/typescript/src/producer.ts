@@ -8,7 +8,7 @@ import type { Content, Encoding } from "./encoding.js";
 import { TailwaterError } from "./errors.js";
 import { IdleMonitor } from "./idle-monitor.js";
 import { submitValues } from "./pipe.js";
-import { type CloseReason, type Closure, parseClosure, type ResultHeaders } from "./protocol.js";
+import { type CloseReason, type Closure, parseClosure } from "./protocol.js";
 
 export interface ProducerOptions {
   /** For fencing: a higher `epoch` stops earlier producers with this `id`. Default: a random ID. */
@@ -38,6 +38,8 @@ export class Producer<T> {
     this.#sequence = new AppendSequence(connection, batcher, encoding, contentType, ownIdentity, signal);
     if (identity) this.#sequence.checkEpoch = (content) => this.#checkEpoch(content);
     this.#idleMonitor = new IdleMonitor(this.#sequence, batcher);
+    // After a failure, the first request repeats the binding and reports its error.
+    this.#sequence.startBinding().catch(() => {});
   }
 
   /** The position after the last acknowledged append. */
@@ -119,7 +121,9 @@ export class Producer<T> {
    */
   async #checkEpoch(content: Content): Promise<void> {
     try {
-      await this.#sendRequest(UNREACHABLE_SEQUENCE, content, undefined);
+      await this.#sequence.raceWithAbort(
+        this.batcher.sendAppend(this.#sequence, UNREACHABLE_SEQUENCE, content),
+      );
     } catch (error) {
       if (!isSequenceGap(error)) throw error;
       if (Number(error.headers.get("Producer-Expected-Seq")) > 0) throw this.#buildEpochError();
@@ -130,7 +134,7 @@ export class Producer<T> {
     this.#idleMonitor.stopProbes();
     this.#sequence.endValues();
     await this.flush();
-    const headers = await this.#sendRequest(this.#sequence.acknowledgedCount, "", reason);
+    const headers = await this.#sequence.sendClosure(reason);
     // A duplicate of another producer's append succeeds without closing the stream.
     if (headers.get("producer-seq") && !headers.get("stream-closed")) throw this.#buildEpochError();
     return parseClosure(headers);
@@ -139,14 +143,5 @@ export class Producer<T> {
   #buildEpochError(): TailwaterError {
     const { id, epoch } = this.#sequence.identity;
     return new TailwaterError("epoch_in_use", `producer ${id} has used epoch ${epoch}; use a higher epoch`);
-  }
-
-  #sendRequest(
-    sequence: number,
-    content: Content,
-    closeReason: CloseReason | undefined,
-  ): Promise<ResultHeaders> {
-    const result = this.batcher.sendAppend(this.#sequence, sequence, content, closeReason);
-    return this.#sequence.raceWithAbort(result);
   }
 }

@@ -13,6 +13,16 @@ export type ResultHeaders = Pick<Headers, "get">;
 
 export const MAX_APPEND_BYTES = 8 * 1024 * 1024 - 1;
 
+/** Nodes ignore one trailing slash of a name. */
+export function getStoredName(name: string): string {
+  return name.endsWith("/") ? name.slice(0, -1) : name;
+}
+
+/** The inverse of `getStoredName`. */
+export function getAddressableName(storedName: string): string {
+  return storedName.endsWith("/") ? `${storedName}/` : storedName;
+}
+
 export function buildStreamPath(name: string, resource: "stream" | "trim" = "stream"): string {
   const segments = name.split("/");
   if (segments.some((segment) => segment === "." || segment === "..")) {

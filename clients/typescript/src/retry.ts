@@ -18,6 +18,11 @@ export function isRetryable(error: unknown): boolean {
   return status !== 501 && status !== 505 && code !== "storage_corrupt";
 }
 
+/** Whether the retryable `error` proves that its attempt has no effect. A proxy's status does not. */
+function isDefiniteRefusal(error: unknown): boolean {
+  return error instanceof ResponseError && [429, 503].includes(error.status) && error.code !== "http_error";
+}
+
 function parseRetryAfterMs(headers: Headers): number {
   const milliseconds = headers.get("Retry-After-Ms") ?? "";
   if (/^\d+$/.test(milliseconds)) return Number(milliseconds);
@@ -28,6 +33,8 @@ function parseRetryAfterMs(headers: Headers): number {
 /** Consecutive failures of one operation. */
 export class RetryState {
   timeoutCount = 0;
+  /** Whether a node may have executed a failed attempt, or may yet execute it. */
+  isOutcomeUnknown = false;
   #failureCount = 0;
   #retryAfterMs = 0;
   #hasRefreshedToken = false;
@@ -45,6 +52,10 @@ export class RetryState {
     return this.#failureCount === 0 ? routes.selectEndpoint(this.connection) : endpoints.current;
   }
 
+  exceedsTimeout(delayMs: number): boolean {
+    return performance.now() + delayMs - this.startTime > this.timeoutMs;
+  }
+
   reportSuccess(): void {
     this.connection.transport.reportState(this, "connected");
   }
@@ -60,14 +71,13 @@ export class RetryState {
         return;
       }
       if (!isRetryable(error)) throw error;
+      this.isOutcomeUnknown ||= !isDefiniteRefusal(error);
       // A refreshed token can expire during an outage.
       this.#hasRefreshedToken = false;
       if (error instanceof IdleTimeoutError) this.timeoutCount++;
       transport.endpoints.advanceFrom(endpoint);
       const delayMs = this.#takeDelayMs(error);
-      if (performance.now() + delayMs - this.startTime > this.timeoutMs) {
-        throw new RetryTimeoutError(this.timeoutMs, error);
-      }
+      if (this.exceedsTimeout(delayMs)) throw new RetryTimeoutError(this.timeoutMs, error);
       transport.reportState(this, "reconnecting");
       transport.options.onRetry?.(error);
       if (delayMs > 0) await sleep(delayMs, this.signal);

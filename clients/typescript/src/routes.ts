@@ -2,6 +2,7 @@
 
 import { Endpoint, normalizeUrl } from "./endpoints.js";
 import { ResponseError } from "./errors.js";
+import { getStoredName } from "./protocol.js";
 import { isRetryable } from "./retry.js";
 import type { Transport } from "./transport.js";
 
@@ -50,10 +51,7 @@ export class RouteTable {
   /** Returns the endpoint of the stream's leader, or the current one if that is unknown or has failed. */
   selectEndpoint(stream: RoutedStream): Endpoint {
     if (this.#hashName && this.#leaders.length > 0) {
-      // Nodes ignore one trailing slash.
-      stream.groupIndex ??= Number(
-        this.#hashName(stream.name.replace(/\/$/, "")) % BigInt(this.#leaders.length),
-      );
+      stream.groupIndex ??= Number(this.#hashName(getStoredName(stream.name)) % BigInt(this.#leaders.length));
       const endpoint = this.#leaders[stream.groupIndex];
       if (endpoint && !endpoint.failure) return endpoint;
     }

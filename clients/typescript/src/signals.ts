@@ -19,6 +19,12 @@ export async function sleep(delayMs: number, signal: AbortSignal | undefined): P
   await raceWithSignal(expiry, signal).finally(() => clearTimeout(timer));
 }
 
+/** Starts a timer that does not keep a Node.js process running. */
+export function startBackgroundTimer(callback: () => void, delayMs: number): void {
+  const timer: unknown = setTimeout(callback, delayMs);
+  (timer as { unref?: () => void }).unref?.();
+}
+
 export interface Deferred<T> {
   promise: Promise<T>;
   resolve(value: T): void;

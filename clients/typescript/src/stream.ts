@@ -2,6 +2,8 @@ import type { Batcher } from "./batcher.js";
 import { Connection } from "./connection.js";
 import { BYTE_ENCODING, JSON_ENCODING } from "./encoding.js";
 import { ResponseError } from "./errors.js";
+import { completeFences } from "./fences.js";
+import { buildCondition, sendCreation, sendToIncarnation } from "./incarnation.js";
 import { fetchMetadata, type StreamMetadata } from "./metadata.js";
 import { Producer, type ProducerOptions } from "./producer.js";
 import {
@@ -9,8 +11,8 @@ import {
   buildStreamPath,
   type CloseReason,
   type Closure,
+  getStoredName,
   parseClosure,
-  parseOffset,
   parseStartOffset,
 } from "./protocol.js";
 import { type Chunk, type ReadOptions, readBytes, readMessages, readText } from "./reader.js";
@@ -56,13 +58,14 @@ export class Stream {
   }
 
   /** Creates the stream, or confirms that it has this configuration. Returns its tail offset. */
-  create(options: CreateOptions = {}): Promise<string> {
+  async create(options: CreateOptions = {}): Promise<string> {
     const headers = {
       "Content-Type": options.contentType ?? DEFAULT_CONTENT_TYPE,
       ...buildTimeoutHeaders(options),
     };
     this.connection.writerTimeoutSeconds = options.writerTimeoutSeconds;
-    return this.connection.sendRequest({ method: "PUT", path: this.#path, headers }, parseOffset);
+    await completeFences(this.connection);
+    return sendCreation(this.connection, headers);
   }
 
   /** Sends a `HEAD` request, which does not renew the TTL. Returns `undefined` if the stream does not exist. */
@@ -83,43 +86,43 @@ export class Stream {
     if (options.offset !== undefined) headers["Stream-Fork-Offset"] = `${options.offset}`;
     if (options.subOffset !== undefined) headers["Stream-Fork-Sub-Offset"] = `${options.subOffset}`;
     fork.connection.writerTimeoutSeconds = options.writerTimeoutSeconds;
-    await fork.connection.sendRequest(
-      { method: "PUT", path: fork.#path, headers, isLongRunning: true },
-      parseOffset,
-    );
+    await completeFences(fork.connection, undefined, this.name);
+    await sendCreation(fork.connection, headers, this.name);
     return fork;
   }
 
   /** Discards the bytes before `offset`: a token, a byte position or `"now"`. Returns the first retained offset. */
   async trim(offset: string | number): Promise<string> {
-    const query = { offset: `${offset}` };
-    if (offset === "now") {
-      // A retry with "now" would also discard the bytes that were appended since the first attempt.
-      const metadata = await this.getMetadata();
-      query.offset = metadata?.nextOffset ?? "0";
-    }
-    return this.connection.sendRequest(
-      { method: "POST", path: buildStreamPath(this.name, "trim"), query },
-      parseStartOffset,
-    );
+    const { connection } = this;
+    const request = {
+      method: "POST",
+      path: buildStreamPath(this.name, "trim"),
+      query: { offset: `${offset}` },
+    };
+    if (offset !== "now") return sendToIncarnation(connection, request, parseStartOffset);
+    // A retry with "now" would also discard the bytes that were appended since the first attempt.
+    request.query.offset = (await this.getMetadata())?.nextOffset ?? "0";
+    const headers = buildCondition("Stream-Incarnation", connection.incarnation);
+    return connection.sendRequest({ ...request, headers }, parseStartOffset);
   }
 
   /** Closes the stream, which stops its producers. A closed stream keeps its first reason. */
   close(reason: CloseReason = "completed"): Promise<Closure> {
-    return this.connection.sendRequest(
-      { method: "POST", path: this.#path, headers: buildCloseHeaders(reason) },
-      parseClosure,
-    );
+    const request = { method: "POST", path: this.#path, headers: buildCloseHeaders(reason) };
+    return sendToIncarnation(this.connection, request, parseClosure);
   }
 
   /** Also succeeds if the stream does not exist, which a retry cannot distinguish from its own deletion. */
   async delete(): Promise<void> {
+    const { connection } = this;
+    // An earlier producer must not bind itself to the incarnation that the caller creates next.
+    await Promise.allSettled(connection.transport.pendingBindings.getValues(getStoredName(this.name)));
+    const request = { method: "DELETE", path: this.#path, expectedStatus: 204 };
+    const clearIncarnation = () => {
+      connection.incarnation = undefined;
+    };
     try {
-      // An abandoned attempt could delete a later stream of this name, so it gets the longest timeout.
-      await this.connection.sendRequest(
-        { method: "DELETE", path: this.#path, isLongRunning: true },
-        () => {},
-      );
+      await sendToIncarnation(connection, request, clearIncarnation, clearIncarnation);
     } catch (error) {
       const isAbsent = error instanceof ResponseError && /^stream_(not_found|soft_deleted)$/.test(error.code);
       if (!isAbsent) throw error;

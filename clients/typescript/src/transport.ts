@@ -7,6 +7,7 @@ import { type HttpOptions, type HttpResponse, sendWithFetch } from "./http.js";
 import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { RouteTable } from "./routes.js";
+import { SetMap } from "./set-map.js";
 
 export interface HttpRequest {
   method: string;
@@ -32,6 +33,8 @@ function isEndpointFailure(error: unknown): boolean {
 export class Transport {
   readonly endpoints: EndpointList;
   readonly routes: RouteTable = new RouteTable(this);
+  /** The unanswered requests of producers for their incarnation, by stored name. */
+  readonly pendingBindings = new SetMap<string, Promise<void>>();
   readonly maxIdleTimeoutMs: number;
   connectionState: ConnectionState = "connecting";
   /** Set by the first batch or burst of requests. Until then, the cost of `fetch` does not matter. */
@@ -102,7 +105,7 @@ export class Transport {
       body: body ?? null,
     };
     // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.
-    if (query?.live) options.cache = "no-store";
+    if (query?.live || query?.incarnation) options.cache = "no-store";
     const startTime = performance.now();
     const response = await attempt.waitFor(
       this.isBusy && !this.options.fetch && canUseNodeHttp()
@@ -112,7 +115,11 @@ export class Transport {
     if (response.status < 200 || response.status >= 300) {
       const text = await attempt.readText(response);
       const hasProblem = text !== "" && response.headers.get("Content-Type") === "application/problem+json";
-      throw buildResponseError(response.status, response.getAllHeaders(), hasProblem ? JSON.parse(text) : {});
+      // The response to `HEAD` has no body.
+      const problem = hasProblem
+        ? JSON.parse(text)
+        : { code: response.headers.get("stream-error-code") ?? undefined };
+      throw buildResponseError(response.status, response.getAllHeaders(), problem);
     }
     this.#lastResponseTimeMs = performance.now() - startTime;
     endpoint.failure = undefined;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "@tailwater/client";
 import { BatchResultParser } from "../dist/batch.js";
-import { createRandom, TEST_OPTIONS } from "./support.js";
+import { createRandom, LOOKUP_HEADERS, TEST_OPTIONS } from "./support.js";
 
 const buildOffset = (position) => `0000000000000042_${`${position}`.padStart(16, "0")}`;
 const buildSuccess = (index, offset) => ({ index, status: 200, "stream-next-offset": offset });
@@ -53,6 +53,7 @@ test(
     const fetch = async (url, { method, body }) => {
       const { pathname } = new URL(url);
       if (method === "GET") return new Response(null, { status: 404 });
+      if (method === "HEAD") return new Response(null, { headers: LOOKUP_HEADERS });
       const bytes = Buffer.from(body);
       if (pathname !== "/v1/batch") {
         const offset = storeContent(decodeURIComponent(pathname.split("/").at(-1)), bytes);

@@ -5,6 +5,7 @@ import {
   collectChunks,
   collectText,
   createGate,
+  LOOKUP_HEADERS,
   readNextData,
   startCluster,
   TEST_OPTIONS,
@@ -119,7 +120,7 @@ test("client", TEST_OPTIONS, async (context) => {
     await stream.delete();
     await assert.rejects(collectText(reader), { code: "stream_not_found" });
     await stream.create();
-    await assert.rejects(producer.append("b"), { code: "producer_seq_gap" });
+    await assert.rejects(producer.append("b"), { code: "stream_recreated" });
     await assert.rejects(collectText(stream.readText({ offset })), { code: "stream_recreated" });
   });
 
@@ -147,6 +148,7 @@ test("client", TEST_OPTIONS, async (context) => {
     const statuses = [503, 504, 200];
     const tuples = [];
     const replaceResponse = async (url, request) => {
+      if (request.method === "HEAD") return fetch(url, request);
       tuples.push(JSON.stringify(request.headers));
       const status = statuses.shift();
       const response = status === 503 ? undefined : await fetch(url, request);
@@ -241,23 +243,6 @@ test("client", TEST_OPTIONS, async (context) => {
     await completion;
   });
 
-  await context.test("does not abandon a slow deletion, which could delete a later stream", async () => {
-    const otherTimeout = createGate();
-    let deletionCount = 0;
-    const delayRequest = async (url, request) => {
-      if (request.method === "DELETE") deletionCount++;
-      await otherTimeout;
-      return fetch(url, request);
-    };
-    const slowClient = new Client({
-      endpoints,
-      fetch: delayRequest,
-      onRetry: () => setTimeout(otherTimeout.resolve, 100),
-    });
-    await Promise.all([slowClient.getStream("slow").delete(), slowClient.getStream("slow").getMetadata()]);
-    assert.equal(deletionCount, 1);
-  });
-
   await context.test("forks, trims, and returns equal metadata from HEAD and from a listing", async () => {
     const source = await createStream("tree/ü %", { ttlSeconds: 600, writerTimeoutSeconds: 500 });
     await source.createProducer().pipeFrom(["Hello world"]);
@@ -284,7 +269,7 @@ test("client", TEST_OPTIONS, async (context) => {
       await Promise.resolve();
       Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 200);
       await new Promise((resolve) => setTimeout(resolve));
-      return new Response(null, { status: 204 });
+      return new Response(null, { status: 204, headers: LOOKUP_HEADERS });
     };
     const options = { endpoints, fetch: stallProcess, idleTimeoutMs: 100, retryTimeoutMs: 0 };
     await assert.doesNotReject(new Client(options).getStream("stall").delete());

@@ -6,7 +6,16 @@ import { setImmediate as waitForImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Client } from "@tailwater/client";
-import { createGate, TEST_OPTIONS, waitUntil } from "./support.js";
+import { createGate, LOOKUP_HEADERS, TEST_OPTIONS, waitUntil } from "./support.js";
+
+/** `answerRequest` receives all requests but lookups and fences. */
+function getStream(answerRequest) {
+  const fetch = async (url, request) =>
+    request.method === "HEAD" || request.headers["Producer-Fence"]
+      ? new Response(null, { status: 204, headers: LOOKUP_HEADERS })
+      : answerRequest(url, request);
+  return new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a");
+}
 
 /** Each request waits for `responseGate`, and then receives its status. */
 function createProducer(options) {
@@ -16,7 +25,7 @@ function createProducer(options) {
     requests.push(request);
     return new Response(null, { status: await responseGate, headers: { "Stream-Next-Offset": "1_1" } });
   };
-  const stream = new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a");
+  const stream = getStream(fetch);
   return { producer: stream.createProducer(options), responseGate, requests };
 }
 
@@ -78,7 +87,7 @@ test("results that arrive in reverse order settle the appends in sequence order"
     const status = await statusGates[sequence];
     return new Response(null, { status, headers: { "Stream-Next-Offset": `1_${sequence}` } });
   };
-  const producer = new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a").createProducer();
+  const producer = getStream(fetch).createProducer();
   const firstResult = producer.append("a");
   await waitUntil("the first append is sent", () => statusGates.length === 1);
   statusGates[0].resolve(200);
@@ -109,7 +118,7 @@ test("a retained offset does not retain the response to its batch", TEST_OPTIONS
     const text = Array.from({ length: itemCount }, buildLine).join("");
     return new Response(text, { headers: { "Stream-Next-Offset": offset } });
   };
-  const stream = new Client({ endpoints: ["http://node.invalid"], fetch }).getStream("a");
+  const stream = getStream(fetch);
   const producers = Array.from({ length: 6 }, () => stream.createProducer());
   const [initialBytes, offsets] = [measureHeapBytes(), []];
   while (offsets.length < 600)

@@ -36,8 +36,11 @@ class AppendHead:
 
     def __init__(self, connection: Connection, headers: dict[str, str]) -> None:
         self.connection = connection
+        self.set_headers(headers)
+
+    def set_headers(self, headers: dict[str, str]) -> None:
         self.headers = headers
-        self.line_prefix = json.dumps({"stream": connection.name, **headers}).encode()[:-1]
+        self.line_prefix = json.dumps({"stream": self.connection.name, **headers}).encode()[:-1]
 
 
 class Append:
@@ -71,6 +74,10 @@ class Append:
         self.retry_state: RetryState | None = None
         self.is_sent = self.is_abandoned = self.may_overtake = False
 
+    def may_be_stored(self) -> bool:
+        """For a failed append."""
+        return self.retry_state is not None and self.retry_state.is_outcome_unknown
+
 
 class Batcher:
     def __init__(self, cluster: Cluster) -> None:
@@ -84,11 +91,20 @@ class Batcher:
         self._next_dispatch_time = 0.0
         self._last_item_count = 0
         self._next_batch_time = 0.0
+        self._retry_timers: dict[Append, asyncio.TimerHandle] = {}
 
     def send_append(self, append: Append) -> None:
         """Retries `append` until it has an outcome."""
         self.unfinished_count += 1
         self._enqueue_append(append)
+
+    def fail_waiting_appends(self) -> None:
+        """For a closed client, whose event loop may run no further timers. Producers then start fences."""
+        for append in list(self._retry_timers):
+            self._end_backoff(append)
+        while self._queues:
+            for append in self._queues.popitem()[1]:
+                self._fail_append(append, TailwaterError("client_closed", "the client is closed"))
 
     def _enqueue_append(self, append: Append) -> None:
         connection, state = append.head.connection, append.retry_state
@@ -222,9 +238,15 @@ class Batcher:
             self._fail_append(append, permanent_error)
             return
         if delay:
-            asyncio.get_running_loop().call_later(delay, self._enqueue_append, append)
+            self._retry_timers[append] = asyncio.get_running_loop().call_later(
+                delay, self._end_backoff, append
+            )
         else:
             self._enqueue_append(append)
+
+    def _end_backoff(self, append: Append) -> None:
+        self._retry_timers.pop(append).cancel()
+        self._enqueue_append(append)
 
     def _fail_append(self, append: Append, error: Exception) -> None:
         append.error = error

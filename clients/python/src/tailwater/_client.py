@@ -1,5 +1,6 @@
 """The asyncio API."""
 
+import asyncio
 import ssl
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Any, Self
@@ -11,7 +12,9 @@ from ._batcher import Batcher
 from ._cluster import Cluster
 from ._connection import AsyncTokenProvider, Connection, ConnectionListener, ConnectionState
 from ._encoding import MessageEncoder, TextEncoder
-from ._errors import ResponseError, TailwaterError
+from ._errors import ABSENT_STATUSES, ResponseError, TailwaterError
+from ._fences import complete_fences
+from ._incarnation import add_condition, send_creation, send_to_incarnation
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import (
     DEFAULT_CONTENT_TYPE,
@@ -22,13 +25,14 @@ from ._protocol import (
     build_close_headers,
     build_optional_headers,
     build_stream_path,
+    get_stored_name,
     parse_closure,
     parse_listing,
     parse_offset,
     parse_stream_info,
 )
 from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, read_chunks
-from ._renewal import Renewer
+from ._renewal import build_renewal_request
 from ._retry import RetryPolicy
 from ._routing import RouteTable
 from ._transport import AiohttpTransport, HttpxTransport, Request
@@ -81,66 +85,78 @@ class AsyncStream:
             "stream-fork-offset": offset,
             "stream-fork-sub-offset": sub_offset,
         }
-        return await self._send_creation(headers, ttl_seconds, writer_timeout_seconds)
+        await complete_fences(self._connection, source_name)
+        return await self._send_creation(headers, ttl_seconds, writer_timeout_seconds, source_name)
 
     async def _send_creation(
-        self, headers: Mapping[str, object], ttl_seconds: int | None, writer_timeout_seconds: int | None
+        self,
+        headers: Mapping[str, object],
+        ttl_seconds: int | None,
+        writer_timeout_seconds: int | None,
+        source_name: str | None = None,
     ) -> str:
         headers = {**headers, "stream-ttl": ttl_seconds, "stream-writer-timeout": writer_timeout_seconds}
         request = Request("PUT", self._path, build_optional_headers(headers))
-        self._created_info = await self._request_info(request)
+        await complete_fences(self._connection, self.name)
+        self._created_info = await send_creation(self._connection, request, self._parse_info, source_name)
         return self._created_info.next_offset
 
-    async def _request_info(self, request: Request) -> StreamInfo:
-        return await self._connection.send_request(
-            request, lambda headers, _: parse_stream_info(self.name, headers)
-        )
+    def _parse_info(self, headers: Mapping[str, str], _: bytes) -> StreamInfo:
+        self._connection.incarnation = headers.get("stream-incarnation")
+        return parse_stream_info(self.name, headers)
 
     async def get_info(self) -> StreamInfo | None:
         """Sends `HEAD`. Returns `None` if the stream does not exist or is soft-deleted."""
+        await complete_fences(self._connection, self.name)
         try:
-            return await self._request_info(Request("HEAD", self._path, {}))
+            return await self._connection.send_request(Request("HEAD", self._path, {}), self._parse_info)
         except ResponseError as error:
-            if error.status not in (404, 410):
+            if error.status not in ABSENT_STATUSES:
                 raise
+            self._connection.incarnation = None
             return None
 
     async def renew_writer_timeout(self) -> None:
         """Restarts the writer timeout without an append. A producer's `with` block calls this as needed."""
-        request = Request("POST", self._path, {"stream-keep-alive": "true"})
-        await self._connection.send_request(request, lambda headers, _: parse_offset(headers))
-
-    def _create_renewer(self, get_acknowledged_offset: Callable[[], str | None]) -> Renewer:
-        cluster = self._connection.cluster
-        return Renewer(
-            cluster, self._created_info, self.get_info, self.renew_writer_timeout, get_acknowledged_offset
-        )
+        request = build_renewal_request(self.name)
+        await send_to_incarnation(self._connection, request, lambda headers, _: parse_offset(headers))
 
     async def trim(self, offset: str | int) -> str:
         """Discards the bytes before `offset`. Returns the first retained offset."""
-        if offset == "now":
-            # A delayed attempt with `now` would discard bytes that were appended after this call.
-            if not (info := await self.get_info()):
-                raise TailwaterError("stream_not_found", "the stream does not exist")
-            offset = info.next_offset
-        request = Request("POST", f"{build_stream_path(self.name, 'trim')}?offset={quote(str(offset))}", {})
-        return await self._connection.send_request(
-            request, lambda headers, _: parse_offset(headers, "stream-start-offset")
+
+        def build_request(end_offset: str | int) -> Request:
+            return Request(
+                "POST", f"{build_stream_path(self.name, 'trim')}?offset={quote(str(end_offset))}", {}
+            )
+
+        def parse_start_offset(headers: Mapping[str, str], _: bytes) -> str:
+            return parse_offset(headers, "stream-start-offset")
+
+        if offset != "now":
+            return await send_to_incarnation(self._connection, build_request(offset), parse_start_offset)
+        # A delayed attempt with `now` would discard bytes that were appended after this call.
+        if not (info := await self.get_info()):
+            raise TailwaterError("stream_not_found", "the stream does not exist")
+        request = add_condition(
+            build_request(info.next_offset), "stream-incarnation", self._connection.incarnation
         )
+        return await self._connection.send_request(request, parse_start_offset)
 
     async def close(self, reason: CloseReason = "completed") -> Closure:
         """Closes the stream, which stops its producers. A closed stream keeps its first reason."""
         request = Request("POST", self._path, build_close_headers(reason))
-        return await self._connection.send_request(request, lambda headers, _: parse_closure(headers))
+        return await send_to_incarnation(self._connection, request, lambda headers, _: parse_closure(headers))
 
     async def delete(self) -> None:
         """Also succeeds if the stream does not exist, as it does not for the retry of a deletion."""
-        # An abandoned attempt can delete a later stream of this name, so it gets the longest timeout.
-        attempt_timeout = self._connection.cluster.policy.idle_timeout
+        # An earlier producer must not bind itself to the incarnation that the caller creates next.
+        bindings = self._connection.cluster.pending_bindings
+        if tasks := [task for task, name in bindings.items() if name == get_stored_name(self.name)]:
+            await asyncio.wait(tasks)
+        request = Request("DELETE", self._path, {}, expected_status=204)
         try:
-            await self._connection.send_request(
-                Request("DELETE", self._path, {}), lambda *_: None, attempt_timeout
-            )
+            await send_to_incarnation(self._connection, request, lambda *_: None, lambda: None)
+            self._connection.incarnation = None
         except ResponseError as error:
             if error.code not in ("stream_not_found", "stream_soft_deleted"):
                 raise
@@ -152,7 +168,7 @@ class AsyncStream:
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
         return AsyncProducer(
-            self._connection, self._batcher, content_type, TextEncoder(), identity, self._create_renewer
+            self._connection, self._batcher, content_type, TextEncoder(), identity, self._created_info
         )
 
     def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> AsyncProducer[object]:
@@ -163,7 +179,7 @@ class AsyncStream:
             JSON_CONTENT_TYPE,
             MessageEncoder(),
             identity,
-            self._create_renewer,
+            self._created_info,
         )
 
     def read_bytes(
@@ -228,6 +244,8 @@ class AsyncClient:
     ) -> AsyncGenerator[StreamInfo, None]:
         """Yields streams in the bytewise order of their names. A token function receives `prefix`."""
         connection = Connection(prefix, self._cluster, self._token)
+        if after and after.endswith("//"):
+            after = get_stored_name(after)
         while True:
             query = {"prefix": prefix, "limit": page_size} | ({"after": after} if after else {})
             request = Request("GET", f"/v1/streams?{urlencode(query, quote_via=quote)}", {})
@@ -240,6 +258,7 @@ class AsyncClient:
     async def close(self) -> None:
         """Closes the connections. Flush the producers first."""
         await self._cluster.close()
+        self._batcher.fail_waiting_appends()
 
     async def __aenter__(self) -> Self:
         return self

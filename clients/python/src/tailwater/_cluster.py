@@ -10,6 +10,7 @@ from contextlib import asynccontextmanager, suppress
 from typing import Any
 
 from ._errors import ResponseError, TailwaterError, read_response_error
+from ._protocol import InvalidResponseError
 from ._retry import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     MIN_UPLOAD_BYTES_PER_SECOND,
@@ -33,9 +34,12 @@ class Cluster:
         self.routes = routes
         self.policy = policy
         self.request_pools: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(POOL_SIZE))
+        self.background_fence_lock = asyncio.Lock()
+        self.pending_bindings: dict[asyncio.Task[None], str] = {}
+        """The unanswered requests of producers for their incarnation, with the stream's stored name."""
         self._transport = transport
         self._tasks: set[asyncio.Task[None]] = set()
-        self._is_closed = False
+        self.is_closed = False
         self._is_refreshing = False
         self._next_routes_time = 0.0
         self._routes_headers: dict[str, str] = {}
@@ -53,14 +57,14 @@ class Cluster:
 
         `attempt_timeout` limits the wait for the head, and for each chunk unless `idle_timeout` is greater.
         """
-        if self._is_closed:
+        if self.is_closed:
             raise TailwaterError("client_closed", "the client is closed")
         target, headers = request.target, request.headers
         if route.query:
             target += ("&" if "?" in target else "?") + route.query
         if token:
             headers = {**headers, "authorization": f"Bearer {token}"}
-        request = Request(request.method, target, headers, request.body)
+        request = Request(request.method, target, headers, request.body, request.expected_status)
         upload_time = len(request.body) / MIN_UPLOAD_BYTES_PER_SECOND
         upload_timeout = upload_time and upload_time * attempt_timeout / FIRST_ATTEMPT_TIMEOUT_SECONDS
         head_timeout = min(attempt_timeout, self.policy.idle_timeout) + upload_timeout
@@ -70,8 +74,12 @@ class Cluster:
             ) as response:
                 if not 200 <= response.status < 300:
                     raise await read_response_error(response)
+                if request.expected_status not in (None, response.status):
+                    raise InvalidResponseError(
+                        f"the status is {response.status}, not {request.expected_status}"
+                    )
                 self.routes.failed_urls.discard(route.url)
-                if not self._is_refreshing and not self._is_closed:
+                if not self._is_refreshing and not self.is_closed:
                     self._is_refreshing = True
                     self.start_task(self._refresh_routes(route.url, token))
                 yield response
@@ -88,7 +96,7 @@ class Cluster:
         return task
 
     async def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         # A task that is cancelled before its first step would not run its exception handlers.
         await asyncio.sleep(0)
         for task in self._tasks:

@@ -1,7 +1,6 @@
 """The requests of one stream, with retries and token refresh."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Literal, TypeVar
 
@@ -9,9 +8,9 @@ from ._cluster import Cluster, logger
 from ._errors import ResponseError, RetryTimeoutError, TailwaterError
 from ._retry import (
     ATTEMPT_ERRORS,
-    FIRST_ATTEMPT_TIMEOUT_SECONDS,
     RetryState,
     TokenProviderError,
+    is_definite_refusal,
     is_retryable,
 )
 from ._routing import Route, hash_stream_name
@@ -37,20 +36,25 @@ class Connection:
         self.name_hash = hash_stream_name(name)
         self.cluster = cluster
         self.state: ConnectionState = "connecting"
+        self.incarnation: str | None = None
+        """The last incarnation that this handle has seen. Another handle may have replaced it since."""
         self.token = None if callable(token) else token
         self.needs_token = callable(token)
-        self._token_provider = token if callable(token) else None
+        self.token_provider = token if callable(token) else None
         self._listener = listener
         self._retry_states: set[RetryState] = set()
+
+    def create_retry_state(self) -> RetryState:
+        return RetryState(self.cluster.policy.retry_timeout)
 
     async def send_request(
         self,
         request: Request,
         parse_response: Callable[[Mapping[str, str], bytes], T],
-        attempt_timeout: float = FIRST_ATTEMPT_TIMEOUT_SECONDS,
+        state: RetryState | None = None,
     ) -> T:
         """Repeats an idempotent request until it succeeds. `parse_response` gets its headers and body."""
-        state = RetryState(self.cluster.policy.retry_timeout, attempt_timeout=attempt_timeout)
+        state = state or self.create_retry_state()
         try:
             while True:
                 try:
@@ -68,8 +72,7 @@ class Connection:
         failed_urls = self.cluster.routes.failed_urls
         had_failed = route.url in failed_urls
         async with self.cluster.request_pools[route.url]:
-            has_timed_out = time.monotonic() - state.start_time > state.timeout
-            if route.url in failed_urls and (has_timed_out or not had_failed):
+            if route.url in failed_urls and (state.exceeds_timeout() or not had_failed):
                 raise NetworkError("the endpoint failed while the request waited for a connection")
             async with self.cluster.open_response(route, token, request, state.attempt_timeout) as response:
                 return response.headers, await response.read_body()
@@ -81,7 +84,8 @@ class Connection:
 
     def plan_retry(self, error: Exception, state: RetryState) -> float:
         """Returns the next attempt's delay. Raises if `error` is permanent or the timeout expires."""
-        if isinstance(error, ResponseError) and error.status == 401 and self._token_provider:
+        state.is_outcome_unknown |= not is_definite_refusal(error)
+        if isinstance(error, ResponseError) and error.status == 401 and self.token_provider:
             self.needs_token = True
             if not state.has_refreshed_token:
                 state.has_refreshed_token = True
@@ -95,7 +99,7 @@ class Connection:
         delay = state.take_delay(error, len(self.cluster.routes.urls))
         self._retry_states.add(state)
         self._set_state("reconnecting")
-        if time.monotonic() + delay - state.start_time > state.timeout:
+        if state.exceeds_timeout(delay):
             detail = f"no attempt succeeded in {state.timeout} s; the last error was {error!r}"
             raise RetryTimeoutError("retry_timeout", detail) from error
         logger.info("retrying a request for stream %r in %.2f s after %r", self.name, delay, error)
@@ -117,10 +121,10 @@ class Connection:
 
     async def fetch_token(self) -> str | None:
         """Returns the cached token, or calls the provider."""
-        if self.needs_token and self._token_provider:
+        if self.needs_token and self.token_provider:
             try:
                 async with asyncio.timeout(self.cluster.policy.idle_timeout):
-                    self.token = await self._token_provider(self.name)
+                    self.token = await self.token_provider(self.name)
             except TailwaterError:
                 raise
             except Exception as error:

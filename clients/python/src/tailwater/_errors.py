@@ -8,6 +8,9 @@ import httpx
 from ._protocol import Closure, parse_closure
 from ._transport import Response
 
+# The stream, or the incarnation that the request names, does not exist or is soft-deleted.
+ABSENT_STATUSES = (404, 410)
+
 
 class TailwaterError(Exception):
     """An error that the client does not retry. `code` is the server's error code, or one of the client's."""
@@ -61,5 +64,8 @@ async def read_response_error(response: Response) -> ResponseError:
         # The answer to `HEAD` has no body, and a proxy's problem has other fields.
         with suppress(ValueError, KeyError, TypeError):
             return build_response_error(response.status, response.headers, json.loads(body))
-    problem = {"code": "http_error", "detail": f"status {response.status}"}
+    problem = {
+        "code": response.headers.get("stream-error-code", "http_error"),
+        "detail": f"status {response.status}",
+    }
     return build_response_error(response.status, response.headers, problem)

@@ -9,7 +9,7 @@ import asyncio
 import time
 import uuid
 from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
 from types import TracebackType
@@ -19,7 +19,9 @@ from ._batcher import Append, AppendHead, Batcher
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
-from ._protocol import CloseReason, Closure, build_close_headers, parse_closure
+from ._fences import complete_fences, get_fences, register_fence, start_fence
+from ._incarnation import fetch_incarnation
+from ._protocol import CloseReason, Closure, StreamInfo, build_close_headers, get_stored_name, parse_closure
 from ._renewal import Renewer
 
 T = TypeVar("T")
@@ -57,7 +59,7 @@ class AsyncProducer(Generic[T]):
         content_type: str,
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
-        create_renewer: Callable[[Callable[[], str | None]], Renewer],
+        created_info: StreamInfo | None,
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
@@ -67,6 +69,15 @@ class AsyncProducer(Generic[T]):
         self._needs_epoch_check = identity is not None
         headers = {"producer-id": self._identity.id, "producer-epoch": str(self._identity.epoch)}
         self._head = AppendHead(connection, {"content-type": content_type, **headers})
+        # Whether `_head` names the incarnation, which then never changes.
+        self._is_bound = False
+        # Whether `_head` names the handle's cached incarnation, which may be stale.
+        self._is_provisional = False
+        if connection.incarnation and not identity and not get_fences(get_stored_name(connection.name)):
+            self._set_incarnation(connection.incarnation)
+            self._is_provisional = True
+        self._first_outcome = asyncio.Event()
+        self._binding_task: asyncio.Task[None] | None = None
         # The unacknowledged appends. The batcher has received the first `_started_count` of them.
         self._appends: deque[Append] = deque()
         self._started_count = 0
@@ -75,12 +86,16 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
-        self._create_renewer = create_renewer
+        self._created_info = created_info
         self._renewer: Renewer | None = None
         # A bound method for each append would be one more object for the garbage collector.
         self._outcome_callback = self._apply_outcomes
         self._submitted_count = 0
         self._next_yield_time = 0.0
+        # The stream may be replaced before the first value. Without a running loop, the first request binds.
+        with suppress(RuntimeError):
+            asyncio.get_running_loop()
+            self._start_binding()
 
     async def append(self, value: T) -> str | None:
         """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
@@ -117,18 +132,27 @@ class AsyncProducer(Generic[T]):
             self._stop_renewals()
             self._enqueue_bytes(self._encoder.get_remainder())
         await self.flush()
+        await self._complete_binding()
         head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
         completion = asyncio.Event()
         append = Append(head, self._acknowledged_count, b"", completion.set)
         self._batcher.send_append(append)
         await completion.wait()
         if append.error:
+            # The caller may repeat `close`, so this fence waits for a read or for another producer.
+            if append.may_be_stored():
+                register_fence(self._head.connection, self._head.headers)
             raise append.error
         return self._parse_own_closure(append.response_headers)
 
     async def __aenter__(self) -> Self:
         if not (self._renewer or self._error or self._is_closing):
-            self._renewer = self._create_renewer(lambda: self.acknowledged_offset)
+            self._renewer = Renewer(
+                self._head.connection,
+                self._created_info,
+                self._complete_binding,
+                lambda: self.acknowledged_offset,
+            )
             self._renewer.schedule_check()
         return self
 
@@ -157,8 +181,82 @@ class AsyncProducer(Generic[T]):
         elif data:
             sequence = self._acknowledged_count + len(appends)
             appends.append(Append(self._head, sequence, data, self._outcome_callback))
-            if self._needs_epoch_check and sequence == 0:
-                self._start_epoch_check(data)
+            if sequence == 0 and not self._can_send():
+                self._head.connection.cluster.start_task(self._prepare_first_append())
+            self._start_appends()
+
+    def _start_binding(self) -> asyncio.Task[None]:
+        """Binds this producer to the current incarnation."""
+        connection = self._head.connection
+
+        def remove_task(task: asyncio.Task[None]) -> None:
+            del connection.cluster.pending_bindings[task]
+            # After a failure, the first request repeats the binding and reports its error.
+            if not task.cancelled():
+                task.exception()
+
+        if not self._binding_task or self._binding_task.done():
+            self._binding_task = connection.cluster.start_task(self._select_incarnation())
+            self._binding_task.add_done_callback(remove_task)
+            connection.cluster.pending_bindings[self._binding_task] = get_stored_name(connection.name)
+        return self._binding_task
+
+    async def _select_incarnation(self) -> None:
+        # The outcome of an append that directly follows the construction makes the lookup unnecessary.
+        await asyncio.sleep(0)
+        incarnation = None if self._is_provisional and self._appends else await self._fetch_incarnation()
+        if self._is_provisional and self._appends:
+            await self._first_outcome.wait()
+        if not self._is_bound:
+            self._set_incarnation(incarnation if incarnation is not None else await self._fetch_incarnation())
+            self._is_bound, self._is_provisional = True, False
+
+    async def _fetch_incarnation(self) -> str:
+        connection = self._head.connection
+        incarnation = await fetch_incarnation(connection, connection.name)
+        await complete_fences(connection, connection.name)
+        return incarnation
+
+    def _set_incarnation(self, incarnation: str) -> None:
+        if incarnation:
+            self._head.set_headers(self._head.headers | {"stream-incarnation": incarnation})
+
+    def _apply_first_outcome(self, append: Append) -> None:
+        """Ends `_is_provisional`. If the cache was stale, `append` is sent again after a lookup."""
+        self._is_provisional = False
+        self._first_outcome.set()
+        is_stale = isinstance(append.error, ResponseError) and append.error.code == "stream_recreated"
+        if is_stale and not append.may_be_stored():
+            append.error, append.retry_state, self._started_count = None, None, 0
+            self._head.connection.cluster.start_task(self._prepare_first_append())
+        else:
+            self._is_bound = True
+
+    def _can_send(self) -> bool:
+        return (self._is_bound or self._is_provisional) and not self._needs_epoch_check
+
+    async def _complete_binding(self) -> str | None:
+        """Returns the incarnation, or `None` if the nodes do not support conditions."""
+        # The stream may have been created after an earlier request was answered, so a 404 is checked again.
+        for is_last_attempt in (False, True):
+            try:
+                if not self._is_bound:
+                    await asyncio.shield(self._start_binding())
+            except ResponseError as error:
+                if is_last_attempt or error.code != "stream_not_found":
+                    raise
+        return self._head.headers.get("stream-incarnation")
+
+    async def _prepare_first_append(self) -> None:
+        try:
+            await self._complete_binding()
+        except asyncio.CancelledError:
+            self._record_failure(TailwaterError("producer_closed", "a request was cancelled"))
+        except Exception as error:
+            self._record_failure(error)
+        else:
+            if self._needs_epoch_check:
+                self._start_epoch_check(bytes(self._appends[0].body))
             self._start_appends()
 
     async def _wait_for_count(self, acknowledged_count: int) -> str | None:
@@ -171,7 +269,7 @@ class AsyncProducer(Generic[T]):
         return self.acknowledged_offset
 
     def _start_appends(self) -> None:
-        while self._started_count < len(self._appends) and not self._needs_epoch_check and not self._error:
+        while self._started_count < len(self._appends) and self._can_send() and not self._error:
             append = self._appends[self._started_count]
             if self._started_count:
                 if not self._can_pipeline(append):
@@ -188,6 +286,8 @@ class AsyncProducer(Generic[T]):
 
     def _apply_outcomes(self) -> None:
         appends = self._appends
+        if self._is_provisional:
+            self._apply_first_outcome(appends[0])
         while appends and appends[0].offset:
             self.acknowledged_offset = appends.popleft().offset
             self._acknowledged_count += 1
@@ -200,11 +300,15 @@ class AsyncProducer(Generic[T]):
             self._wake_waiters()
 
     def _apply_error(self, append: Append, error: Exception) -> None:
-        # A gap after acknowledged predecessors means that the stream was deleted and created again.
         if append.may_overtake and isinstance(error, ResponseError) and error.code in SEQUENCE_GAP_CODES:
-            append.may_overtake, append.error, append.retry_state = False, None, None
+            state = self._head.connection.create_retry_state()
+            state.is_outcome_unknown = append.may_be_stored()
+            append.may_overtake, append.error, append.retry_state = False, None, state
             self._batcher.send_append(append)
         else:
+            # If the first unacknowledged append can never be stored, neither can its successors.
+            if append.may_be_stored():
+                start_fence(self._head.connection, self._head.headers)
             self._record_failure(error)
 
     def _record_failure(self, error: Exception) -> None:

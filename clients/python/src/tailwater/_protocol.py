@@ -24,6 +24,7 @@ class Closure:
 @dataclass(frozen=True)
 class StreamInfo:
     name: str
+    """The argument of `get_stream` for this stream."""
     content_type: str
     start_offset: str
     """The first retained position."""
@@ -39,6 +40,16 @@ class StreamInfo:
 
 class InvalidResponseError(Exception):
     """A retryable response that is not a node's, such as a login page."""
+
+
+def get_stored_name(name: str) -> str:
+    """Nodes ignore one trailing slash of a name."""
+    return name.removesuffix("/")
+
+
+def get_addressable_name(stored_name: str) -> str:
+    """The inverse of `get_stored_name`."""
+    return f"{stored_name}/" if stored_name.endswith("/") else stored_name
 
 
 def build_stream_path(name: str, operation: str = "stream") -> str:
@@ -85,9 +96,8 @@ def parse_listing(body: bytes) -> tuple[list[StreamInfo], str | None]:
     names = [field.name for field in fields(StreamInfo)]
     try:
         page = json.loads(body)
-        return [StreamInfo(*(stream[name] for name in names)) for stream in page["streams"]], page[
-            "next_after"
-        ]
+        streams = [stream | {"name": get_addressable_name(stream["name"])} for stream in page["streams"]]
+        return [StreamInfo(*(stream[name] for name in names)) for stream in streams], page["next_after"]
     except (ValueError, KeyError, TypeError) as error:
         raise InvalidResponseError("the response is not a listing") from error
 

@@ -17,6 +17,7 @@ from urllib.parse import urlencode
 
 from ._connection import Connection
 from ._errors import TailwaterError
+from ._fences import complete_fences
 from ._protocol import CloseReason, InvalidResponseError, build_stream_path, rewind_offset
 from ._retry import ATTEMPT_ERRORS, RetryState
 from ._transport import Request, Response
@@ -82,7 +83,8 @@ async def read_chunks(
     query = {"live": "sse", "offset": str(offset), "heartbeat": str(HEARTBEAT_SECONDS)}
     if uses_base64:
         query["encoding"] = "base64"
-    state = RetryState(connection.cluster.policy.retry_timeout)
+    await complete_fences(connection, connection.name)
+    state = connection.create_retry_state()
     try:
         while True:
             has_progress = False

@@ -5,24 +5,30 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from ._cluster import Cluster, logger
+from ._cluster import logger
+from ._connection import Connection
 from ._errors import RetryTimeoutError, TailwaterError
-from ._protocol import StreamInfo
+from ._incarnation import add_condition
+from ._protocol import StreamInfo, build_stream_path, parse_offset, parse_stream_info
+from ._transport import Request
 
 # An idle producer is noticed within two checks, which leaves half of the timeout for retries.
 CHECKS_PER_TIMEOUT = 4
 MIN_WRITER_TIMEOUT_SECONDS = 1
 
 
+def build_renewal_request(name: str) -> Request:
+    return Request("POST", build_stream_path(name), {"stream-keep-alive": "true"})
+
+
 @dataclass(slots=True)
 class Renewer:
     """Ends if the stream has no writer timeout, or refuses a request. It has a task only during a request."""
 
-    cluster: Cluster
+    connection: Connection
     info: StreamInfo | None
     """Fetched at the first check, if the handle has not created the stream."""
-    fetch_info: Callable[[], Awaitable[StreamInfo | None]]
-    renew_writer_timeout: Callable[[], Awaitable[None]]
+    get_incarnation: Callable[[], Awaitable[str | None]]
     get_acknowledged_offset: Callable[[], str | None]
     _next_step: asyncio.Handle | asyncio.Task[None] | None = None
 
@@ -39,18 +45,22 @@ class Renewer:
     def _check_progress(self, previous_offset: str | None) -> None:
         is_idle = self.get_acknowledged_offset() == previous_offset
         if is_idle or not self.info:
-            self._next_step = self.cluster.start_task(self._send_requests(is_idle))
+            self._next_step = self.connection.cluster.start_task(self._send_requests(is_idle))
         else:
             self.schedule_check()
 
     async def _send_requests(self, is_idle: bool) -> None:
+        connection, name = self.connection, self.connection.name
         try:
             with suppress(RetryTimeoutError):
-                self.info = self.info or await self.fetch_info()
-                if not self.info:
-                    return
+                self.info = self.info or await connection.send_request(
+                    Request("HEAD", build_stream_path(name), {}),
+                    lambda headers, _: parse_stream_info(name, headers),
+                )
                 if is_idle and self.info.writer_timeout_seconds:
-                    await self.renew_writer_timeout()
+                    incarnation = await self.get_incarnation()
+                    request = add_condition(build_renewal_request(name), "stream-incarnation", incarnation)
+                    await connection.send_request(request, lambda headers, _: parse_offset(headers))
         except TailwaterError as error:
             # If the stream is closed or deleted, the producer's next append reports that.
             logger.info("the writer timeout is no longer renewed: %r", error)

@@ -48,6 +48,11 @@ class RetryState:
     retry_after: float = 0
     backoff: float = MIN_BACKOFF_SECONDS
     has_refreshed_token: bool = False
+    is_outcome_unknown: bool = False
+    """Whether a node may have executed a failed attempt, or may yet execute it."""
+
+    def exceeds_timeout(self, delay: float = 0) -> bool:
+        return time.monotonic() + delay - self.start_time > self.timeout
 
     def take_delay(self, error: Exception, endpoint_count: int) -> float:
         """There is no delay until every endpoint has failed, or one reports an overload."""
@@ -69,6 +74,13 @@ def is_retryable(error: Exception) -> bool:
     if isinstance(error, ResponseError):
         return error.status in RETRYABLE_STATUSES or is_proxy_failure(error)
     return isinstance(error, ATTEMPT_ERRORS)
+
+
+def is_definite_refusal(error: Exception) -> bool:
+    """Whether `error` proves that its attempt has no effect. A proxy's retryable status does not."""
+    if not isinstance(error, ResponseError):
+        return isinstance(error, TokenProviderError)
+    return not is_retryable(error) or (error.status in (429, 503) and error.code != "http_error")
 
 
 def is_proxy_failure(error: ResponseError) -> bool:

@@ -9,6 +9,8 @@ from urllib.parse import urlencode
 import httpx
 import xxhash
 
+from ._protocol import get_stored_name
+
 # After this many failed attempts, retries also go to endpoints that count as unhealthy. The
 # healthy ones may be in a minority partition, while the others have recovered.
 MAX_HEALTHY_ATTEMPT_COUNT = 3
@@ -35,7 +37,7 @@ class Leader:
 
 def hash_stream_name(name: str) -> int:
     """The stream's group is this value modulo the number of groups."""
-    return xxhash.xxh3_64_intdigest(name.removesuffix("/").encode())
+    return xxhash.xxh3_64_intdigest(get_stored_name(name).encode())
 
 
 def normalize_url(url: str) -> str:

@@ -161,10 +161,18 @@ class Stream:
     def create_producer(
         self, content_type: str = DEFAULT_CONTENT_TYPE, *, identity: ProducerIdentity | None = None
     ) -> Producer[str | bytes]:
-        return Producer(self._stream.create_producer(content_type, identity=identity), self._thread)
+        return self._wrap_producer(lambda: self._stream.create_producer(content_type, identity=identity))
 
     def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> Producer[object]:
-        return Producer(self._stream.create_message_producer(identity=identity), self._thread)
+        return self._wrap_producer(lambda: self._stream.create_message_producer(identity=identity))
+
+    def _wrap_producer(self, create_producer: Callable[[], AsyncProducer[T]]) -> Producer[T]:
+        """Calls `create_producer` in the event loop, where the producer requests its incarnation at once."""
+
+        async def create_in_loop() -> AsyncProducer[T]:
+            return create_producer()
+
+        return Producer(self._thread.run_operation(create_in_loop), self._thread)
 
     def read_bytes(
         self, offset: str | int = "-1", *, live: bool = True

@@ -26,6 +26,8 @@ class Request:
     """The percent-encoded path and query."""
     headers: Mapping[str, str]
     body: bytes = b""
+    expected_status: int | None = None
+    """For a response without a header that identifies a node. Another 2xx, as of a login page, is retried."""
 
 
 @dataclass(slots=True)

@@ -1,0 +1,99 @@
+"""The fences of failed producers.
+
+A node may store an unanswered append at any later time, so a read shows what a failed producer has stored
+only after its epoch is fenced. All clients of the process share the pending fences, because an application
+may replace its client after a failure.
+"""
+
+import asyncio
+import threading
+from collections.abc import Mapping
+from contextlib import suppress
+from dataclasses import dataclass
+
+from ._cluster import logger
+from ._connection import Connection
+from ._errors import ABSENT_STATUSES, ResponseError, RetryTimeoutError, TailwaterError
+from ._protocol import build_stream_path, get_stored_name
+from ._transport import Request
+
+BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
+
+
+@dataclass(frozen=True, eq=False)
+class Fence:
+    stored_name: str
+    request: Request
+    endpoint_urls: frozenset[str]
+    token: str | None
+    """The failed producer's last token."""
+
+
+fences_by_name: dict[str, frozenset[Fence]] = {}
+# Guards changes of `fences_by_name`. Each blocking client has its own thread.
+fences_lock = threading.Lock()
+
+
+def get_fences(stored_name: str) -> frozenset[Fence]:
+    return fences_by_name.get(stored_name, frozenset())
+
+
+def register_fence(connection: Connection, producer_headers: Mapping[str, str]) -> Fence:
+    """The next `complete_fences` for the stream sends the fence."""
+    endpoint_urls = frozenset(connection.cluster.routes.urls)
+    headers = {**producer_headers, "producer-fence": "true"}
+    request = Request("POST", build_stream_path(connection.name), headers, expected_status=204)
+    fence = Fence(get_stored_name(connection.name), request, endpoint_urls, connection.token)
+    with fences_lock:
+        fences_by_name[fence.stored_name] = get_fences(fence.stored_name) | {fence}
+    return fence
+
+
+def start_fence(connection: Connection, producer_headers: Mapping[str, str]) -> None:
+    """Like `register_fence`, but also sends the fence in the background."""
+    fence, cluster = register_fence(connection, producer_headers), connection.cluster
+    if not cluster.is_closed:
+        # Another connection keeps these retries out of the handle's `connection_state`.
+        sender = Connection(connection.name, cluster, connection.token_provider or connection.token)
+        cluster.start_task(send_background_fence(fence, sender))
+
+
+async def complete_fences(connection: Connection, name: str) -> None:
+    """Returns when no failed producer of this process can append to the stream `name`."""
+    for fence in get_fences(get_stored_name(name)):
+        if fence.endpoint_urls.isdisjoint(connection.cluster.routes.urls):
+            continue
+        # If neither token allows writing, neither can continue the stream, and the fence stays pending.
+        for sender in (connection, Connection(name, connection.cluster, fence.token)):
+            try:
+                await send_fence(fence, sender)
+            except ResponseError as error:
+                if error.status != 401:
+                    raise
+
+
+async def send_fence(fence: Fence, sender: Connection) -> None:
+    if fence not in get_fences(fence.stored_name):
+        return
+    try:
+        await sender.send_request(fence.request, lambda *_: None)
+    except ResponseError as error:
+        # A node that does not support fences answers 400.
+        if error.status not in (400, *ABSENT_STATUSES):
+            raise
+    with fences_lock:
+        if remaining_fences := get_fences(fence.stored_name) - {fence}:
+            fences_by_name[fence.stored_name] = remaining_fences
+        else:
+            fences_by_name.pop(fence.stored_name, None)
+
+
+async def send_background_fence(fence: Fence, sender: Connection) -> None:
+    async with sender.cluster.background_fence_lock:
+        try:
+            while fence in get_fences(fence.stored_name):
+                with suppress(RetryTimeoutError):
+                    return await send_fence(fence, sender)
+                await asyncio.sleep(BACKGROUND_RETRY_INTERVAL_SECONDS)
+        except TailwaterError as error:
+            logger.info("the next read of stream %r fences its failed producer: %r", sender.name, error)

@@ -1,0 +1,118 @@
+"""The conditions of writes.
+
+A node can execute an abandoned attempt arbitrarily late, so each write names the incarnation that it is meant
+for, and each creation has a token that a deletion of the name invalidates.
+"""
+
+import asyncio
+from collections.abc import Callable, Mapping
+from dataclasses import replace
+from typing import NamedTuple, TypeVar
+
+from ._connection import Connection
+from ._errors import ABSENT_STATUSES, ResponseError, build_response_error
+from ._protocol import build_stream_path, parse_offset
+from ._transport import Request
+
+T = TypeVar("T")
+
+# Stands for the incarnation at a node that does not support conditions.
+UNNAMED_INCARNATION = ""
+CREATION_RETRY_DELAY_SECONDS = 0.05
+
+
+class NameState(NamedTuple):
+    incarnation: str | None
+    """`None` if the name is free."""
+    creation_token: str | None
+
+
+def add_condition(request: Request, header_name: str, value: str | None) -> Request:
+    return replace(request, headers={**request.headers, header_name: value}) if value else request
+
+
+def parse_name_state(headers: Mapping[str, str], _: bytes) -> NameState:
+    if creation_token := headers.get("stream-creation-token"):
+        return NameState(headers.get("stream-incarnation"), creation_token)
+    # An older node answers as for a plain `HEAD`. A response without an offset is not a node's.
+    parse_offset(headers)
+    return NameState(headers.get("stream-incarnation", UNNAMED_INCARNATION), None)
+
+
+async def fetch_name_state(connection: Connection, name: str) -> NameState:
+    request = Request("HEAD", f"{build_stream_path(name)}?incarnation=true", {})
+    try:
+        return await connection.send_request(request, parse_name_state)
+    except ResponseError as error:
+        if error.status not in ABSENT_STATUSES:
+            raise
+        return NameState(None, None)
+
+
+async def fetch_incarnation(connection: Connection, name: str) -> str:
+    """Raises `stream_not_found` if `name` is free."""
+    incarnation, _ = await fetch_name_state(connection, name)
+    if incarnation is None:
+        problem = {"code": "stream_not_found", "detail": f"stream {name!r} does not exist"}
+        raise build_response_error(404, {}, problem)
+    return incarnation
+
+
+async def send_to_incarnation(
+    connection: Connection,
+    request: Request,
+    parse_response: Callable[[Mapping[str, str], bytes], T],
+    handle_replacement: Callable[[], T] | None = None,
+) -> T:
+    """Sends `request` to the incarnation that is current during this call.
+
+    If `request` finds that one replaced, `handle_replacement` supplies the result. Without it, the call
+    raises `stream_recreated`.
+    """
+    cached_incarnation = connection.incarnation
+    while True:
+        connection.incarnation = cached_incarnation or await fetch_incarnation(connection, connection.name)
+        conditional_request = add_condition(request, "stream-incarnation", connection.incarnation)
+        state = connection.create_retry_state()
+        try:
+            return await connection.send_request(conditional_request, parse_response, state)
+        except ResponseError as error:
+            if error.status in ABSENT_STATUSES:
+                connection.incarnation = None
+            if error.code != "stream_recreated":
+                raise
+            if not cached_incarnation and handle_replacement:
+                return handle_replacement()
+            # The cached incarnation may have been replaced before this call, or after an attempt took effect.
+            if not cached_incarnation or state.is_outcome_unknown:
+                raise
+            cached_incarnation = None
+
+
+async def send_creation(
+    connection: Connection,
+    request: Request,
+    parse_response: Callable[[Mapping[str, str], bytes], T],
+    source_name: str | None,
+) -> T:
+    """Creates the stream, as a fork if `source_name` is set, or confirms that it exists."""
+    if source_name is None:
+        name_state = await fetch_name_state(connection, connection.name)
+    else:
+        name_state, source_incarnation = await asyncio.gather(
+            fetch_name_state(connection, connection.name), fetch_incarnation(connection, source_name)
+        )
+        request = add_condition(request, "stream-source-incarnation", source_incarnation)
+    state = connection.create_retry_state()
+    while True:
+        conditional_request = add_condition(request, "stream-creation-token", name_state.creation_token)
+        try:
+            return await connection.send_request(conditional_request, parse_response, state)
+        except ResponseError as error:
+            if error.code != "stale_creation_token" or state.exceeds_timeout():
+                raise
+            await asyncio.sleep(CREATION_RETRY_DELAY_SECONDS)
+            name_state = await fetch_name_state(connection, connection.name)
+            # An earlier attempt may have created the stream that has been deleted since.
+            if state.is_outcome_unknown and name_state.incarnation is None:
+                raise

@@ -1,0 +1,188 @@
+"""Attempts that a node executes after the client has abandoned them, and names that are used again."""
+
+import asyncio
+from urllib.parse import quote
+
+import httpx
+import pytest
+from support import collect_text
+
+from tailwater import AsyncClient, ProducerIdentity, RetryPolicy, RetryTimeoutError, TailwaterError
+
+pytestmark = pytest.mark.anyio
+
+
+class DelayingTransport(httpx.AsyncHTTPTransport):
+    """Fails the next `delay_count` writes, and keeps them for `deliver_first_request`."""
+
+    delay_count = 0
+    on_delay = None
+
+    def __init__(self):
+        super().__init__()
+        self.delayed_requests = []
+
+    def create_client(self, endpoints, **options):
+        return AsyncClient(endpoints, http_client=httpx.AsyncClient(transport=self), **options)
+
+    async def handle_async_request(self, request):
+        if self.delay_count == 0 or request.method in ("GET", "HEAD"):
+            return await super().handle_async_request(request)
+        self.delay_count -= 1
+        self.delayed_requests.append(request)
+        if self.on_delay:
+            await self.on_delay()
+        raise httpx.ReadTimeout("the request is delayed")
+
+    async def deliver_first_request(self):
+        async with httpx.AsyncClient() as client:
+            request = self.delayed_requests[0]
+            request.extensions["timeout"] = {}
+            await client.send(request)
+
+
+@pytest.fixture
+def transport():
+    return DelayingTransport()
+
+
+@pytest.fixture
+async def client(endpoints, transport):
+    async with transport.create_client(endpoints) as client:
+        yield client
+
+
+@pytest.fixture
+async def handles(endpoints, client, request):
+    """Two handles to a stream. Only the writes of the first can be delayed."""
+    async with AsyncClient(endpoints) as other_client:
+        stream = client.get_stream(request.node.name)
+        await stream.create()
+        await stream.create_producer().append("old text")
+        yield stream, other_client.get_stream(stream.name)
+
+
+async def replace_stream(stream):
+    await stream.delete()
+    await stream.create()
+    await stream.create_producer().append("new text")
+
+
+async def read_state(stream):
+    info = await stream.get_info()
+    return info and (await collect_text(stream.read_text(live=False)), info.close_reason)
+
+
+WRITES = {
+    "delete": (lambda stream: stream.delete(), None),
+    "trim": (lambda stream: stream.trim(4), ("text", None)),
+    "close": (lambda stream: stream.close("cancelled"), ("new text", "cancelled")),
+    "append": (lambda stream: stream.create_producer().append("!"), ("new text!", None)),
+    "producer-close": (lambda stream: stream.create_producer().close(), ("new text", "completed")),
+}
+
+
+@pytest.mark.parametrize("kind", WRITES)
+async def test_keep_late_attempt_out_of_next_incarnation(transport, handles, kind):
+    transport.delay_count = 1
+    await WRITES[kind][0](handles[0])
+    await replace_stream(handles[0])
+    await transport.deliver_first_request()
+    assert await read_state(handles[1]) == ("new text", None)
+
+
+@pytest.mark.parametrize("kind", WRITES)
+async def test_write_to_stream_that_was_replaced_before_call(handles, kind):
+    send_write, expected_state = WRITES[kind]
+    await replace_stream(handles[1])
+    await send_write(handles[0])
+    assert await read_state(handles[1]) == expected_state
+
+
+@pytest.mark.parametrize("is_fork", [False, True])
+async def test_keep_late_creation_from_reviving_stream(transport, client, handles, is_fork):
+    stream = client.get_stream(f"{handles[0].name}/new")
+    transport.delay_count = 1
+    await (stream.fork_from(handles[0].name) if is_fork else stream.create())
+    await stream.delete()
+    await transport.deliver_first_request()
+    assert await stream.get_info() is None
+
+
+@pytest.mark.parametrize("is_cached", [False, True])
+async def test_keep_retried_deletion_out_of_next_incarnation(transport, client, handles, is_cached):
+    async def lose_response():
+        await transport.deliver_first_request()
+        await replace_stream(handles[1])
+
+    tasks = []
+
+    async def start_replacement():
+        tasks.append(tasks[0] if tasks else asyncio.create_task(lose_response()))
+        transport.delay_count = int(not tasks[0].done())
+
+    transport.delay_count, transport.on_delay = 1, start_replacement
+    if is_cached:
+        with pytest.raises(TailwaterError, match="stream_recreated"):
+            await handles[0].delete()
+    else:
+        await client.get_stream(handles[0].name).delete()
+    assert await read_state(handles[1]) == ("new text", None)
+
+
+async def test_stop_producer_without_values_at_next_incarnation(handles):
+    producer = handles[0].create_producer()
+    await replace_stream(handles[0])
+    with pytest.raises(TailwaterError, match="stream_recreated"):
+        await producer.append("old")
+    assert await read_state(handles[1]) == ("new text", None)
+
+
+async def test_bind_producer_to_stream_that_is_created_later(client):
+    stream = client.get_stream("created-later")
+    producer = stream.create_producer()
+    await stream.create()
+    await producer.append("text")
+    assert await read_state(stream) == ("text", None)
+
+
+@pytest.mark.parametrize("replaces_client", [False, True])
+@pytest.mark.parametrize("identity", [None, ProducerIdentity("writer", 0)], ids=["random", "fixed"])
+async def test_fence_failed_producer_before_read(endpoints, transport, handles, replaces_client, identity):
+    policy = RetryPolicy()
+    async with transport.create_client(endpoints, policy=policy) as client:
+        stream = client.get_stream(handles[0].name)
+        producer = stream.create_producer(identity=identity)
+        await producer.append(" one")
+        # Only this append has the short timeout, which other requests could exceed on an overloaded machine.
+        object.__setattr__(policy, "retry_timeout", 0)
+        transport.delay_count = float("inf")
+        with pytest.raises(RetryTimeoutError):
+            await producer.append(" two")
+        object.__setattr__(policy, "retry_timeout", 60)
+        if replaces_client:
+            await client.close()
+            stream = handles[1]
+        transport.delay_count = 0
+        assert await collect_text(stream.read_text(live=False)) == "old text one"
+        await transport.deliver_first_request()
+        await stream.create_producer(identity=identity and ProducerIdentity("writer", 1)).append(" two")
+        assert await read_state(stream) == ("old text one two", None)
+
+
+async def test_return_no_earlier_offset_as_final(handles):
+    identity = ProducerIdentity("job", 0)
+    async with handles[0].create_producer(identity=identity) as producer:
+        await producer.append("one")
+        await producer.append("two")
+    with pytest.raises(TailwaterError, match="stream_closed"):
+        await handles[0].create_producer(identity=identity).close()
+
+
+async def test_address_listed_name_with_trailing_slash(endpoints, client):
+    async with httpx.AsyncClient(timeout=None) as http_client:
+        (await http_client.put(f"{endpoints[0]}/v1/stream/{quote('user/7/', safe='')}")).raise_for_status()
+    await client.get_stream("user/7").create()
+    async for info in client.list_streams("user/7/"):
+        await client.get_stream(info.name).delete()
+    assert [info.name async for info in client.list_streams("user/7")] == ["user/7"]

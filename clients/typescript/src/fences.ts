@@ -1,0 +1,84 @@
+/**
+ * The fences of failed producers. A node may store an unanswered append at any later time, so a read shows what
+ * a failed producer has stored only after its epoch is fenced. All clients of the process share the pending
+ * fences, because an application may replace its client after a failure.
+ */
+
+import type { Connection } from "./connection.js";
+import { isAbsentStream, ResponseError } from "./errors.js";
+import { getStoredName } from "./protocol.js";
+import { RetryState } from "./retry.js";
+import { SetMap } from "./set-map.js";
+import { startBackgroundTimer } from "./signals.js";
+import type { HttpRequest, Transport } from "./transport.js";
+
+const BACKGROUND_RETRY_INTERVAL_MS = 1000;
+
+interface Fence {
+  /** The failed producer's connection. */
+  readonly connection: Connection;
+  readonly request: HttpRequest;
+}
+
+const fencesByName = new SetMap<string, Fence>();
+/** The fences that each client sends in the background, one at a time. */
+const backgroundQueues = new SetMap<Transport, Fence>();
+
+export function startFence(connection: Connection, request: HttpRequest): void {
+  const { name, transport } = connection;
+  const fence = { connection, request };
+  fencesByName.addValue(getStoredName(name), fence);
+  backgroundQueues.addValue(transport, fence);
+  if (backgroundQueues.getValues(transport).size === 1) void sendBackgroundFences(transport);
+}
+
+export function hasPendingFences(name: string): boolean {
+  return fencesByName.getValues(getStoredName(name)).size > 0;
+}
+
+/** Resolves when no failed producer of this process can append to the stream `name`. */
+export async function completeFences(
+  connection: Connection,
+  signal?: AbortSignal,
+  name = connection.name,
+): Promise<void> {
+  // The caller may be a listener of a producer's signal, which runs before the listener that starts the fence.
+  await undefined;
+  for (const fence of fencesByName.getValues(getStoredName(name))) {
+    if (!connection.transport.endpoints.sharesUrl(fence.connection.transport.endpoints)) continue;
+    // If neither token allows writing, neither client can continue the stream, and the fence stays pending.
+    for (const sender of new Set([connection, fence.connection])) {
+      try {
+        await sendFence(fence, sender, new RetryState(sender, signal), signal);
+        break;
+      } catch (error) {
+        if (!(error instanceof ResponseError && error.status === 401)) throw error;
+      }
+    }
+  }
+}
+
+async function sendFence(fence: Fence, sender: Connection, retryState: RetryState, signal?: AbortSignal) {
+  try {
+    await sender.sendRequest({ ...fence.request, signal, expectedStatus: 204 }, () => {}, retryState);
+  } catch (error) {
+    const isUnsupported = error instanceof ResponseError && error.status === 400;
+    if (!isUnsupported && !isAbsentStream(error)) throw error;
+  }
+  fencesByName.deleteValue(getStoredName(fence.connection.name), fence);
+}
+
+async function sendBackgroundFences(transport: Transport): Promise<void> {
+  for (const fence of backgroundQueues.getValues(transport)) {
+    const { connection } = fence;
+    try {
+      // A single attempt, because the timers of retries would keep the process running.
+      if (fencesByName.getValues(getStoredName(connection.name)).has(fence))
+        await sendFence(fence, connection, new RetryState(connection, undefined, undefined, -1));
+    } catch (error) {
+      if (!(error instanceof ResponseError))
+        return startBackgroundTimer(() => sendBackgroundFences(transport), BACKGROUND_RETRY_INTERVAL_MS);
+    }
+    backgroundQueues.deleteValue(transport, fence);
+  }
+}

@@ -1,0 +1,131 @@
+/**
+ * The conditions of writes. A node can execute an abandoned attempt arbitrarily late, so each write names the
+ * incarnation that it is meant for, and each creation has a token that a deletion of the name invalidates.
+ */
+
+import type { Connection, RetriedRequest } from "./connection.js";
+import { hasErrorCode, isAbsentStream, ResponseError } from "./errors.js";
+import { buildStreamPath, parseOffset, type ResultHeaders } from "./protocol.js";
+import { RetryState } from "./retry.js";
+import { sleep } from "./signals.js";
+
+/** Stands for the incarnation at a node that does not support conditions. */
+const UNNAMED_INCARNATION = "";
+const CREATION_RETRY_DELAY_MS = 50;
+
+interface NameState {
+  /** `undefined` if the name is free. */
+  incarnation: string | undefined;
+  creationToken: string | undefined;
+}
+
+/** Returns no header if `value` is empty or absent. */
+export function buildCondition(headerName: string, value: string | undefined): Record<string, string> {
+  return value ? { [headerName]: value } : {};
+}
+
+export function parseIncarnation(headers: ResultHeaders): string | undefined {
+  return headers.get("stream-incarnation") ?? undefined;
+}
+
+function parseNameState(headers: ResultHeaders): NameState {
+  const incarnation = parseIncarnation(headers);
+  const creationToken = headers.get("stream-creation-token") ?? undefined;
+  if (creationToken) return { incarnation, creationToken };
+  // An older node answers as for a plain `HEAD`. A response without an offset is not a node's.
+  parseOffset(headers);
+  return { incarnation: incarnation ?? UNNAMED_INCARNATION, creationToken };
+}
+
+async function fetchNameState(
+  connection: Connection,
+  name: string,
+  signal?: AbortSignal,
+): Promise<NameState> {
+  const request = { method: "HEAD", path: buildStreamPath(name), query: { incarnation: "true" }, signal };
+  try {
+    return await connection.sendRequest(request, parseNameState);
+  } catch (error) {
+    if (isAbsentStream(error)) return { incarnation: undefined, creationToken: undefined };
+    throw error;
+  }
+}
+
+/** Throws `stream_not_found` if `name` is free. */
+export async function fetchIncarnation(
+  connection: Connection,
+  name = connection.name,
+  signal?: AbortSignal,
+): Promise<string> {
+  const { incarnation } = await fetchNameState(connection, name, signal);
+  if (incarnation !== undefined) return incarnation;
+  const detail = `stream ${JSON.stringify(name)} does not exist`;
+  throw new ResponseError("stream_not_found", detail, 404, new Headers());
+}
+
+/**
+ * Sends `request` to the incarnation that is current during this call. If `request` finds that one replaced,
+ * `handleReplacement` supplies the result. Without it, the call throws `stream_recreated`.
+ */
+export async function sendToIncarnation<T>(
+  connection: Connection,
+  request: RetriedRequest,
+  parseResponse: (headers: ResultHeaders) => T,
+  handleReplacement?: () => T,
+): Promise<T> {
+  for (let cachedIncarnation = connection.incarnation; ; cachedIncarnation = undefined) {
+    const incarnation = cachedIncarnation || (await fetchIncarnation(connection));
+    connection.incarnation = incarnation;
+    const headers = { ...request.headers, ...buildCondition("Stream-Incarnation", incarnation) };
+    const retryState = new RetryState(connection, undefined);
+    try {
+      return await connection.sendRequest({ ...request, headers }, parseResponse, retryState);
+    } catch (error) {
+      if (isAbsentStream(error)) connection.incarnation = undefined;
+      if (!hasErrorCode(error, "stream_recreated")) throw error;
+      if (!cachedIncarnation && handleReplacement) return handleReplacement();
+      // The cached incarnation may have been replaced before this call, or after an attempt took effect.
+      if (!cachedIncarnation || retryState.isOutcomeUnknown) throw error;
+    }
+  }
+}
+
+/** Creates the stream, as a fork if `sourceName` is set, or confirms that it exists. Returns its tail offset. */
+export async function sendCreation(
+  connection: Connection,
+  creationHeaders: Record<string, string>,
+  sourceName?: string,
+): Promise<string> {
+  const { name } = connection;
+  let [nameState, sourceIncarnation] = await Promise.all([
+    fetchNameState(connection, name),
+    sourceName && fetchIncarnation(connection, sourceName),
+  ]);
+  const parseResponse = (headers: ResultHeaders) => {
+    connection.incarnation = parseIncarnation(headers);
+    return parseOffset(headers);
+  };
+  const retryState = new RetryState(connection, undefined);
+  for (;;) {
+    const headers = {
+      ...creationHeaders,
+      ...buildCondition("Stream-Creation-Token", nameState.creationToken),
+      ...buildCondition("Stream-Source-Incarnation", sourceIncarnation),
+    };
+    const request = {
+      method: "PUT",
+      path: buildStreamPath(name),
+      headers,
+      isLongRunning: Boolean(sourceName),
+    };
+    try {
+      return await connection.sendRequest(request, parseResponse, retryState);
+    } catch (error) {
+      if (!hasErrorCode(error, "stale_creation_token") || retryState.exceedsTimeout(0)) throw error;
+      await sleep(CREATION_RETRY_DELAY_MS, undefined);
+      nameState = await fetchNameState(connection, name);
+      // An earlier attempt may have created the stream that has been deleted since.
+      if (retryState.isOutcomeUnknown && nameState.incarnation === undefined) throw error;
+    }
+  }
+}

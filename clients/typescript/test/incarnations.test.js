@@ -1,0 +1,183 @@
+// Attempts that a node executes after the client has abandoned them, and names that are used again.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
+import { collectChunks, collectText, createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+
+/** Fails the next `delayCount` writes, and keeps them for `deliverFirstRequest`. */
+class DelayingNetwork {
+  delayCount = 0;
+  delayedRequests = [];
+
+  fetch = async (url, request) => {
+    if (this.delayCount === 0 || ["GET", "HEAD"].includes(request.method)) return fetch(url, request);
+    this.delayCount--;
+    this.delayedRequests.push([url, { ...request, signal: null }]);
+    throw new TypeError("the request is delayed");
+  };
+
+  async deliverFirstRequest() {
+    await (await fetch(...this.delayedRequests[0])).text();
+  }
+
+  waitForDelayedRequest() {
+    return waitUntil("a request is delayed", () => this.delayedRequests.length > 0);
+  }
+}
+
+async function replaceStream(stream) {
+  await stream.delete();
+  await stream.create();
+  await stream.createProducer().append("new text");
+}
+
+async function readState(stream) {
+  const metadata = await stream.getMetadata();
+  return (
+    metadata && `${await collectText(stream.readText({ live: false }))}: ${metadata.closeReason ?? "open"}`
+  );
+}
+
+const WRITES = [
+  ["deletion", (stream) => stream.delete(), undefined],
+  ["trim", (stream) => stream.trim(4), "text: open"],
+  ["closure", (stream) => stream.close("cancelled"), "new text: cancelled"],
+  ["append", (stream) => stream.createProducer().append("!"), "new text!: open"],
+  ["producer's closure", (stream) => stream.createProducer().close(), "new text: completed"],
+];
+
+test("incarnations", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const otherClient = new Client({ endpoints });
+
+  /** `runTest` receives two handles to a stream. Only the writes of `stream` can be delayed. */
+  const testStream = (name, runTest) =>
+    context.test(name, async () => {
+      const network = new DelayingNetwork();
+      const options = { endpoints, fetch: network.fetch };
+      const client = new Client(options);
+      const stream = client.getStream(name);
+      await stream.create();
+      await stream.createProducer().append("old text");
+      await runTest({ network, options, client, stream, otherStream: otherClient.getStream(name) });
+    });
+
+  for (const [kind, sendWrite, expectedState] of WRITES) {
+    await testStream(`a late ${kind} does not change the next incarnation`, async ({ network, stream }) => {
+      network.delayCount = 1;
+      await sendWrite(stream);
+      await replaceStream(stream);
+      await network.deliverFirstRequest();
+      assert.equal(await readState(stream), "new text: open");
+    });
+
+    await testStream(`${kind} after another handle's replacement`, async ({ stream, otherStream }) => {
+      await replaceStream(otherStream);
+      await sendWrite(stream);
+      assert.equal(await readState(otherStream), expectedState);
+    });
+  }
+
+  await testStream("a late batch does not change the next incarnation", async ({ network, stream }) => {
+    const producers = Array.from({ length: 4 }, () => stream.createProducer());
+    // A deletion waits until the producers have their incarnation.
+    await stream.delete();
+    network.delayCount = Number.POSITIVE_INFINITY;
+    const results = Promise.allSettled(producers.map((producer) => producer.append("old")));
+    const isBatch = ([url]) => url.includes("/v1/batch");
+    await waitUntil("a batch is delayed", () => network.delayedRequests.some(isBatch));
+    network.delayCount = 0;
+    await results;
+    await replaceStream(stream);
+    network.delayedRequests = network.delayedRequests.filter(isBatch);
+    await network.deliverFirstRequest();
+    assert.equal(await readState(stream), "new text: open");
+  });
+
+  for (const kind of ["creation", "fork"]) {
+    await testStream(`a late ${kind} does not revive a stream`, async ({ network, client, stream }) => {
+      const newStream = client.getStream(`${stream.name}/new`);
+      network.delayCount = 1;
+      await (kind === "fork" ? stream.fork(newStream.name) : newStream.create());
+      await newStream.delete();
+      await network.deliverFirstRequest();
+      assert.equal(await newStream.getMetadata(), undefined);
+    });
+  }
+
+  for (const isCached of [false, true]) {
+    await testStream(
+      `a retried deletion, isCached = ${isCached}`,
+      async ({ network, client, stream, otherStream }) => {
+        network.delayCount = Number.POSITIVE_INFINITY;
+        const deletion = (isCached ? stream : client.getStream(stream.name)).delete();
+        await network.waitForDelayedRequest();
+        await network.deliverFirstRequest();
+        await replaceStream(otherStream);
+        network.delayCount = 0;
+        await (isCached ? assert.rejects(deletion, { code: "stream_recreated" }) : deletion);
+        assert.equal(await readState(otherStream), "new text: open");
+      },
+    );
+  }
+
+  await testStream("producers without values fail at the next incarnation", async ({ stream }) => {
+    const [producer, renewer, watcher] = [0, 1, 2].map(() => stream.createProducer());
+    await replaceStream(stream);
+    await assert.rejects(producer.append("old"), { code: "stream_recreated" });
+    await assert.rejects(renewer.keepAlive(createGate()), { code: "stream_recreated" });
+    await waitUntil("the signal is aborted", () => watcher.signal.aborted);
+    assert.equal(await readState(stream), "new text: open");
+  });
+
+  await context.test("a producer can precede the creation of its stream", async () => {
+    const stream = otherClient.getStream("created later");
+    const producer = stream.createProducer();
+    await stream.create();
+    await producer.append("text");
+    assert.equal(await readState(stream), "text: open");
+  });
+
+  for (const cause of ["timeout", "signal"]) {
+    for (const replacesClient of [false, true]) {
+      const name = `a read fences a producer after its ${cause}, replacesClient = ${replacesClient}`;
+      await testStream(name, async ({ network, options, stream, otherStream }) => {
+        const controller = new AbortController();
+        const producer = stream.createProducer({ signal: controller.signal });
+        await producer.append(" one");
+        network.delayCount = Number.POSITIVE_INFINITY;
+        if (cause === "timeout") options.retryTimeoutMs = 0;
+        else network.waitForDelayedRequest().then(() => controller.abort());
+        await assert.rejects(
+          producer.append(" two"),
+          cause === "timeout" ? RetryTimeoutError : { name: "AbortError" },
+        );
+        delete options.retryTimeoutMs;
+        if (!replacesClient) network.delayCount = 0;
+        const nextStream = replacesClient ? otherStream : stream;
+        assert.equal(await collectText(nextStream.readText({ live: false })), "old text one");
+        await network.deliverFirstRequest();
+        await nextStream.createProducer().append(" two");
+        assert.equal(await readState(nextStream), "old text one two: open");
+      });
+    }
+  }
+
+  await testStream("close returns no earlier offset as final", async ({ stream }) => {
+    const identity = { id: "job", epoch: 0 };
+    await stream.createProducer({ identity }).pipeFrom(["one", "two"]);
+    await assert.rejects(stream.createProducer({ identity }).close(), StreamClosedError);
+  });
+
+  await context.test("a listed name with a trailing slash addresses the listed stream", async () => {
+    for (const name of ["user/7", "user/7//"]) await otherClient.getStream(name).create();
+    for await (const { name } of otherClient.listStreams({ prefix: "user/7/" }))
+      await otherClient.getStream(name).delete();
+    const remainingStreams = await collectChunks(otherClient.listStreams({ prefix: "user/7" }));
+    assert.deepEqual(
+      remainingStreams.map(({ name }) => name),
+      ["user/7"],
+    );
+  });
+});
