@@ -22,8 +22,9 @@ function wrapSetStatus(): () => void {
   const { setStatus } = prototype;
   const wrapper: Chat["setStatus"] = function (this: Chat, ...parameters) {
     // If two chats have one ID, they set their status in the order of their searches.
-    if (parameters[0].status === "submitted")
-      [...searches].find(({ chatId }) => chatId === this.id)?.endSearch(this);
+    [...searches]
+      .find(({ chatId, status }) => chatId === this.id && status === parameters[0].status)
+      ?.endSearch(this);
     return setStatus.apply(this, parameters);
   };
   Reflect.set(prototype, "setStatus", wrapper);
@@ -32,13 +33,17 @@ function wrapSetStatus(): () => void {
 }
 
 /**
- * Finds the chat of `chatId` whose status becomes `submitted`, as it does directly after `reconnectToStream`. The
- * SDK's `setStatus` has a wrapper only during a search, which usually ends within the same task.
+ * Finds the next chat of `chatId` that sets `status`: `submitted` directly after `reconnectToStream`, and
+ * `streaming` at each change of its message. The SDK's `setStatus` has a wrapper only during a search, which
+ * usually ends within the same task.
  */
 export class ChatSearch {
   chat: Chat | undefined;
 
-  constructor(readonly chatId: string) {
+  constructor(
+    readonly chatId: string,
+    readonly status: "submitted" | "streaming",
+  ) {
     removeWrapper ??= wrapSetStatus();
     searches.add(this);
   }

@@ -10,17 +10,36 @@
 import type { UIMessage, UIMessageChunk } from "ai";
 
 type Part = UIMessage["parts"][number];
+type StartChunk = Extract<UIMessageChunk, { type: "start" }>;
 type ToolCallChunk = Extract<UIMessageChunk, { type: "tool-input-available" }>;
 
 /** The type of a stream's first message if the response continues an assistant message, which is its `data`. */
 export const CONTINUATION_TYPE = "data-tailwater-continuation";
 
+interface ToolCall {
+  readonly chunk: ToolCallChunk;
+  /** The index of `chunk` in the stream. */
+  readonly index: number;
+  /** Whether the SDK has called `onToolCall`, or is about to. */
+  isDelivered(): boolean;
+  /** The part as a replay last found it in the chat. */
+  part?: Part | undefined;
+}
+
+/** A read's access to the chat that consumes it. */
+export interface ChatView {
+  isChatKnown(): boolean;
+  /** May lack the response's message unless `isChatKnown`. */
+  getChatMessages(): readonly UIMessage[];
+  findChatAtNextChange(): void;
+}
+
 /** What a transport remembers about one response between its reads. */
 export interface ResponseHistory {
   /** The assistant message that the response extends, as it was before the response. */
   continuedMessage: UIMessage | undefined;
-  /** The chunks for which the SDK has called `onToolCall`, with their index in the stream. */
-  readonly deliveredCalls: Map<string, { chunk: ToolCallChunk; index: number }>;
+  /** The calls that a read has passed to the SDK. */
+  readonly toolCalls: Map<string, ToolCall>;
 }
 
 /** `structuredClone` rejects the proxies in which Vue and Svelte keep messages. */
@@ -65,58 +84,121 @@ export class ResponseReplay {
   #chunkCount = 0;
   /** The number of completed calls in the stream for each ID. Some providers repeat IDs in every step. */
   readonly #callCounts = new Map<string, number>();
-  /** The index of the last call that an earlier read has delivered, or -1. */
-  readonly #lastCallIndex: number;
   readonly #restoredCallKeys = new Set<string>();
   readonly #restoredApprovalIds = new Set<string>();
-  /**
-   * If the chat's messages are unknown, a replay discards the tool outputs that the page has added. The chunks
-   * are then deferred until one after the last delivered call changes the message.
-   */
-  #deferredChunks: UIMessageChunk[] | undefined;
+  /** The stream's messages, until `#canReplaceMessage` holds. */
+  #deferredMessages: UIMessageChunk[] | undefined;
   #chatMessage: UIMessage | undefined;
 
   constructor(
     private readonly history: ResponseHistory,
     private readonly isResumption: boolean,
-    private readonly getChatMessages: () => readonly UIMessage[],
+    private readonly chat: ChatView,
+    /** Aborted when the SDK no longer processes this read's chunks. */
+    private readonly signal: AbortSignal,
   ) {
-    this.#lastCallIndex = [...history.deliveredCalls.values()].at(-1)?.index ?? -1;
+    if (isResumption) this.#deferredMessages = [];
   }
 
   /** `defaultMessageId` must be the same in every read, or a replay would add a second message. */
-  convertMessages(messages: UIMessageChunk[], defaultMessageId: string): UIMessageChunk[] {
-    const chunks: UIMessageChunk[] = [];
+  *convertMessages(newMessages: UIMessageChunk[], defaultMessageId: string): Generator<UIMessageChunk> {
+    const messages = this.#deferredMessages ?? newMessages;
+    if (this.#deferredMessages) {
+      for (const message of newMessages) messages.push(message);
+      if (!this.#canReplaceMessage(messages, defaultMessageId)) return;
+      this.#deferredMessages = undefined;
+      // These change nothing. The first waits for a running `onToolCall`, and the second for its `addToolOutput`.
+      if (this.history.toolCalls.size > 0) yield* [{ type: "finish-step" }, { type: "finish-step" }] as const;
+    }
     for (const message of messages) {
       const index = this.#chunkCount++;
       if (message.type === CONTINUATION_TYPE) {
         this.history.continuedMessage = message.data as UIMessage;
         continue;
       }
-      const isFirstChange = this.#messageId === undefined && changesMessage(message);
-      const converted = isFirstChange ? this.#startMessage(messages, defaultMessageId) : [];
-      converted.push(...this.#convertChunk(message, index));
-      if (index > this.#lastCallIndex && changesMessage(message)) {
-        for (const chunk of this.#deferredChunks ?? []) chunks.push(chunk);
-        this.#deferredChunks = undefined;
-      }
-      const isTerminal = ["finish", "abort", "error"].includes(message.type) && !changesMessage(message);
-      (isTerminal ? chunks : (this.#deferredChunks ?? chunks)).push(...converted);
+      if (this.#messageId === undefined && changesMessage(message))
+        yield* this.#startMessage(messages, defaultMessageId);
+      if (message.type === "start") yield* this.#convertStart(message, defaultMessageId);
+      else yield* this.#convertChunk(message, index);
     }
-    return chunks;
+  }
+
+  /** Follows the last message of a closed stream. A replay that is still deferred leaves the message unchanged. */
+  *convertEnd(): Generator<UIMessageChunk> {
+    const laterMessages = this.#deferredMessages?.slice(this.#getLastCallIndex() + 1) ?? [];
+    const errorText =
+      "A resumption would discard a client tool's output. Set the transport's option getMessages.";
+    yield* laterMessages.some(changesMessage) ? [{ type: "error", errorText } as const] : laterMessages;
+  }
+
+  #listDeliveredCalls(): ToolCall[] {
+    return [...this.history.toolCalls.values()].filter((call) => call.isDelivered());
+  }
+
+  #getLastCallIndex(): number {
+    return Math.max(-1, ...this.#listDeliveredCalls().map(({ index }) => index));
+  }
+
+  /**
+   * A replay empties the chat's message, and the SDK discards an output whose call is absent. The replay must
+   * therefore reach all delivered calls without waiting for the network, and must know their outputs.
+   */
+  #canReplaceMessage(messages: UIMessageChunk[], defaultMessageId: string): boolean {
+    if (messages.length <= this.#getLastCallIndex()) return false;
+    if (this.chat.isChatKnown() || this.#findChatMessage(this.#selectMessageId(messages, defaultMessageId)))
+      return true;
+    // The stream has further chunks only for the calls that the server handles.
+    return this.#listDeliveredCalls().every(
+      ({ chunk, index }) =>
+        chunk.providerExecuted ||
+        messages
+          .slice(index + 1)
+          .some((message) => "toolCallId" in message && message.toolCallId === chunk.toolCallId),
+    );
+  }
+
+  #findChatMessage(messageId: string): UIMessage | undefined {
+    return this.chat.getChatMessages().find(({ id }) => id === messageId);
+  }
+
+  #selectMessageId(messages: UIMessageChunk[], defaultMessageId: string): string {
+    const startChunk = messages.find((chunk) => chunk.type === "start");
+    return startChunk?.messageId ?? this.history.continuedMessage?.id ?? defaultMessageId;
+  }
+
+  /** Returns whether the chat had a message with `oldId`. Under another ID, the SDK would add a second one. */
+  #changeMessageId(oldId: string, newId: string): boolean {
+    const message = this.#findChatMessage(oldId);
+    return message !== undefined && Reflect.set(message, "id", newId);
   }
 
   #startMessage(messages: UIMessageChunk[], defaultMessageId: string): UIMessageChunk[] {
     const { continuedMessage } = this.history;
-    const startChunk = messages.find((chunk) => chunk.type === "start");
-    const messageId = startChunk?.messageId ?? continuedMessage?.id ?? defaultMessageId;
+    const messageId = this.#selectMessageId(messages, defaultMessageId);
     this.#messageId = messageId;
+    if (!messages.some(({ type }) => type === "start")) this.chat.findChatAtNextChange();
     if (!this.isResumption) return [{ type: "start", messageId }];
-    this.#chatMessage = this.getChatMessages().find(({ id }) => id === messageId);
-    if (!this.#chatMessage && this.#lastCallIndex >= 0) this.#deferredChunks = [];
+    this.#changeMessageId(defaultMessageId, messageId);
+    this.#chatMessage = this.#findChatMessage(messageId);
     return [
       { type: "start", messageId, messageMetadata: continuedMessage?.metadata },
       ...buildRestoringChunks(continuedMessage?.parts ?? [], messageId),
+    ];
+  }
+
+  /** A route can set the message ID after the first part, when the message already has `defaultMessageId`. */
+  #convertStart(chunk: StartChunk, defaultMessageId: string): UIMessageChunk[] {
+    const { messageId, ...otherFields } = chunk;
+    if (!messageId || messageId === defaultMessageId || this.#messageId !== defaultMessageId) return [chunk];
+    if (!this.#changeMessageId(defaultMessageId, messageId)) return [otherFields];
+    this.#messageId = messageId;
+    if (!this.isResumption) return [chunk];
+    // In a resumption, another ID makes the SDK empty the message.
+    const { parts, metadata } = this.#findChatMessage(messageId) as UIMessage;
+    return [
+      { type: "start", messageId, messageMetadata: metadata },
+      ...buildRestoringChunks(parts, messageId),
+      chunk,
     ];
   }
 
@@ -128,29 +210,33 @@ export class ResponseReplay {
     const isLastChunk = chunk.type === "tool-input-available" || chunk.type === "tool-input-error";
     if (isLastChunk) this.#callCounts.set(toolCallId, callCount + 1);
     const callKey = `${callCount} ${toolCallId}`;
-    const deliveredCall = this.history.deliveredCalls.get(callKey);
-    if (!deliveredCall)
+    const call = this.history.toolCalls.get(callKey);
+    if (!call?.isDelivered())
       return [chunk.type === "tool-input-available" ? this.#trackDelivery(callKey, chunk, index) : chunk];
     // The part has the position of the call's first chunk.
     if (this.#restoredCallKeys.has(callKey)) return [];
     this.#restoredCallKeys.add(callKey);
-    return this.#restoreToolCall(deliveredCall.chunk, callCount);
+    return this.#restoreToolCall(call, callCount);
   }
 
-  #restoreToolCall(chunk: ToolCallChunk, callCount: number): UIMessageChunk[] {
+  #restoreToolCall(call: ToolCall, callCount: number): UIMessageChunk[] {
+    const { chunk } = call;
     const partIndex = findToolParts(this.history.continuedMessage, chunk.toolCallId).length + callCount;
-    const part = findToolParts(this.#chatMessage, chunk.toolCallId)[partIndex] ?? buildToolPart(chunk);
+    call.part = findToolParts(this.#chatMessage, chunk.toolCallId)[partIndex] ?? call.part;
+    const part = call.part ?? buildToolPart(chunk);
     if ("approval" in part && part.approval) this.#restoredApprovalIds.add(part.approval.id);
     return buildRestoringChunks([part], this.#messageId ?? "");
   }
 
-  /** `stop` discards queued chunks, so a call counts as delivered only when the SDK reads its input. */
+  /** `stop` discards a chunk that the SDK has pulled, unless the SDK has read its input. */
   #trackDelivery(callKey: string, chunk: ToolCallChunk, index: number): ToolCallChunk {
-    const { deliveredCalls } = this.history;
+    const { signal } = this;
+    let isInputRead = false;
+    this.history.toolCalls.set(callKey, { chunk, index, isDelivered: () => isInputRead || !signal.aborted });
     return {
       ...chunk,
       get input() {
-        deliveredCalls.set(callKey, { chunk, index });
+        isInputRead = true;
         return chunk.input;
       },
     };

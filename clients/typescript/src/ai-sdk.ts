@@ -7,11 +7,11 @@ import {
   type UIMessage,
   type UIMessageChunk,
 } from "ai";
-import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
-import { CONTINUATION_TYPE, cloneJson, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
+import { type ChatResponse, ResponseRead } from "./ai-sdk-read.js";
+import { CONTINUATION_TYPE, cloneJson } from "./ai-sdk-replay.js";
 import type { Client } from "./client.js";
+import type { Closure } from "./protocol.js";
 import { raceWithSignal } from "./signals.js";
-import type { Stream } from "./stream.js";
 
 type SendOptions<M extends UIMessage> = Parameters<ChatTransport<M>["sendMessages"]>[0];
 type ReconnectOptions<M extends UIMessage> = Parameters<ChatTransport<M>["reconnectToStream"]>[0];
@@ -25,18 +25,13 @@ export type TailwaterChatTransportOptions<M extends UIMessage> = HttpChatTranspo
   getMessages?: (chatId: string) => readonly M[];
 };
 
-interface ChatResponse extends ResponseHistory {
-  readonly stream: Stream;
-  isClosed: boolean;
-  /** Whether an absent `continuedMessage` means that the response starts a message. */
-  isOriginKnown: boolean;
-}
-
 interface ChatState {
   /** The last response that a route has named. */
   response?: ChatResponse;
   /** The last request that starts a response. */
-  sendRequest?: Promise<unknown>;
+  sendRequest?: Promise<ChatResponse>;
+  /** Whether `sendRequest` is unanswered or has failed. */
+  isSendUnanswered?: boolean;
   /** Whether the last request to a route is unanswered or has failed, so that `response` may be stale. */
   isResponseUnknown?: boolean;
   /** The options of `sendRequest`. Except in React, the SDK keeps updating their `messages` in place. */
@@ -85,6 +80,11 @@ function loadContinuedMessage(chatId: string, streamName: string): UIMessage | u
   }
 }
 
+async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
+  response.isCancelled = true;
+  return response.isClosed ? undefined : response.stream.close("cancelled");
+}
+
 /**
  * Sends the same requests to `api` as `DefaultChatTransport`, but expects the answer `{"stream": name}`. The
  * application writes the response's `UIMessageChunk` values to that stream.
@@ -106,14 +106,18 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const chat = this.#getChat(options.chatId);
     const sendRequest = this.#startResponse(chat, options);
     chat.sendRequest = sendRequest;
-    return this.#readResponse(await raceWithSignal(sendRequest, options.abortSignal), options, false);
+    const userMessage = options.messages.filter(({ role }) => role === "user").at(-1);
+    const response = await raceWithSignal(sendRequest, options.abortSignal);
+    const read = this.#createRead(response, options, false);
+    response.initialRead = { read, userMessage };
+    return read.createStream();
   }
 
   override async reconnectToStream(
     options: ReconnectOptions<M>,
   ): Promise<ReadableStream<UIMessageChunk> | null> {
     const response = await this.#findResponse(this.#getChat(options.chatId), options);
-    return response ? this.#readResponse(response, options, true) : null;
+    return response ? this.#createRead(response, options, true).createStream() : null;
   }
 
   /**
@@ -122,14 +126,22 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
    */
   async cancelResponse(chatId: string): Promise<void> {
     const chat = this.#getChat(chatId);
-    await chat.sendRequest?.catch(() => {});
-    const knownResponse = chat.response?.isClosed ? undefined : chat.response;
-    const closure = await knownResponse?.stream.close("cancelled");
-    if (!chat.isResponseUnknown) return;
-    const response = await this.#findResponse(chat, { chatId }).catch((error) => {
+    // The response to a message that is sent after this call must continue.
+    const { sendRequest, isSendUnanswered, isResponseUnknown, response: lastResponse } = chat;
+    const sentResponse = isSendUnanswered ? await sendRequest?.catch(() => undefined) : undefined;
+    const knownResponse = sentResponse ?? lastResponse;
+    const closure = knownResponse && (await closeResponse(knownResponse));
+    if (sentResponse || !isResponseUnknown) return;
+    const findActiveResponse = async () => {
+      const response = chat.sendRequest === sendRequest && (await this.#findResponse(chat, { chatId }));
+      if (response !== undefined && chat.sendRequest !== sendRequest)
+        throw new Error(`a later message was sent before ${this.api} named the response to cancel`);
+      return response;
+    };
+    const response = await findActiveResponse().catch((error) => {
       if (closure?.closeReason !== "cancelled") throw error;
     });
-    if (response && response !== knownResponse) await response.stream.close("cancelled");
+    if (response && response !== knownResponse) await closeResponse(response);
   }
 
   /** Passes the body through the base class unparsed, for `#parseAnswer`. */
@@ -150,15 +162,17 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     return {
       stream,
       isClosed: false,
+      isCancelled: false,
       isOriginKnown: false,
       continuedMessage: undefined,
-      deliveredCalls: new Map(),
+      initialRead: undefined,
+      toolCalls: new Map(),
     };
   }
 
   async #startResponse(chat: ChatState, options: SendOptions<M>): Promise<ChatResponse> {
     const continuedMessage = findContinuedMessage(options);
-    Object.assign(chat, { sendOptions: options, isResponseUnknown: true });
+    Object.assign(chat, { sendOptions: options, isSendUnanswered: true, isResponseUnknown: true });
     // `stop` does not abort this request, because `cancelResponse` needs the name in its answer.
     const response = await this.#parseAnswer(
       await super.sendMessages({ ...options, abortSignal: undefined }),
@@ -167,7 +181,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     // After `stop`, a later message can have its answer first.
     if (chat.sendOptions !== options) return response;
     saveContinuedMessage(options.chatId, response);
-    Object.assign(chat, { response, isResponseUnknown: false });
+    Object.assign(chat, { response, isSendUnanswered: false, isResponseUnknown: false });
     return response;
   }
 
@@ -188,48 +202,13 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     return response;
   }
 
-  #readResponse(
+  #createRead(
     response: ChatResponse,
     { chatId, abortSignal }: { chatId: string; abortSignal?: AbortSignal | undefined },
     isResumption: boolean,
-  ): ReadableStream<UIMessageChunk> {
-    const search = isResumption && !this.#getMessages ? new ChatSearch(chatId) : undefined;
-    const getMessages = () =>
-      this.#getMessages?.(chatId) ?? (search?.chat ?? this.#getChat(chatId).sendOptions)?.messages ?? [];
-    const replay = new ResponseReplay(response, isResumption, getMessages);
-    const cancellation = new AbortController();
-    const signal = AbortSignal.any([cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
-    const reader = response.stream.readMessages<UIMessageChunk>({ signal });
-    return new ReadableStream<UIMessageChunk>({
-      async pull(controller) {
-        // The chat is known once it has started to read, which precedes any response of a node.
-        let next = await reader.next().finally(() => search?.endSearch());
-        if (!response.isOriginKnown) {
-          response.continuedMessage ??= await inferContinuedMessage(
-            getMessages().at(-1),
-            response.stream,
-            signal,
-          );
-          response.isOriginKnown = true;
-        }
-        // The stream calls `pull` again only after a chunk has been enqueued.
-        for (; !next.done; next = await reader.next()) {
-          const { data, offset, closeReason } = next.value;
-          if (closeReason === "cancelled") data.push({ type: "abort" });
-          if (closeReason === "failed") data.push({ type: "error", errorText: "The response failed." });
-          const incarnation = Number.parseInt(offset, 10);
-          const chunks = replay.convertMessages(data, `${response.stream.name}@${incarnation}`);
-          for (const chunk of chunks) controller.enqueue(chunk);
-          if (chunks.length > 0 && !closeReason) return;
-        }
-        response.isClosed = true;
-        controller.close();
-      },
-      async cancel() {
-        search?.endSearch();
-        cancellation.abort();
-        await reader.return(undefined);
-      },
-    });
+  ): ResponseRead {
+    const getSentMessages = () => this.#getChat(chatId).sendOptions?.messages ?? [];
+    const getMessages = this.#getMessages;
+    return new ResponseRead(response, { chatId, isResumption, abortSignal, getMessages, getSentMessages });
   }
 }

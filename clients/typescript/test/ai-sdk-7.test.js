@@ -6,3 +6,4 @@ const resolveModule = (specifier, context, resolveNext) =>
   resolveNext(specifier === "ai" ? "ai-7" : specifier, context);
 register(`data:text/javascript,export const resolve = ${encodeURIComponent(resolveModule)}`);
 await import("./ai-sdk-tools.test.js");
+await import("./ai-sdk-races.test.js");

@@ -1,0 +1,149 @@
+/** One read of a response by a chat. */
+
+import type { UIMessage, UIMessageChunk } from "ai";
+import { ChatSearch, inferContinuedMessage } from "./ai-sdk-chat.js";
+import { type ChatView, type ResponseHistory, ResponseReplay } from "./ai-sdk-replay.js";
+import { createDeferred, raceWithSignal, sleep } from "./signals.js";
+import type { Stream } from "./stream.js";
+
+export interface ChatResponse extends ResponseHistory {
+  readonly stream: Stream;
+  isClosed: boolean;
+  /** Set by `cancelResponse`. The response may still complete before the closure reaches a node. */
+  isCancelled: boolean;
+  /** Whether an absent `continuedMessage` means that the response starts a message. */
+  isOriginKnown: boolean;
+  /** The unfinished read of `sendMessages`, and the last user message of its request. */
+  initialRead: { read: ResponseRead; userMessage: UIMessage | undefined } | undefined;
+}
+
+export interface ResponseReadOptions {
+  chatId: string;
+  isResumption: boolean;
+  abortSignal: AbortSignal | undefined;
+  /** The application's option. */
+  getMessages: ((chatId: string) => readonly UIMessage[]) | undefined;
+  /** Returns the messages of the chat's last request, which the SDK keeps updating except in React. */
+  getSentMessages: () => readonly UIMessage[];
+}
+
+/** Only an error of this name keeps the SDK from sending the next request automatically. */
+function buildAbortError(): DOMException {
+  return new DOMException("The read of the response was stopped.", "AbortError");
+}
+
+export class ResponseRead implements ChatView {
+  readonly #cancellation = new AbortController();
+  /** Aborted when the SDK no longer processes this read's chunks. */
+  readonly #signal: AbortSignal;
+  /** Aborted when a resumption of the same chat replaces this read. */
+  readonly #replacement = new AbortController();
+  readonly #replacementEnd = createDeferred<void>();
+  #replacedRead: ResponseRead | undefined;
+  #search: ChatSearch | undefined;
+
+  constructor(
+    private readonly response: ChatResponse,
+    private readonly options: ResponseReadOptions,
+  ) {
+    const { chatId, isResumption, abortSignal, getMessages } = options;
+    this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
+    if (isResumption && !getMessages) this.#search = new ChatSearch(chatId, "submitted");
+  }
+
+  isChatKnown(): boolean {
+    return Boolean(this.options.getMessages ?? this.#search?.chat);
+  }
+
+  getChatMessages(): readonly UIMessage[] {
+    const { chatId, getMessages, getSentMessages } = this.options;
+    return getMessages?.(chatId) ?? this.#search?.chat?.messages ?? getSentMessages();
+  }
+
+  findChatAtNextChange(): void {
+    if (!this.options.getMessages) this.#search ??= new ChatSearch(this.options.chatId, "streaming");
+  }
+
+  /** The stream has no queue, so each chunk is converted only after the SDK has processed its predecessor. */
+  createStream(): ReadableStream<UIMessageChunk> {
+    const chunks = this.#generateChunks();
+    const source: UnderlyingDefaultSource<UIMessageChunk> = {
+      pull: async (controller) => {
+        const next = await chunks.next();
+        if (next.done) controller.close();
+        else controller.enqueue(next.value);
+      },
+      cancel: async () => {
+        this.#search?.endSearch();
+        this.#cancellation.abort();
+        await chunks.return(undefined);
+      },
+    };
+    return new ReadableStream(source, { highWaterMark: 0 });
+  }
+
+  async *#generateChunks(): AsyncGenerator<UIMessageChunk> {
+    const signal = AbortSignal.any([this.#signal, this.#replacement.signal]);
+    try {
+      for await (const chunk of this.#readChunks(signal)) {
+        if (chunk.type === "error") await this.#endReplacedReadBeforeError();
+        yield chunk;
+        signal.throwIfAborted();
+      }
+    } catch (error) {
+      // The end of this read makes the chat `ready`, which it is not while the resumption continues.
+      if (this.#replacement.signal.aborted) await raceWithSignal(this.#replacementEnd.promise, this.#signal);
+      if (!signal.aborted) await this.#endReplacedReadBeforeError();
+      throw error;
+    } finally {
+      this.#search?.endSearch();
+      if (this.#replacedRead) this.#replacedRead.#replacementEnd.resolve();
+      if (this.response.initialRead?.read === this) this.response.initialRead = undefined;
+    }
+  }
+
+  async *#readChunks(signal: AbortSignal): AsyncGenerator<UIMessageChunk> {
+    const { response } = this;
+    const { stream } = response;
+    const replay = new ResponseReplay(response, this.options.isResumption, this, this.#signal);
+    if (this.options.isResumption) {
+      // The chat sets its status before it starts to read.
+      this.#search?.endSearch();
+      this.#replaceInitialRead();
+    }
+    for await (const { data, offset, closeReason } of stream.readMessages<UIMessageChunk>({ signal })) {
+      if (!response.isOriginKnown) {
+        response.continuedMessage ??= await inferContinuedMessage(
+          this.getChatMessages().at(-1),
+          stream,
+          signal,
+        );
+        response.isOriginKnown = true;
+      }
+      if (closeReason === "cancelled") data.push({ type: "abort" });
+      if (closeReason === "failed") data.push({ type: "error", errorText: "The response failed." });
+      response.isClosed ||= closeReason !== undefined;
+      yield* replay.convertMessages(data, `${stream.name}@${Number.parseInt(offset, 10)}`);
+      if (closeReason) yield* replay.convertEnd();
+      if (closeReason === "cancelled" || (closeReason && response.isCancelled)) throw buildAbortError();
+    }
+  }
+
+  /**
+   * Two reads in one chat would overwrite each other's tool outputs, and both would send the next request. The
+   * SDK itself ends only an earlier resumption.
+   */
+  #replaceInitialRead(): void {
+    const { initialRead } = this.response;
+    if (!initialRead?.userMessage || !this.getChatMessages().includes(initialRead.userMessage)) return;
+    this.#replacedRead = initialRead.read;
+    initialRead.read.#replacement.abort(buildAbortError());
+  }
+
+  /** In the other order, the end of the replaced read would clear the chat's error. */
+  async #endReplacedReadBeforeError(): Promise<void> {
+    if (!this.#replacedRead) return;
+    this.#replacedRead.#replacementEnd.resolve();
+    await sleep(0, undefined);
+  }
+}

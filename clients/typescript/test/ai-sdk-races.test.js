@@ -1,0 +1,191 @@
+// Cancellations and resumptions at chosen positions of a response, whose chunks each test appends itself.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client } from "@tailwater/client";
+import { TailwaterChatTransport } from "@tailwater/client/ai-sdk";
+import * as sdk from "ai";
+import * as sdk7 from "ai-7";
+import { createMemoryChat } from "./memory-chat.js";
+import { createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
+
+const START_CHUNKS = [{ type: "start" }, { type: "start-step" }];
+const buildText = (delta) =>
+  ["text-start", "text-delta", "text-end"].map((type) => ({ type, id: "text", delta }));
+const buildCall = (toolCallId) => ({
+  type: "tool-input-available",
+  toolCallId,
+  toolName: "lookUp",
+  input: {},
+});
+const addOutput = (chat, toolCallId) =>
+  chat.addToolOutput({ tool: "lookUp", toolCallId, output: toolCallId });
+const getOutputs = (chat) =>
+  chat.lastMessage.parts.filter((part) => part.toolCallId).map(({ output }) => output);
+const waitForText = (chat, text) => waitUntil(`the text is ${text}`, () => chat.getResponseText() === text);
+
+test("AI SDK races", TEST_OPTIONS, async (context) => {
+  const { endpoints } = await startCluster(context);
+  const backendClient = new Client({ endpoints });
+
+  /** Sends a message, and appends `chunks` to its response. Without `laterRouteGate`, later responses fail. */
+  async function startChat(chunks, { nodeFetch, chatSdk = sdk, laterRouteGate, ...options } = {}) {
+    const streams = [];
+    const answerRoute = async (_, { method }) => {
+      if (method === "POST") {
+        const stream = backendClient.getStream(crypto.randomUUID());
+        await stream.create({ contentType: "application/json" });
+        if (streams.push(stream) > 1) await (laterRouteGate ?? stream.close("failed"));
+      }
+      return Response.json({ stream: streams.at(-1).name });
+    };
+    const client = new Client({ endpoints, fetch: nodeFetch });
+    const createChat = () =>
+      createMemoryChat(chatSdk, {
+        transport: new TailwaterChatTransport({ client, fetch: answerRoute }),
+        ...options,
+      });
+    const chat = createChat();
+    const completion = chat.sendMessage({ text: "Hi" });
+    await waitUntil("the response exists", () => streams.length === 1);
+    const producer = streams[0].createMessageProducer();
+    for (const chunk of chunks) await producer.submit(chunk);
+    return { chat, completion, producer, streams, createChat };
+  }
+
+  const sendAutomaticallyWhen = sdk.lastAssistantMessageIsCompleteWithToolCalls;
+
+  for (const isClosureLate of [false, true]) {
+    await context.test(
+      `cancelResponse starts no further response, isClosureLate = ${isClosureLate}`,
+      async () => {
+        const closureGate = createGate();
+        const nodeFetch = async (url, request) =>
+          fetch(url, request.method === "POST" ? await closureGate.then(() => request) : request);
+        const chunks = [...START_CHUNKS, buildCall("a"), ...buildText("Wait.")];
+        const { chat, completion, producer, streams } = await startChat(chunks, {
+          nodeFetch,
+          sendAutomaticallyWhen,
+        });
+        await waitForText(chat, "Wait.");
+        await addOutput(chat, "a");
+        const cancellation = chat.transport.cancelResponse(chat.id);
+        if (isClosureLate) await producer.close();
+        closureGate.resolve();
+        await Promise.all([completion, cancellation]);
+        assert.deepEqual([chat.status, streams.length], ["ready", 1]);
+      },
+    );
+  }
+
+  await context.test("cancelResponse does not close the response to a later message", async () => {
+    const [replyGate, laterRouteGate] = [createGate(), createGate()];
+    const nodeFetch = (url, request) =>
+      fetch(url, request).finally(() => request.method === "POST" && replyGate);
+    const { chat, completion, streams } = await startChat(buildText("Wait."), {
+      nodeFetch,
+      laterRouteGate,
+    });
+    await waitForText(chat, "Wait.");
+    const cancellation = chat.transport.cancelResponse(chat.id);
+    await completion;
+    const secondCompletion = chat.sendMessage({ text: "Next" });
+    await waitUntil("the second response exists", () => streams.length === 2);
+    replyGate.resolve();
+    setTimeout(laterRouteGate.resolve, 100);
+    await cancellation;
+    assert.equal((await streams[1].close()).closeReason, "completed");
+    await secondCompletion;
+  });
+
+  for (const closeReason of ["completed", "failed"]) {
+    await context.test(
+      `a resumption beside an active read of a response that ends as ${closeReason}`,
+      async () => {
+        const callIds = [];
+        const toolGate = createGate();
+        let readCount = 0;
+        const nodeFetch = (url, request) => fetch(url, request).finally(() => readCount++);
+        const onToolCall = async ({ toolCall: { toolCallId } }) => {
+          callIds.push(toolCallId);
+          await toolGate;
+          addOutput(chat, toolCallId);
+        };
+        const chunks = [...START_CHUNKS, buildCall("a"), buildCall("b")];
+        const { chat, completion, producer, streams } = await startChat(chunks, {
+          nodeFetch,
+          onToolCall,
+          sendAutomaticallyWhen,
+        });
+        await waitUntil("the first call runs", () => callIds.length === 1);
+        const resumption = chat.resumeStream();
+        await waitUntil("the second read has started", () => readCount >= 2);
+        toolGate.resolve();
+        await waitUntil("the second call has an output", () => getOutputs(chat).includes("b"));
+        assert.equal(chat.status, "streaming");
+        await Promise.all([producer.close(closeReason), completion, resumption]);
+        assert.deepEqual([callIds, getOutputs(chat)], Array(2).fill(["a", "b"]));
+        assert.deepEqual([chat.status, streams.length], ["error", closeReason === "failed" ? 1 : 2]);
+      },
+    );
+  }
+
+  await context.test("an incomplete replay keeps earlier and new tool outputs", async () => {
+    const stall = createGate();
+    let isStalling = false;
+    /** Delivers only the first 100,000 bytes, which contain a whole event but no call. */
+    const nodeFetch = async (url, request) => {
+      const response = await fetch(url, request);
+      if (!isStalling) return response;
+      const pages = [new Uint8Array(await response.arrayBuffer()).subarray(0, 100_000)];
+      const pull = (controller) => (pages.length > 0 ? controller.enqueue(pages.pop()) : stall.resolve());
+      return new Response(new ReadableStream({ pull }, { highWaterMark: 0 }), response);
+    };
+    const textChunks = Array(20)
+      .fill(buildText("x".repeat(5000)))
+      .flat();
+    const chunks = [...START_CHUNKS, ...textChunks, buildCall("a"), buildCall("b")];
+    const { chat, producer } = await startChat(chunks, { nodeFetch });
+    await waitUntil("both calls arrive", () => getOutputs(chat).length === 2);
+    await addOutput(chat, "a");
+    await chat.stop();
+    await producer.close();
+    isStalling = true;
+    const resumption = chat.resumeStream();
+    await stall;
+    await new Promise((resolve) => setTimeout(resolve));
+    await addOutput(chat, "b");
+    isStalling = false;
+    await Promise.all([resumption, chat.resumeStream()]);
+    assert.deepEqual(getOutputs(chat), ["a", "b"]);
+  });
+
+  const skip = sdk === sdk7;
+  await context.test("a resumption that cannot find the chat keeps its tool output", { skip }, async () => {
+    const { chat, producer } = await startChat([...START_CHUNKS, buildCall("a")], { chatSdk: sdk7 });
+    await waitUntil("the call arrives", () => getOutputs(chat).length === 1);
+    await addOutput(chat, "a");
+    await chat.stop();
+    await producer.pipeFrom(buildText("Wait."));
+    await chat.resumeStream();
+    assert.deepEqual(getOutputs(chat), ["a"]);
+    assert.match(chat.error.message, /getMessages/);
+  });
+
+  await context.test("a message ID after the first part adds no second message", async () => {
+    const sources = ["a", "b"].map((sourceId) => ({ type: "source-url", sourceId, url: "/" }));
+    const { chat, completion, producer, createChat } = await startChat(sources);
+    const chats = [chat, createChat()];
+    const resumption = chats[1].resumeStream();
+    await waitUntil("the sources arrive", () =>
+      chats.every(({ lastMessage }) => lastMessage?.parts.length === 2),
+    );
+    await producer.pipeFrom([{ type: "start", messageId: "late" }, ...buildText("Hi")]);
+    await Promise.all([completion, resumption]);
+    for (const { messages } of chats) {
+      const responses = messages.filter(({ role }) => role === "assistant");
+      const summaries = responses.map(({ id, parts }) => `${id}: ${parts.map(({ type }) => type)}`);
+      assert.deepEqual(summaries, ["late: source-url,source-url,text"]);
+    }
+  });
+});
