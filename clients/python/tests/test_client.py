@@ -1,6 +1,8 @@
 import asyncio
+import json
 import random
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import httpx
 import pytest
@@ -226,3 +228,40 @@ def test_replace_silent_connections(endpoints):
             return await collect_text(reader)
 
     assert asyncio.run(copy_text()) == " after"
+
+
+@pytest.mark.parametrize("method_name", ["append", "submit"])
+def test_close_as_failed_after_refused_value(stream, method_name):
+    stream.create("application/json")
+    with pytest.raises(TailwaterError, match="invalid_json"), stream.create_message_producer() as producer:
+        producer.append("first")
+        getattr(producer, method_name)(json.loads("[" * 300 + "]" * 300))
+    assert stream.get_info().close_reason == "failed"
+
+
+def test_read_integer_above_conversion_limit(endpoints):
+    digits = "9" * 5000
+    headers = {"Content-Type": "application/json"}
+    httpx.put(f"{endpoints[0]}/v1/stream/integer", headers=headers, content=f"[1,{digits}]", timeout=None)
+    with Client(endpoints) as client:
+        assert next(client.get_stream("integer").read_messages(live=False)).data == [1, Decimal(digits)]
+
+
+def test_trim_header_values(endpoints):
+    with Client(endpoints, token="from-a-file\n") as client:
+        stream = client.get_stream("trimmed")
+        stream.create()
+        stream.create_producer(identity=ProducerIdentity("host\n", 0)).close()
+
+
+def test_retry_after_upload_time_exceeds_retry_timeout():
+    statuses = [502, 200]
+
+    async def answer_request(request):
+        status = statuses.pop(0) if request.content else 200
+        await asyncio.sleep(0.2 if status == 502 else 0)
+        return httpx.Response(status, headers={"Stream-Next-Offset": "1_1"})
+
+    http_client = httpx.AsyncClient(transport=httpx.MockTransport(answer_request))
+    with Client(["http://node.invalid"], policy=RetryPolicy(0.1), http_client=http_client) as client:
+        client.get_stream("large").create_producer().append(bytes(8_000_000))

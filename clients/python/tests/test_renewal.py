@@ -1,4 +1,5 @@
 import asyncio
+import time
 
 import pytest
 from support import HttpProxy
@@ -6,6 +7,15 @@ from support import HttpProxy
 from tailwater import AsyncClient, Client, StreamClosedError, TailwaterError
 
 pytestmark = pytest.mark.anyio
+
+
+def create_renewal_proxy(endpoints, has_renewed):
+    async def record_renewal(request, forward_request):
+        if "Stream-Keep-Alive" in request.headers:
+            has_renewed.set()
+        return await forward_request()
+
+    return HttpProxy(endpoints[0], record_renewal)
 
 
 async def test_keep_stream_open_only_inside_with_block(endpoints):
@@ -43,13 +53,7 @@ def test_keep_stream_open_inside_blocking_with_block(endpoints):
 
 async def test_stop_renewals_when_producer_fails(endpoints):
     has_renewed = asyncio.Event()
-
-    async def record_renewal(request, forward_request):
-        if "Stream-Keep-Alive" in request.headers:
-            has_renewed.set()
-        return await forward_request()
-
-    async with HttpProxy(endpoints[0], record_renewal) as proxy, AsyncClient([proxy.url]) as client:
+    async with create_renewal_proxy(endpoints, has_renewed) as proxy, AsyncClient([proxy.url]) as client:
         stream = client.get_stream("mismatch")
         await stream.create(writer_timeout_seconds=8)
         with pytest.raises(TailwaterError, match="content_type_mismatch"):
@@ -76,3 +80,18 @@ async def test_fetch_writer_timeout_once_and_renew_only_when_due(endpoints):
         async with long_stream.create_producer(), client.get_stream("short").create_producer():
             assert [await renewed_paths.get() for _ in range(3)] == ["/v1/stream/short"] * 3
         assert sum("incarnation" not in request.query for request in proxy.get_requests("HEAD")) == 1
+
+
+@pytest.mark.parametrize("is_confirmation", [False, True])
+async def test_renew_at_once_if_with_block_starts_late(endpoints, monkeypatch, is_confirmation):
+    has_renewed = asyncio.Event()
+    async with create_renewal_proxy(endpoints, has_renewed) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream(f"late/{is_confirmation}")
+        await stream.create(writer_timeout_seconds=3600)
+        if is_confirmation:
+            await stream.create(writer_timeout_seconds=3600)
+        else:
+            get_time = time.monotonic
+            monkeypatch.setattr(time, "monotonic", lambda: get_time() + 3000)
+        async with stream.create_producer(), asyncio.timeout(120):
+            await has_renewed.wait()

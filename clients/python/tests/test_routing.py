@@ -4,7 +4,7 @@ import httpx
 import pytest
 
 from tailwater import AsyncClient
-from tailwater._routing import hash_stream_name
+from tailwater._routing import RouteTable, hash_stream_name
 
 pytestmark = pytest.mark.anyio
 
@@ -88,3 +88,14 @@ async def test_send_requests_only_to_allowed_hosts():
         cluster.has_routes = False
         await cluster.wait_for_destinations(client, {"balancer.test"})
     assert {request.url.host for request in cluster.requests} == {"balancer.test", "n1.test"}
+
+
+@pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
+def test_take_coroutine_from_endpoint_check_for_refusal():
+    async def refuse_endpoint(_):
+        return False
+
+    routes = RouteTable(["http://balancer.invalid"], refuse_endpoint)
+    node = {"id": 1, "url": "http://node.invalid", "ready": True, "route": "n1"}
+    routes.update_leaders({"nodes": [node], "leaders": [1]})
+    assert routes.select_route(0).url == "http://balancer.invalid"

@@ -68,6 +68,8 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   #earlyAppends: Map<number | undefined, Append> | undefined;
   /** Whether a node may yet execute an unacknowledged request, so that a failure needs a fence. */
   #needsFence = false;
+  /** The error of a refused value, until the handlers of its promise can run. */
+  #unobservedRefusal: { error: unknown } | undefined;
   #handleCallerAbort: (() => void) | undefined;
   /** If set, the first append waits for its result. */
   checkEpoch: ((content: Content) => Promise<void>) | undefined;
@@ -84,16 +86,30 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
   }
 
   addValue(value: T, mayBeIncomplete: boolean): void {
-    this.throwIfAborted();
+    this.#throwIfFailed();
     if (this.#isClosing)
       throw new TailwaterError("producer_closed", "close has been called on this producer");
-    this.#addContent(this.encoding.encodeValue(value, mayBeIncomplete, this));
+    try {
+      this.#addContent(this.encoding.encodeValue(value, mayBeIncomplete, this));
+    } catch (error) {
+      this.#unobservedRefusal = { error };
+      queueMicrotask(() => {
+        this.#unobservedRefusal = undefined;
+      });
+      throw error;
+    }
+  }
+
+  /** A caller that continues before it can know of a refusal does not intend the gap that this would leave. */
+  #throwIfFailed(): void {
+    if (this.#unobservedRefusal) this.abort(this.#unobservedRefusal.error);
+    this.throwIfAborted();
   }
 
   /** Adds U+FFFD for a retained high surrogate, and refuses further values. */
   endValues(): void {
     this.#isClosing = true;
-    this.throwIfAborted();
+    this.#throwIfFailed();
     if (this.highSurrogate) this.#addContent("\ufffd");
   }
 

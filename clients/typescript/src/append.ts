@@ -4,6 +4,7 @@ import type { Connection } from "./connection.js";
 import { type Content, countBytes, encodeContents } from "./encoding.js";
 import { hasErrorCode } from "./errors.js";
 import { completeFences, hasPendingFences } from "./fences.js";
+import { normalizeHeaderValue } from "./http.js";
 import { buildCondition, fetchIncarnation } from "./incarnation.js";
 import {
   buildCloseHeaders,
@@ -59,8 +60,8 @@ export class AppendSource extends Abortable implements RoutedStream {
     this.name = connection.name;
     this.groupIndex = connection.groupIndex;
     this.headers = {
-      "Content-Type": contentType,
-      "Producer-Id": `${identity.id}`,
+      "Content-Type": normalizeHeaderValue("contentType", contentType),
+      "Producer-Id": normalizeHeaderValue("identity.id", `${identity.id}`),
       "Producer-Epoch": `${identity.epoch}`,
     };
     if (connection.incarnation && !hasPendingFences(this.name)) {

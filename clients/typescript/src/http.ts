@@ -1,5 +1,6 @@
 /** The interface of an HTTP exchange, and its implementation with `fetch`. */
 
+import { TailwaterError } from "./errors.js";
 import type { ResultHeaders } from "./protocol.js";
 
 export interface HttpResponse {
@@ -16,6 +17,17 @@ export interface HttpOptions {
   headers: Record<string, string>;
   body: Uint8Array<ArrayBuffer> | null;
   cache?: RequestCache;
+}
+
+/** `fetch` trims a value, while the modules of Node.js refuse it. Both would report an invalid one as a network error. */
+export function normalizeHeaderValue(optionName: string, value: string): string {
+  const trimmedValue = value.replace(/^[\t\n\r ]+|[\t\n\r ]+$/g, "");
+  if (/[^\t -~\x80-\xff]/.test(trimmedValue))
+    throw new TailwaterError(
+      "invalid_header_value",
+      `${optionName} has a control character or one outside Latin-1`,
+    );
+  return trimmedValue;
 }
 
 export async function sendWithFetch(

@@ -18,7 +18,7 @@ export interface ClientOptions {
   token?: string | TokenProvider;
   /**
    * Returns whether requests, with their tokens, may be sent to a node URL from the cluster's route map.
-   * By default, requests are sent only to `endpoints`.
+   * By default, requests are sent only to `endpoints`. A promise counts as `false`.
    */
   isNodeAllowed?: (url: URL) => boolean;
   /** Time after which a failing request is no longer retried. Default: 60 s. */

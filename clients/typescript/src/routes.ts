@@ -133,7 +133,9 @@ export class RouteTable {
     if (configuredEndpoint) return [configuredEndpoint];
     const balancer = endpoints.all[id % endpoints.all.length] ?? endpoints.current;
     const balancedEndpoint = new Endpoint(balancer.url, route);
-    if (!nodeUrl || !options.isNodeAllowed?.(new URL(nodeUrl))) return [balancedEndpoint];
+    const verdict: unknown = nodeUrl && options.isNodeAllowed?.(new URL(nodeUrl));
+    // The promise of an asynchronous function is truthy, whatever its result.
+    if (!nodeUrl || !verdict || "then" in Object(verdict)) return [balancedEndpoint];
     const directEndpoint = new Endpoint(nodeUrl);
     directEndpoint.recordFailure(new Error(`${nodeUrl} has not responded yet`));
     return [directEndpoint, balancedEndpoint];

@@ -3,7 +3,7 @@
 import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
 import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
-import { type HttpOptions, type HttpResponse, sendWithFetch } from "./http.js";
+import { type HttpOptions, type HttpResponse, normalizeHeaderValue, sendWithFetch } from "./http.js";
 import { canUseNodeHttp, sendWithNodeHttp } from "./node-http.js";
 import { type ClientOptions, type ConnectionState, DEFAULT_IDLE_TIMEOUT_MS } from "./options.js";
 import { RouteTable } from "./routes.js";
@@ -21,6 +21,7 @@ export interface HttpRequest {
 const MIN_IDLE_TIMEOUT_MS = 2500;
 /** The first attempt allows for an upload at this rate, because `fetch` reports no upload progress. */
 const UPLOAD_BYTES_PER_MS = 100;
+const MAX_UPLOAD_FACTOR = 8;
 const BUSY_REQUEST_COUNT = 8;
 /** Error codes that concern the responding node, and not the stream's group or the cluster. */
 const ENDPOINT_ERROR_CODES = ["not_ready", "not_initialized", "shutting_down"];
@@ -56,9 +57,14 @@ export class Transport {
    */
   startAttempt(timeoutCount: number, byteCount: number, signal?: AbortSignal): Attempt {
     const responseTimeoutMs = Math.max(MIN_IDLE_TIMEOUT_MS, 2 * this.#lastResponseTimeMs);
-    const timeoutMs =
-      (responseTimeoutMs + byteCount / UPLOAD_BYTES_PER_MS) * 2 ** Math.floor(timeoutCount / 2);
-    return new Attempt(Math.min(Math.round(timeoutMs), this.maxIdleTimeoutMs), signal);
+    const idleTimeoutMs = Math.min(
+      responseTimeoutMs * 2 ** Math.floor(timeoutCount / 2),
+      this.maxIdleTimeoutMs,
+    );
+    // An upload is not idle, so a retry may allow it more than `maxIdleTimeoutMs`.
+    const uploadFactor = Math.min(2 ** timeoutCount, MAX_UPLOAD_FACTOR);
+    const uploadTimeMs = Math.min(byteCount / UPLOAD_BYTES_PER_MS, this.maxIdleTimeoutMs) * uploadFactor;
+    return new Attempt(Math.round(idleTimeoutMs + uploadTimeMs), signal);
   }
 
   /**
@@ -101,7 +107,10 @@ export class Transport {
     const url = endpoint.buildUrl(path, query);
     const options: HttpOptions = {
       method,
-      headers: { ...headers, ...(token && { Authorization: `Bearer ${token}` }) },
+      headers: {
+        ...headers,
+        ...(token && { Authorization: `Bearer ${normalizeHeaderValue("token", token)}` }),
+      },
       body: body ?? null,
     };
     // Firefox would queue a read behind an unfinished one with the same URL, to share its cache entry.

@@ -176,6 +176,19 @@ test("batching across streams", TEST_OPTIONS, async (context) => {
     });
   }
 
+  await context.test("takes a promise from isNodeAllowed for a refusal", async () => {
+    const urls = [];
+    const recordUrl = (url, request) =>
+      urls.push(url) && fetch(url.replace(BALANCER_URL, endpoints[0]), request);
+    const options = { endpoints: [BALANCER_URL], isNodeAllowed: async () => false, fetch: recordUrl };
+    const { producers } = await createProducers("promise", 20, options);
+    await waitUntil("the routes are polled three times", async () => {
+      await appendToAll(producers, "a");
+      return urls.filter((url) => url === `${BALANCER_URL}/v1/routes`).length >= 3;
+    });
+    assert.deepEqual(new Set(urls.map((url) => new URL(url).origin)), new Set([BALANCER_URL]));
+  });
+
   await context.test("sends no append to an allowed node that is unreachable", async () => {
     const directPaths = [];
     const reachOnlyBalancer = async (url, request) => {

@@ -45,6 +45,15 @@ test("HTTP modules of Node.js", { ...TEST_OPTIONS, skip: !process.getBuiltinModu
     for (const stream of streams) assert.equal(await collectText(stream.readText({ live: false })), "abcd");
   });
 
+  await context.test("accept the same header values as fetch", async () => {
+    const onRetry = (error) => assert.notEqual(error.code, "ERR_INVALID_CHAR");
+    const stream = new Client({ endpoints, token: "from-a-file\r\n", onRetry }).getStream(streams[0].name);
+    await Promise.all(streams.map(() => stream.getMetadata()));
+    assert.throws(() => stream.createProducer({ identity: { id: "€", epoch: 0 } }), {
+      code: "invalid_header_value",
+    });
+  });
+
   await context.test("raise no socket error if a read is aborted at the end of its response", async () => {
     await Promise.all(producers.map((producer) => producer.close()));
     for (let roundIndex = 0; roundIndex < 20; roundIndex++) {

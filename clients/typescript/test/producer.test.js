@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate as waitForImmediate } from "node:timers/promises";
+import { setTimeout as sleep, setImmediate as waitForImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Client } from "@tailwater/client";
@@ -77,6 +77,32 @@ test("the caller's signal ends every wait with its reason", TEST_OPTIONS, async 
     requests.map(({ signal }) => signal.aborted),
     [true],
   );
+});
+
+test("a value that follows a refused one without a wait fails the producer", TEST_OPTIONS, async () => {
+  const { producer, responseGate, requests } = createProducer();
+  responseGate.resolve(200);
+  await producer.append("a");
+  const results = await Promise.allSettled([producer.submit(5), producer.append("c"), producer.close()]);
+  assert.deepEqual(
+    results.map(({ reason }) => reason?.name),
+    Array(3).fill("TypeError"),
+  );
+  assert.equal(requests.length, 1);
+});
+
+test("a retry allows an upload more time than idleTimeoutMs", TEST_OPTIONS, async () => {
+  const fetch = async (_, { method }) => {
+    if (method === "POST") await sleep(350);
+    return new Response(null, { headers: { ...LOOKUP_HEADERS, "Stream-Next-Offset": "1_1" } });
+  };
+  let retryCount = 0;
+  const onRetry = () => assert.ok(++retryCount < 10, "every attempt times out");
+  const client = new Client({ endpoints: ["http://node.invalid"], fetch, idleTimeoutMs: 100, onRetry });
+  await client
+    .getStream("upload")
+    .createProducer()
+    .append(new Uint8Array(1 << 20));
 });
 
 test("results that arrive in reverse order settle the appends in sequence order", TEST_OPTIONS, async () => {

@@ -16,7 +16,13 @@ from ._cluster import POOL_SIZE, Cluster
 from ._connection import Connection
 from ._errors import ResponseError, TailwaterError, build_response_error
 from ._protocol import InvalidResponseError, build_stream_path, parse_offset
-from ._retry import FIRST_ATTEMPT_TIMEOUT_SECONDS, RetryState, is_endpoint_failure, is_retryable
+from ._retry import (
+    FIRST_ATTEMPT_TIMEOUT_SECONDS,
+    MIN_UPLOAD_BYTES_PER_SECOND,
+    RetryState,
+    is_endpoint_failure,
+    is_retryable,
+)
 from ._routing import Route
 from ._transport import Request, Response
 
@@ -230,7 +236,9 @@ class Batcher:
     def _retry_append(self, append: Append, error: BaseException, url: str | None, start_time: float) -> None:
         if not isinstance(error, Exception):
             error = TailwaterError("producer_closed", "a request was cancelled")
-        state = append.retry_state or RetryState(self._cluster.policy.retry_timeout, start_time, url)
+        # The time that the first attempt allows for its upload must not use up the time for retries.
+        timeout = self._cluster.policy.retry_timeout + len(append.body) / MIN_UPLOAD_BYTES_PER_SECOND
+        state = append.retry_state or RetryState(timeout, start_time, url)
         append.retry_state = state
         try:
             delay = append.head.connection.plan_retry(error, state)

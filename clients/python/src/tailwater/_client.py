@@ -1,7 +1,9 @@
 """The asyncio API."""
 
 import asyncio
+import math
 import ssl
+import time
 from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
 from typing import Any, Self
 from urllib.parse import quote, urlencode
@@ -32,7 +34,7 @@ from ._protocol import (
     parse_stream_info,
 )
 from ._reader import Chunk, create_text_decoder, decode_bytes, decode_messages, read_chunks
-from ._renewal import build_renewal_request
+from ._renewal import Creation, build_renewal_request
 from ._retry import RetryPolicy
 from ._routing import RouteTable
 from ._transport import AiohttpTransport, HttpxTransport, Request
@@ -50,7 +52,7 @@ class AsyncStream:
         self._path = build_stream_path(connection.name)
         self._connection = connection
         self._batcher = batcher
-        self._created_info: StreamInfo | None = None
+        self._creation: Creation | None = None
 
     @property
     def connection_state(self) -> ConnectionState:
@@ -98,8 +100,16 @@ class AsyncStream:
         headers = {**headers, "stream-ttl": ttl_seconds, "stream-writer-timeout": writer_timeout_seconds}
         request = Request("PUT", self._path, build_optional_headers(headers))
         await complete_fences(self._connection, self.name)
-        self._created_info = await send_creation(self._connection, request, self._parse_info, source_name)
-        return self._created_info.next_offset
+        start_time = time.monotonic()
+
+        def parse_creation(headers: Mapping[str, str], body: bytes) -> Creation:
+            # Only the answer for a new stream has a location. An older one's timeout may be nearly over.
+            return Creation(
+                self._parse_info(headers, body), start_time if "location" in headers else -math.inf
+            )
+
+        self._creation = await send_creation(self._connection, request, parse_creation, source_name)
+        return self._creation.info.next_offset
 
     def _parse_info(self, headers: Mapping[str, str], _: bytes) -> StreamInfo:
         self._connection.incarnation = headers.get("stream-incarnation")
@@ -168,7 +178,7 @@ class AsyncStream:
         if content_type.partition(";")[0].strip().lower() == JSON_CONTENT_TYPE:
             raise ValueError("content_type application/json requires create_message_producer")
         return AsyncProducer(
-            self._connection, self._batcher, content_type, TextEncoder(), identity, self._created_info
+            self._connection, self._batcher, content_type, TextEncoder(), identity, self._creation
         )
 
     def create_message_producer(self, *, identity: ProducerIdentity | None = None) -> AsyncProducer[object]:
@@ -179,7 +189,7 @@ class AsyncStream:
             JSON_CONTENT_TYPE,
             MessageEncoder(),
             identity,
-            self._created_info,
+            self._creation,
         )
 
     def read_bytes(

@@ -23,6 +23,7 @@ from ._transport import Request, Response, Transport
 
 # For each endpoint. Appends have one pool of this size, and other requests except reads have another.
 POOL_SIZE = 32
+MAX_UPLOAD_FACTOR = 16
 REFRESH_INTERVAL_SECONDS = 1.0
 UNAVAILABLE_ROUTES_INTERVAL_SECONDS = 30.0
 
@@ -63,10 +64,10 @@ class Cluster:
         if route.query:
             target += ("&" if "?" in target else "?") + route.query
         if token:
-            headers = {**headers, "authorization": f"Bearer {token}"}
+            headers = {**headers, "authorization": f"Bearer {token.strip()}"}
         request = Request(request.method, target, headers, request.body, request.expected_status)
         upload_time = len(request.body) / MIN_UPLOAD_BYTES_PER_SECOND
-        upload_timeout = upload_time and upload_time * attempt_timeout / FIRST_ATTEMPT_TIMEOUT_SECONDS
+        upload_timeout = upload_time * min(attempt_timeout / FIRST_ATTEMPT_TIMEOUT_SECONDS, MAX_UPLOAD_FACTOR)
         head_timeout = min(attempt_timeout, self.policy.idle_timeout) + upload_timeout
         try:
             async with self._transport.open_response(

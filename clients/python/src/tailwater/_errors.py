@@ -19,6 +19,10 @@ class TailwaterError(Exception):
         super().__init__(f"{code}: {detail}")
         self.code = code
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        # By default, `pickle` would pass `args`, which is only the message, to `__init__`.
+        return Exception.__new__, (type(self), *self.args), self.__dict__
+
 
 class ResponseError(TailwaterError):
     """The server refused the request."""

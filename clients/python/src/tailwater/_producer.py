@@ -21,8 +21,8 @@ from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
 from ._fences import complete_fences, get_fences, register_fence, start_fence
 from ._incarnation import fetch_incarnation
-from ._protocol import CloseReason, Closure, StreamInfo, build_close_headers, get_stored_name, parse_closure
-from ._renewal import Renewer
+from ._protocol import CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
+from ._renewal import Creation, Renewer
 
 T = TypeVar("T")
 
@@ -59,7 +59,7 @@ class AsyncProducer(Generic[T]):
         content_type: str,
         encoder: Encoder[T],
         identity: ProducerIdentity | None,
-        created_info: StreamInfo | None,
+        creation: Creation | None,
     ) -> None:
         self.acknowledged_offset: str | None = None
         """The position after the last acknowledged append."""
@@ -67,7 +67,11 @@ class AsyncProducer(Generic[T]):
         self._encoder = encoder
         self._identity = identity or ProducerIdentity(uuid.uuid4().hex, 0)
         self._needs_epoch_check = identity is not None
-        headers = {"producer-id": self._identity.id, "producer-epoch": str(self._identity.epoch)}
+        # A node trims a header, so a batch item must have the trimmed ID too.
+        headers = {
+            "producer-id": self._identity.id.strip(" \t\r\n"),
+            "producer-epoch": str(self._identity.epoch),
+        }
         self._head = AppendHead(connection, {"content-type": content_type, **headers})
         # Whether `_head` names the incarnation, which then never changes.
         self._is_bound = False
@@ -86,7 +90,7 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
-        self._created_info = created_info
+        self._creation = creation
         self._renewer: Renewer | None = None
         # A bound method for each append would be one more object for the garbage collector.
         self._outcome_callback = self._apply_outcomes
@@ -132,6 +136,9 @@ class AsyncProducer(Generic[T]):
             self._stop_renewals()
             self._enqueue_bytes(self._encoder.get_remainder())
         await self.flush()
+        return await self._send_closure(reason)
+
+    async def _send_closure(self, reason: CloseReason) -> Closure:
         await self._complete_binding()
         head = AppendHead(self._head.connection, self._head.headers | build_close_headers(reason))
         completion = asyncio.Event()
@@ -149,22 +156,31 @@ class AsyncProducer(Generic[T]):
         if not (self._renewer or self._error or self._is_closing):
             self._renewer = Renewer(
                 self._head.connection,
-                self._created_info,
                 self._complete_binding,
                 lambda: self.acknowledged_offset,
             )
-            self._renewer.schedule_check()
+            self._renewer.start_checks(self._creation)
         return self
 
     async def __aexit__(
         self, error_type: type[BaseException] | None, error: BaseException | None, _: TracebackType | None
     ) -> None:
-        if error is None:
-            await self.close()
-            return
-        # The body's exception is the cause, so it takes precedence over an error of `close`.
-        with suppress(TailwaterError):
-            await self.close("failed" if isinstance(error, Exception) else "cancelled")
+        reason: CloseReason = "completed"
+        if error is not None:
+            reason = "failed" if isinstance(error, Exception) else "cancelled"
+        try:
+            await self.close(reason)
+        except TailwaterError:
+            if self._has_refused_value():
+                with suppress(TailwaterError):
+                    await self._send_closure("failed")
+            # The body's exception is the cause, so it takes precedence over an error of `close`.
+            if error is None:
+                raise
+
+    def _has_refused_value(self) -> bool:
+        """Whether only an append's content has failed the producer. Its sequence number is then unused."""
+        return isinstance(self._error, ResponseError) and self._error.status in (400, 413)
 
     def _enqueue_value(self, value: T) -> None:
         if self._error:

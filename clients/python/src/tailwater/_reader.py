@@ -12,6 +12,7 @@ import math
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass
+from decimal import Decimal
 from typing import Any, Generic, TypeVar
 from urllib.parse import urlencode
 
@@ -148,10 +149,20 @@ def create_text_decoder() -> Decoder[str]:
     return decode_text
 
 
+def parse_integer(digits: str) -> int | Decimal:
+    """`int` refuses more than `sys.get_int_max_str_digits()` digits."""
+    try:
+        return int(digits)
+    except ValueError:
+        return Decimal(digits)
+
+
 def parse_messages(payload: bytes) -> list[Any]:
-    with suppress(ValueError):
-        if isinstance(messages := json.loads(payload), list):
-            return messages
+    # The default decoder is faster.
+    for parse_int in (None, parse_integer):
+        with suppress(ValueError):
+            if isinstance(messages := json.loads(payload, parse_int=parse_int), list):
+                return messages
     raise TailwaterError("not_json_stream", "read_messages requires an application/json stream")
 
 

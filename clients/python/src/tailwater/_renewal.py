@@ -1,9 +1,11 @@
 """Renews a stream's writer timeout while a producer has nothing to append, as during a tool call."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from ._cluster import logger
 from ._connection import Connection
@@ -17,6 +19,14 @@ CHECKS_PER_TIMEOUT = 4
 MIN_WRITER_TIMEOUT_SECONDS = 1
 
 
+class Creation(NamedTuple):
+    """What a handle knows from `create` or `fork_from`."""
+
+    info: StreamInfo
+    timer_start_time: float
+    """A `time.monotonic` at or before the start of the writer timeout."""
+
+
 def build_renewal_request(name: str) -> Request:
     return Request("POST", build_stream_path(name), {"stream-keep-alive": "true"})
 
@@ -26,16 +36,21 @@ class Renewer:
     """Ends if the stream has no writer timeout, or refuses a request. It has a task only during a request."""
 
     connection: Connection
-    info: StreamInfo | None
-    """Fetched at the first check, if the handle has not created the stream."""
     get_incarnation: Callable[[], Awaitable[str | None]]
     get_acknowledged_offset: Callable[[], str | None]
+    info: StreamInfo | None = None
+    """Fetched at the first check, if the handle has not created the stream."""
     _next_step: asyncio.Handle | asyncio.Task[None] | None = None
 
-    def schedule_check(self) -> None:
+    def start_checks(self, creation: Creation | None) -> None:
+        self.info = creation.info if creation else None
+        self.schedule_check(time.monotonic() - creation.timer_start_time if creation else 0)
+
+    def schedule_check(self, elapsed_seconds: float = 0) -> None:
         if timeout := self.info.writer_timeout_seconds if self.info else MIN_WRITER_TIMEOUT_SECONDS:
+            delay = max(0, timeout / CHECKS_PER_TIMEOUT - elapsed_seconds)
             self._next_step = asyncio.get_running_loop().call_later(
-                timeout / CHECKS_PER_TIMEOUT, self._check_progress, self.get_acknowledged_offset()
+                delay, self._check_progress, self.get_acknowledged_offset()
             )
 
     def stop_checks(self) -> None:

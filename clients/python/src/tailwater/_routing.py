@@ -1,5 +1,6 @@
 """Selects the endpoint of each attempt. Any node serves any stream, so a stale route only costs a hop."""
 
+import inspect
 import random
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -81,7 +82,7 @@ class RouteTable:
             url = normalize_url(node["url"] or "")
             if not node["ready"]:
                 self._unready_urls.add(url)
-            elif url in self.urls or (url and self._is_endpoint_allowed(url)):
+            elif url in self.urls or (url and self._is_url_allowed(url)):
                 leaders[node["id"]] = Leader(direct_route=Route(url))
             else:
                 leaders[node["id"]] = Leader(indirect_route=Route("", urlencode({"route": node["route"]})))
@@ -91,6 +92,11 @@ class RouteTable:
 
     def clear_leaders(self) -> None:
         self.update_leaders({"nodes": [], "leaders": []})
+
+    def _is_url_allowed(self, url: str) -> bool:
+        verdict = self._is_endpoint_allowed(url)
+        # The coroutine of an asynchronous function is truthy, whatever its result.
+        return bool(verdict) and not inspect.isawaitable(verdict)
 
     def _is_healthy(self, url: str) -> bool:
         return url not in self.failed_urls and url not in self._unready_urls

@@ -12,6 +12,7 @@ import httpx
 from ._client import AsyncClient, AsyncStream
 from ._connection import ConnectionListener, ConnectionState
 from ._errors import TailwaterError
+from ._executor import DaemonExecutor
 from ._producer import AsyncProducer, ProducerIdentity
 from ._protocol import DEFAULT_CONTENT_TYPE, CloseReason, Closure, StreamInfo
 from ._reader import Chunk
@@ -25,6 +26,7 @@ class LoopThread:
 
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
+        self._loop.set_default_executor(DaemonExecutor())
         self._stop_event = asyncio.Event()
         self._lock = threading.Lock()
         self._is_stopped = False
