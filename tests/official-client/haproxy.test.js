@@ -114,6 +114,23 @@ test("answer other clients while a reader does not read its socket", TEST_OPTION
   assert.ok(Buffer.concat(await stalledResponse.toArray()).equals(Buffer.concat(chunks)));
 });
 
+test("let an EventSource reconnect while no node is reachable", TEST_OPTIONS, async (context) => {
+  const { cluster, proxyUrl } = await startProxiedCluster(context);
+  for (const [nodeIndex, node] of cluster.nodes.entries()) {
+    cluster.killNode(nodeIndex);
+    await waitUntil(`${node.url} is down`, async () => (await fetchStatus(`${node.url}/healthz`)) === 0);
+  }
+  const url = `${proxyUrl}/v1/stream/chat/42?offset=-1&live=sse`;
+  const { status, headers } = await fetch(url, {
+    headers: { Accept: "text/event-stream", "Cache-Control": "no-cache" },
+  });
+  assert.deepEqual(
+    [status, headers.get("Content-Type"), headers.get("Access-Control-Allow-Origin")],
+    [200, "text/event-stream", "*"],
+  );
+  assert.ok((await fetchStatus(url)) >= 502);
+});
+
 test("keep official producers and readers working through a SIGTERM", TEST_OPTIONS, async (context) => {
   const { cluster, proxyUrl } = await startProxiedCluster(context);
   const node = cluster.nodes[1];
