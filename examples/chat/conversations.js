@@ -12,8 +12,18 @@ async function collectData(reader) {
   return parts.flat();
 }
 
+/** A response can expire before its conversation, which each turn renews. */
+async function readResponse(stream) {
+  try {
+    return (await collectData(stream.readText({ live: false }))).join("");
+  } catch (error) {
+    if (error.code === "stream_not_found") return "";
+    throw error;
+  }
+}
+
 export class Conversations {
-  /** For each response that this process generates, the promise of its start. */
+  /** For each response that this process generates, the promise of its `start` and its last `request`. */
   #activeTurns = new Map();
 
   constructor(client, generateResponse) {
@@ -29,20 +39,28 @@ export class Conversations {
 
   /**
    * Resolves when the turn is durable; its generation continues. A repeated call for `turnId` starts no second
-   * generation. With several servers, send a conversation's requests to one of them.
+   * generation. Until the turn's append is sent, that call replaces `prompt`, and `signal` withdraws the turn.
+   * With several servers, send a conversation's requests to one of them.
    */
-  startTurn(conversationId, turnId, prompt) {
+  startTurn(conversationId, turnId, prompt, signal) {
     const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
-    if (!this.#activeTurns.has(stream.name)) {
-      const turn = { turnId, prompt };
-      const start = this.#storeTurn(conversationId, stream, turn);
-      this.#activeTurns.set(stream.name, start);
-      start
-        .then((needsResponse) => needsResponse && this.#writeResponse(conversationId, stream, turn))
+    const turn = this.#activeTurns.get(stream.name) ?? { turnId };
+    turn.request = { prompt, signal };
+    if (!turn.start) {
+      turn.start = this.#storeTurn(conversationId, stream, turn);
+      this.#activeTurns.set(stream.name, turn);
+      turn.start
+        .then((needsResponse) => needsResponse && this.#writeResponse(conversationId, stream, turnId))
         .catch((error) => error instanceof StreamClosedError || console.error(`${stream.name}: ${error}`))
         .finally(() => this.#activeTurns.delete(stream.name));
     }
-    return this.#activeTurns.get(stream.name);
+    return turn.start;
+  }
+
+  /** Closes a response as `failed` unless this process generates it, which it does not after a restart. */
+  async closeInterruptedResponse(conversationId, turnId) {
+    const stream = this.client.getStream(`chat/${conversationId}/${turnId}`);
+    if (!this.#activeTurns.has(stream.name)) await stream.close("failed");
   }
 
   /** Returns whether the response is still empty and open. */
@@ -52,31 +70,40 @@ export class Conversations {
     if (!metadata) await stream.create({ writerTimeoutSeconds: WRITER_TIMEOUT_SECONDS });
     else if (metadata.nextOffset !== metadata.startOffset) return false;
     const conversation = await this.createConversation(conversationId);
-    await conversation.createMessageProducer().append(turn);
+    const { prompt, signal } = turn.request;
+    if (signal?.aborted) {
+      // The writer timeout would close the response before a repeated send.
+      if (!metadata) await stream.delete();
+      throw signal.reason;
+    }
+    await conversation.createMessageProducer().append({ turnId: turn.turnId, prompt });
     return !metadata?.closeReason;
   }
 
-  /** Returns the `prompt` and the stored `response` of each turn before `turnId`. */
-  async #readHistory(conversationId, turnId) {
+  /** Returns the stored `prompt` of `turnId`, and as `history` the `prompt` and `response` of each earlier turn. */
+  async #readModelInput(conversationId, turnId) {
     const conversation = this.client.getStream(`chat/${conversationId}`);
-    const turns = await collectData(conversation.readMessages({ live: false }));
-    const earlierTurns = turns.slice(
-      0,
-      turns.findIndex((turn) => turn.turnId === turnId),
-    );
-    // A repeated send can have appended its turn twice.
-    const promptsByTurnId = new Map(earlierTurns.map((turn) => [turn.turnId, turn.prompt]));
+    // A repeated send can have appended its turn twice. Pages show the first.
+    const promptsByTurnId = new Map();
+    for (const turn of await collectData(conversation.readMessages({ live: false }))) {
+      if (!promptsByTurnId.has(turn.turnId)) promptsByTurnId.set(turn.turnId, turn.prompt);
+      if (turn.turnId === turnId) break;
+    }
     const readTurn = async ([earlierTurnId, prompt]) => {
       const stream = this.client.getStream(`${conversation.name}/${earlierTurnId}`);
-      return { prompt, response: (await collectData(stream.readText({ live: false }))).join("") };
+      return { prompt, response: await readResponse(stream) };
     };
-    return Promise.all(Array.from(promptsByTurnId, readTurn));
+    const history = await Promise.all([...promptsByTurnId].slice(0, -1).map(readTurn));
+    return { history, prompt: promptsByTurnId.get(turnId) };
   }
 
-  async #writeResponse(conversationId, stream, { turnId, prompt }) {
-    const history = await this.#readHistory(conversationId, turnId);
+  async *#generateText(conversationId, turnId, signal) {
+    yield* this.generateResponse({ ...(await this.#readModelInput(conversationId, turnId)), signal });
+  }
+
+  #writeResponse(conversationId, stream, turnId) {
     const producer = stream.createProducer();
     // The signal aborts after a page has closed the stream.
-    return producer.pipeFrom(this.generateResponse({ history, prompt, signal: producer.signal }));
+    return producer.pipeFrom(this.#generateText(conversationId, turnId, producer.signal));
   }
 }

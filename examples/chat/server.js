@@ -31,14 +31,18 @@ function sendJson(response, status, value) {
 
 /** `pageEndpoints` are the addresses of the cluster as browsers reach it. */
 export function createRequestHandler({ endpoints, pageEndpoints = endpoints, generateResponse }) {
-  const conversations = new Conversations(new Client({ endpoints }), generateResponse);
+  // The writer timeout pauses during an outage of the cluster, so a response can continue after any outage.
+  const client = new Client({ endpoints, retryTimeoutMs: Number.POSITIVE_INFINITY });
+  const conversations = new Conversations(client, generateResponse);
 
   async function handlePut(request, response, conversationId, turnId) {
     if (!(Number(request.headers["content-length"]) <= MAX_PROMPT_BYTES)) {
-      return sendJson(response, 413, { error: `Content-Length must be at most ${MAX_PROMPT_BYTES}` });
+      return sendJson(response, 413, { error: `a message can have at most ${MAX_PROMPT_BYTES} bytes` });
     }
     const prompt = Buffer.concat(await request.toArray()).toString();
-    if (turnId) await conversations.startTurn(conversationId, turnId, prompt);
+    const disconnection = new AbortController();
+    response.on("close", () => disconnection.abort(new Error("the page has stopped waiting")));
+    if (turnId) await conversations.startTurn(conversationId, turnId, prompt, disconnection.signal);
     else await conversations.createConversation(conversationId);
     sendJson(response, 200, {});
   }
@@ -54,6 +58,10 @@ export function createRequestHandler({ endpoints, pageEndpoints = endpoints, gen
     const [, conversationId, turnId] = CONVERSATION_PATH.exec(path) ?? [];
     if (conversationId && request.method === "PUT")
       return handlePut(request, response, conversationId, turnId);
+    if (turnId && request.method === "POST") {
+      await conversations.closeInterruptedResponse(conversationId, turnId);
+      return sendJson(response, 200, {});
+    }
     const fileUrl = STATIC_FILES.get(PAGE_PATH.test(path) ? "/index.html" : path);
     if (!fileUrl) return sendJson(response, 404, { error: "no such path" });
     const content = await readFile(fileUrl);

@@ -7,6 +7,7 @@ export class FaultProxy {
   getByteLimit = () => Number.POSITIVE_INFINITY;
   cutCount = 0;
   isRefusing = false;
+  refusalCount = 0;
   /** Whether new connections are silent. */
   isSilencing = false;
   #connections = new Set();
@@ -37,7 +38,10 @@ export class FaultProxy {
   }
 
   #forwardConnection(client, port) {
-    if (this.isRefusing) return client.destroy();
+    if (this.isRefusing) {
+      this.refusalCount++;
+      return client.destroy();
+    }
     const node = connect({ port, host: "127.0.0.1", noDelay: true });
     const connection = { client, isSilent: this.isSilencing };
     let remainingByteCount = this.getByteLimit();

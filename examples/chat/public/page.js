@@ -2,6 +2,9 @@ import { Client } from "/client/index.js";
 import { followStream, requestPoll } from "/shared-reader.js";
 
 const SEND_TIMEOUT_MS = 10_000;
+const RETRY_INTERVAL_MS = 1000;
+const IDLE_CHECK_INTERVAL_MS = 3000;
+const UNCONFIRMED_NOTICE = "Your message is not confirmed. Send it again: it appears only once.";
 const STATUS_LABELS = { completed: "Completed", cancelled: "Stopped", failed: "The generation failed" };
 const SELECTORS = ["main", "#notice", "form", "input", "#send", "#stop", "template"];
 const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.map((selector) =>
@@ -10,29 +13,45 @@ const [log, notice, form, input, sendButton, stopButton, template] = SELECTORS.m
 
 const conversationId = location.pathname.split("/")[2];
 const conversationName = `chat/${conversationId}`;
-const { endpoints } = await callServer("GET", "/api/endpoints");
+const conversationPath = `/api/conversations/${conversationId}`;
 const client = new Client({
-  endpoints,
+  endpoints: await fetchEndpoints(),
   retryTimeoutMs: Number.POSITIVE_INFINITY,
   onConnectionStateChange: () => updatePage(),
 });
 
 /** By turn ID. Each has the `stream` of its response, its `element` and, after its end, its `finalStatus`. */
 const turns = new Map();
-/** The message that the server has not confirmed. A repeated send keeps its `turnId`, so it is stored once. */
+/** The message that is not yet in the conversation. A repeated or corrected send keeps its `turnId`. */
 let unsentMessage = JSON.parse(sessionStorage.getItem(conversationName));
 let isSending = false;
-let errorText = unsentMessage ? "Your message was not sent. Send it again." : "";
+let isConversationLoaded = false;
+let errorText = unsentMessage ? UNCONFIRMED_NOTICE : "";
 
 async function callServer(method, path, body) {
   const response = await fetch(path, { method, body, signal: AbortSignal.timeout(SEND_TIMEOUT_MS) });
   const answer = await response.json();
-  if (!response.ok) throw new Error(answer.error);
+  if (!response.ok) throw Object.assign(new Error(answer.error), { status: response.status });
   return answer;
 }
 
+function waitForRetry() {
+  return new Promise((resolve) => setTimeout(resolve, RETRY_INTERVAL_MS));
+}
+
+async function fetchEndpoints() {
+  for (;;) {
+    try {
+      return (await callServer("GET", "/api/endpoints")).endpoints;
+    } catch {
+      setText(notice, "Reconnecting…");
+      await waitForRetry();
+    }
+  }
+}
+
 function listOpenTurns() {
-  return [...turns.values()].filter(({ finalStatus }) => !finalStatus);
+  return [...turns.values()].filter(({ finalStatus, isStopping }) => !finalStatus && !isStopping);
 }
 
 /** Applies `change` and the current state. The log follows its end only if the user has not scrolled up. */
@@ -40,16 +59,14 @@ function updatePage(change = () => {}) {
   const isAtEnd = log.scrollHeight - log.scrollTop - log.clientHeight < 4;
   const isReconnecting = client.connectionState === "reconnecting";
   change();
-  for (const { element, finalStatus } of turns.values()) {
-    setText(
-      element.querySelector(".status"),
-      finalStatus ?? (isReconnecting ? "Reconnecting…" : "Streaming"),
-    );
+  const openStatus = isReconnecting ? "Reconnecting…" : "Streaming";
+  for (const { element, finalStatus, isStopping } of turns.values()) {
+    setText(element.querySelector(".status"), finalStatus ?? (isStopping ? "Stopping…" : openStatus));
   }
   setText(notice, errorText || (isReconnecting ? "Reconnecting…" : ""));
   input.readOnly = isSending;
   stopButton.disabled = listOpenTurns().length === 0;
-  sendButton.disabled = isSending || !stopButton.disabled;
+  sendButton.disabled = isSending || !isConversationLoaded || !stopButton.disabled;
   if (isAtEnd) log.scrollTop = log.scrollHeight;
 }
 
@@ -63,77 +80,114 @@ function showError(error) {
   updatePage();
 }
 
-function confirmMessage(turnId) {
+/** If the stored `prompt` precedes a correction, the corrected text stays in the input. */
+function confirmMessage(turnId, prompt) {
   if (turnId !== unsentMessage?.turnId) return;
-  if (input.value === unsentMessage.prompt) form.reset();
-  [unsentMessage, errorText] = [null, ""];
-  sessionStorage.removeItem(conversationName);
+  if (input.value === prompt) form.reset();
+  [isSending, errorText] = [false, ""];
+  setUnsentMessage(null);
+}
+
+function setUnsentMessage(message) {
+  unsentMessage = message;
+  sessionStorage.setItem(conversationName, JSON.stringify(message));
+}
+
+/** The readers continue to the closure, so every tab shows exactly the stored text. */
+function stopResponse(turn) {
+  const { stream } = turn;
+  turn.isStopping = true;
+  // A reload repeats an unanswered request.
+  sessionStorage.setItem(stream.name, "stopping");
+  stream.close("cancelled").then(
+    () => sessionStorage.removeItem(stream.name),
+    (error) => {
+      sessionStorage.removeItem(stream.name);
+      turn.isStopping = false;
+      showError(error);
+    },
+  );
+}
+
+/** A restarted server closes the responses that it no longer generates, well before their writer timeout. */
+function reportIdleResponses() {
+  for (const turn of listOpenTurns()) {
+    if (turn.isIdle && client.connectionState === "connected")
+      callServer("POST", `${conversationPath}/turns/${turn.turnId}`).catch(() => {});
+    turn.isIdle = true;
+  }
 }
 
 function addTurn({ turnId, prompt }) {
-  confirmMessage(turnId);
+  confirmMessage(turnId, prompt);
   // A send that is repeated after a restart of the server can append its turn again.
   if (turns.has(turnId)) return;
   const element = log.appendChild(template.content.firstElementChild.cloneNode(true));
   element.querySelector(".prompt").textContent = prompt;
   const stream = client.getStream(`${conversationName}/${turnId}`);
-  const turn = { stream, element };
+  const turn = { turnId, stream, element };
   turns.set(turnId, turn);
+  if (sessionStorage.getItem(stream.name)) stopResponse(turn);
   followStream({
     name: stream.name,
     readChunks: (options) => stream.readText(options),
     poolName: "responses",
     pollIntervalMs: 500,
     onChunk({ data, closeReason }) {
+      if (data) turn.isIdle = false;
       turn.finalStatus = STATUS_LABELS[closeReason];
       updatePage(() => data && element.querySelector(".response").append(data));
     },
   }).catch((error) => {
-    turn.finalStatus = `Error: ${error.message}`;
+    turn.finalStatus = error.code === "stream_not_found" ? "Expired" : `Error: ${error.message}`;
     updatePage();
   });
 }
 
 async function followConversation() {
   const stream = client.getStream(conversationName);
-  while (!(await stream.getMetadata())) {
-    const waitForRetry = () => new Promise((resolve) => setTimeout(resolve, 1000));
-    await callServer("PUT", `/api/conversations/${conversationId}`).catch(waitForRetry);
-  }
+  let metadata = await stream.getMetadata();
+  for (; !metadata; metadata = await stream.getMetadata())
+    await callServer("PUT", conversationPath).catch(waitForRetry);
   await followStream({
     name: stream.name,
     readChunks: (options) => stream.readMessages(options),
     poolName: "conversations",
     pollIntervalMs: 2000,
-    onChunk: ({ data }) => updatePage(() => data.forEach(addTurn)),
+    onChunk({ data, offset }) {
+      isConversationLoaded ||= offset >= metadata.nextOffset;
+      updatePage(() => data.forEach(addTurn));
+    },
   });
 }
 
-// The text stays in the input until the server or the conversation's stream confirms it.
+// The text stays in the input until the conversation's stream confirms it.
 form.addEventListener("submit", async (event) => {
   event.preventDefault();
   const prompt = input.value;
-  if (unsentMessage?.prompt !== prompt) unsentMessage = { turnId: crypto.randomUUID(), prompt };
-  const { turnId } = unsentMessage;
-  sessionStorage.setItem(conversationName, JSON.stringify(unsentMessage));
+  const earlierMessage = unsentMessage;
+  const turnId = earlierMessage?.turnId ?? crypto.randomUUID();
+  setUnsentMessage({ turnId, prompt });
   [isSending, errorText] = [true, ""];
   log.scrollTop = log.scrollHeight;
   updatePage();
   try {
-    await callServer("PUT", `/api/conversations/${conversationId}/turns/${turnId}`, prompt);
-    confirmMessage(turnId);
+    await callServer("PUT", `${conversationPath}/turns/${turnId}`, prompt);
     requestPoll(conversationName);
   } catch (error) {
-    if (unsentMessage) errorText = `Your message was not sent (${error.message}). Send it again.`;
+    if (unsentMessage?.turnId !== turnId) return;
+    const isTooLong = error.status === 413;
+    if (isTooLong) setUnsentMessage(earlierMessage);
+    [isSending, errorText] = [
+      false,
+      isTooLong ? `Your message is too long: ${error.message}.` : UNCONFIRMED_NOTICE,
+    ];
+    updatePage();
   }
-  isSending = false;
-  updatePage();
 });
 
-// The readers continue to the closure, so every tab shows exactly the stored text.
-stopButton.addEventListener("click", () => {
-  for (const { stream } of listOpenTurns()) stream.close("cancelled").catch(showError);
-});
+stopButton.addEventListener("click", () => updatePage(() => listOpenTurns().forEach(stopResponse)));
+setInterval(reportIdleResponses, IDLE_CHECK_INTERVAL_MS);
 
 if (unsentMessage) input.value = unsentMessage.prompt;
 updatePage();

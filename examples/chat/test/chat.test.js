@@ -4,43 +4,7 @@ import { waitUntil } from "../../../clients/typescript/test/support.js";
 import { RESPONSE_TEXT, RESPONSE_WORDS } from "../scripted-model.js";
 import { createRequestHandler } from "../server.js";
 import { testInBrowsers } from "./browser.js";
-
-/** Yields only `releasedCount` words, so that each fault occurs at a known position. */
-class GatedModel {
-  releasedCount = 0;
-  isGenerating = false;
-  prompts = [];
-
-  async *generateResponse({ history, prompt, signal }) {
-    this.history = history;
-    this.prompts.push(prompt);
-    this.isGenerating = true;
-    try {
-      for (const [index, word] of RESPONSE_WORDS.entries()) {
-        await waitUntil(`word ${index} is released`, () => index < this.releasedCount || signal.aborted);
-        signal.throwIfAborted();
-        yield word;
-      }
-    } finally {
-      this.isGenerating = false;
-    }
-  }
-}
-
-const joinWords = (wordCount) => RESPONSE_WORDS.slice(0, wordCount).join("");
-const getTexts = (page, selector) =>
-  page.$$eval(selector, (elements) => elements.map(({ textContent }) => textContent));
-const waitForText = (page, selector, text) =>
-  waitUntil(`${selector} shows ${text}`, async () =>
-    (await getTexts(page, selector)).at(-1)?.startsWith(text),
-  );
-const getInput = (page) => page.$eval("input", ({ value }) => value);
-
-async function clickButton(page, selector) {
-  await page.bringToFront();
-  await waitUntil(`${selector} is enabled`, () => page.$eval(selector, ({ disabled }) => !disabled));
-  await page.click(selector);
-}
+import { clickButton, GatedModel, getInput, getTexts, joinWords, waitForText } from "./chat-support.js";
 
 testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin, openPage, pageErrors }) => {
   const proxies = await Promise.all(endpoints.map((url) => FaultProxy.start(context, url)));
@@ -142,7 +106,7 @@ testInBrowsers("chat page", async (context, { cluster, endpoints, server, origin
   await context.test("keeps a message whose send failed, and stores it once", async () => {
     isRefusingTurns = true;
     await sendPrompt("Keep me");
-    await waitForText(page, "#notice", "Your message was not sent");
+    await waitForText(page, "#notice", "Your message is not confirmed");
     assert.equal(await getInput(page), "Keep me");
     const failedUrl = turnUrls.at(-1);
     await page.reload();

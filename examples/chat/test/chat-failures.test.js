@@ -1,0 +1,157 @@
+// The chat page while its server, its connections or the cluster fail. Each case has its own conversation.
+
+import assert from "node:assert/strict";
+import { Client } from "@tailwater/client";
+import { FaultProxy } from "../../../clients/typescript/test/fault-proxy.js";
+import { waitUntil } from "../../../clients/typescript/test/support.js";
+import { RESPONSE_TEXT, RESPONSE_WORDS } from "../scripted-model.js";
+import { createRequestHandler } from "../server.js";
+import { testInBrowsers } from "./browser.js";
+import { clickButton, GatedModel, getTexts, joinWords, waitForText } from "./chat-support.js";
+
+const isSendDisabled = (page) => page.$eval("#send", ({ disabled }) => disabled);
+
+function startOutage(proxy) {
+  proxy.isRefusing = true;
+  proxy.cutConnections();
+}
+
+async function sendPrompt(page, prompt) {
+  await page.$eval("input", (input, value) => Object.assign(input, { value }).id, prompt);
+  await clickButton(page, "#send");
+}
+
+testInBrowsers("chat failures", async (context, { endpoints, server, openPage, pageErrors }) => {
+  const pageProxy = await FaultProxy.start(context, endpoints[0]);
+  const serverProxy = await FaultProxy.start(context, endpoints[0]);
+  const client = new Client({ endpoints });
+  const sends = [];
+  let model;
+  let handleRequest;
+  let isRefusingEndpoints = false;
+  server.on("request", (request, response) => {
+    if (request.method === "PUT" && request.url.includes("/turns/")) sends.push(request);
+    if (request.url === "/api/endpoints" && isRefusingEndpoints) response.writeHead(502).end();
+    else handleRequest(request, response);
+  });
+  const getLastResponse = () =>
+    client.getStream(sends.at(-1).url.replace("/api/conversations", "chat").replace("/turns", ""));
+
+  function startServer() {
+    const serverModel = new GatedModel();
+    const generateResponse = (options) => serverModel.generateResponse(options);
+    model = Object.assign(serverModel, { releasedCount: 3 });
+    handleRequest = createRequestHandler({
+      endpoints: [serverProxy.url],
+      pageEndpoints: [pageProxy.url],
+      generateResponse,
+    });
+  }
+
+  async function startResponse(page) {
+    await sendPrompt(page, "First");
+    await waitForText(page, ".response", joinWords(3));
+  }
+
+  async function completeResponse(page) {
+    model.releasedCount = RESPONSE_WORDS.length;
+    await waitForText(page, ".status", "Completed");
+    assert.equal((await getTexts(page, ".response")).at(-1), RESPONSE_TEXT);
+  }
+
+  const testPage = (name, runTest) =>
+    context.test(name, async (subtest) => {
+      [pageProxy.isRefusing, serverProxy.isRefusing, isRefusingEndpoints] = [false, false, false];
+      startServer();
+      const page = await openPage();
+      subtest.after(() => page.close());
+      await runTest(page, subtest);
+    });
+
+  await testPage("continues a response after a long outage", async (page, { mock }) => {
+    await startResponse(page);
+    const waitForRetries = () => {
+      const expectedCount = serverProxy.refusalCount + 4;
+      return waitUntil("the server retries", () => serverProxy.refusalCount >= expectedCount);
+    };
+    startOutage(serverProxy);
+    model.releasedCount++;
+    await waitForRetries();
+    const getTime = performance.now.bind(performance);
+    mock.method(performance, "now", () => getTime() + 90_000);
+    await waitForRetries();
+    serverProxy.isRefusing = false;
+    await completeResponse(page);
+  });
+
+  await testPage("stores only the correction of an unconfirmed message", async (page) => {
+    await waitUntil("the conversation is loaded", async () => !(await isSendDisabled(page)));
+    startOutage(serverProxy);
+    sends.length = 0;
+    await sendPrompt(page, "Mistake");
+    await waitUntil("the server has the message", () => sends[0]?.readableEnded);
+    // A browser may repeat a request whose connection was closed.
+    await waitUntil("the send fails", async () => {
+      server.closeAllConnections();
+      return (await getTexts(page, "#notice"))[0].startsWith("Your message");
+    });
+    sends.length = 0;
+    await sendPrompt(page, "Correction");
+    await waitUntil("the server has the correction", () => sends[0]?.readableEnded);
+    serverProxy.isRefusing = false;
+    await completeResponse(page);
+    assert.deepEqual([await getTexts(page, ".prompt"), model.prompts], Array(2).fill(["Correction"]));
+  });
+
+  await testPage("reports a response that a restart of the server has interrupted", async (page) => {
+    await startResponse(page);
+    // The first server still renews the writer timeout, so only the second can close the response.
+    const firstModel = model;
+    startServer();
+    await waitForText(page, ".status", "The generation failed");
+    await waitUntil("the first generation ends", () => !firstModel.isGenerating);
+  });
+
+  await testPage("retries its request for the endpoints", async (page) => {
+    await startResponse(page);
+    isRefusingEndpoints = true;
+    await page.reload();
+    await waitForText(page, "#notice", "Reconnecting");
+    isRefusingEndpoints = false;
+    await completeResponse(page);
+  });
+
+  await testPage(
+    "keeps a pending stop across a reload, and sends nothing before it has loaded",
+    async (page) => {
+      await startResponse(page);
+      startOutage(pageProxy);
+      await clickButton(page, "#stop");
+      await waitForText(page, ".status", "Stopping");
+      assert.equal(await isSendDisabled(page), false);
+      await page.reload();
+      await waitForText(page, "#notice", "Reconnecting");
+      assert.equal(await isSendDisabled(page), true);
+      pageProxy.isRefusing = false;
+      await waitForText(page, ".status", "Stopped");
+      await waitUntil("the generation ends", () => !model.isGenerating);
+    },
+  );
+
+  await testPage("answers after an earlier response has expired", async (page) => {
+    await startResponse(page);
+    await completeResponse(page);
+    await getLastResponse().delete();
+    await sendPrompt(page, "Second");
+    await waitForText(page, ".prompt", "Second");
+    await completeResponse(page);
+    assert.deepEqual(model.history, [{ prompt: "First", response: "" }]);
+  });
+
+  await testPage("names the limit of a message's size", async (page) => {
+    await sendPrompt(page, "x".repeat(70_000));
+    await waitForText(page, "#notice", "Your message is too long: a message can have at most 65536 bytes");
+  });
+
+  assert.deepEqual(pageErrors, []);
+});
