@@ -17,11 +17,12 @@ use tailwater_placement::{
     BootstrapLayout, ClusterDescriptor, ClusterMap, DescriptorError, MemberChange, MemberChangeError,
     NodeDescriptor,
 };
+use tailwater_streams::MAX_EPOCH;
 use tailwater_tiering::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, create_initial_heartbeat, delete_catalog,
-    find_catalog, find_restore_source,
+    find_catalog, find_restore_source, list_restored_clusters,
 };
-use tailwater_types::{ClusterId, NodeId, codec};
+use tailwater_types::{ClusterId, NodeId, RestoreSource, codec};
 use tokio::time::sleep;
 
 use crate::NodeError;
@@ -130,11 +131,33 @@ impl EmptyNode {
     ) -> Result<ClusterDescriptor, InitError> {
         let nodes = self.collect_empty_nodes().await?;
         let mut selection = find_restore_source(&self.node.environment.object_store, options).await?;
-        let last_epoch =
-            find_last_epoch(&*self.node.environment.object_store, selection.source.cluster_id).await;
-        let last_epoch = last_epoch.map_err(|error| CatalogError::Unavailable(error.to_string()))?;
+        let last_epoch = self.load_last_epoch(selection.source.cluster_id).await?;
         selection.source.last_epoch = selection.source.last_epoch.max(last_epoch);
         self.bootstrap_cluster(nodes, selection.group_count, replica_count, Some(selection)).await
+    }
+
+    async fn load_last_epoch(&self, cluster_id: ClusterId) -> Result<u32, CatalogError> {
+        let result = find_last_epoch(&*self.node.environment.object_store, cluster_id).await;
+        result.map_err(|error| CatalogError::Unavailable(error.to_string()))
+    }
+
+    /// Puts the stream IDs of `new_cluster_id` above those of the other restored clusters in the bucket.
+    /// Any of them may have the same source, and have served the same clients.
+    async fn skip_used_epochs(
+        &self,
+        new_cluster_id: ClusterId,
+        source: &mut RestoreSource,
+    ) -> Result<(), CatalogError> {
+        for (cluster_id, inherited_count) in
+            list_restored_clusters(&*self.node.environment.object_store).await?
+        {
+            if cluster_id != new_cluster_id {
+                let last_used_epoch = inherited_count.saturating_add(self.load_last_epoch(cluster_id).await?);
+                source.inherited_epoch_count =
+                    source.inherited_epoch_count.max(last_used_epoch.saturating_sub(source.last_epoch));
+            }
+        }
+        if source.count_used_epochs() > MAX_EPOCH { Err(CatalogError::EpochsExhausted) } else { Ok(()) }
     }
 
     async fn bootstrap_cluster(
@@ -142,7 +165,7 @@ impl EmptyNode {
         nodes: Vec<NodeDescriptor>,
         group_count: u32,
         replica_count: Option<u8>,
-        selection: Option<RestoreSelection>,
+        mut selection: Option<RestoreSelection>,
     ) -> Result<ClusterDescriptor, InitError> {
         let replica_count = replica_count.unwrap_or(if nodes.len() == 1 { 1 } else { 3 });
         let mut descriptor = ClusterDescriptor {
@@ -158,6 +181,10 @@ impl EmptyNode {
             self.node.environment.seed ^ u64::from(codec::compute_checksum(&codec::encode(&descriptor)));
         let cluster_id = ClusterId(StdRng::seed_from_u64(seed).next_u64());
         descriptor.cluster_id = cluster_id;
+        if let Some(selection) = &mut selection {
+            self.skip_used_epochs(cluster_id, &mut selection.source).await?;
+            descriptor.restore_source = Some(selection.source);
+        }
         descriptor.validate()?;
         self.create_shared_catalog(&descriptor, selection).await?;
 

@@ -101,6 +101,8 @@ pub(crate) enum ControlRequest {
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.
     ReadUncommitted(crate::forced_recovery::UncommittedRequest),
+    /// Answered with an `Option<ManifestPage>`.
+    ReadManifest(crate::manifest_check::ManifestRequest),
 }
 
 impl LocalNode {

@@ -65,6 +65,14 @@ impl Node {
                     None => None,
                 })
             }
+            ControlRequest::ReadManifest(request) => {
+                codec::encode(&match find_addressee(request.cluster_id, request.node_id) {
+                    Some(running) => {
+                        running.shared.tiering.read_manifest_page(request.group, request.first_segment).await
+                    }
+                    None => None,
+                })
+            }
             ControlRequest::GetIncumbent { cluster_id, node, state } => {
                 let incumbents = find_running(cluster_id).map(|running| &running.shared.incumbents);
                 codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, state)))

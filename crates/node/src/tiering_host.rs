@@ -6,12 +6,12 @@ use std::collections::BTreeMap;
 use futures::channel::oneshot;
 use tailwater_replication as replication;
 use tailwater_streams::{Command, GroupTime};
-use tailwater_tiering::{LedGroup, ProposalResult, TieringHost, WriteAccess};
-use tailwater_types::{ClusterId, EpochStart, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
+use tailwater_tiering::{GroupEpochs, LedGroup, ProposalResult, TieringHost, WriteAccess};
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term, UnixMillis};
 use tokio::time::Instant;
 
 use crate::cluster::BucketOwnership;
-use crate::forced_recovery::find_epoch_starts;
+use crate::forced_recovery::find_group_epochs;
 use crate::local_node::LocalNode;
 use crate::service::Shared;
 use crate::store_access::StoreMonitor;
@@ -139,12 +139,8 @@ impl TieringHost for WorkerTieringHost<'_> {
         self.shared.checkpoints.request_for_upload();
     }
 
-    async fn load_epoch_starts(
-        &self,
-        cluster_id: ClusterId,
-        group: GroupId,
-    ) -> Result<Vec<EpochStart>, String> {
-        find_epoch_starts(&*self.node.environment.object_store, cluster_id, group)
+    async fn load_group_epochs(&self, cluster_id: ClusterId, group: GroupId) -> Result<GroupEpochs, String> {
+        find_group_epochs(&*self.node.environment.object_store, cluster_id, group)
             .await
             .map_err(|error| error.to_string())
     }

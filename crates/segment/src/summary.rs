@@ -1,12 +1,12 @@
 //! Lists an object's runs without their bytes, one block at a time.
 
 use bytes::Bytes;
-use tailwater_types::{ReceiptSummary, RunSummary, StreamName};
+use tailwater_types::{ReceiptSummary, RunSummary, StreamName, StreamOffset};
 
 use crate::record::{Record, add_checked, advance_offset, decode_end_offsets, visit_records};
 use crate::{SegmentError, StoredSegment};
 
-/// Bounds a summary's size. The receipts of further producers are omitted.
+/// Bounds a summary's size. The receipts of the producers that appended last are omitted.
 const MAX_RECEIPT_SUMMARY_COUNT: usize = 256;
 
 /// Yields the summaries of an object's runs in order.
@@ -14,8 +14,9 @@ const MAX_RECEIPT_SUMMARY_COUNT: usize = 256;
 pub struct RunScanner {
     input: StoredSegment,
     next_block: usize,
-    /// The receipts of the run whose `End` record is still to come.
-    receipts: Vec<ReceiptSummary>,
+    /// The receipts of the run whose `End` record is still to come, ordered by the offset of their producer's
+    /// first receipt.
+    receipts: Vec<(StreamOffset, ReceiptSummary)>,
 }
 
 impl RunScanner {
@@ -38,11 +39,15 @@ impl RunScanner {
                         let end_offsets = decode_end_offsets(deltas)?;
                         let sequences =
                             first_sequence..add_checked(first_sequence, end_offsets.len() as u64)?;
-                        if let Some(&end_offset) = end_offsets.last()
-                            && self.receipts.len() < MAX_RECEIPT_SUMMARY_COUNT
-                        {
+                        if let Some(&end_offset) = end_offsets.last() {
+                            let earlier =
+                                self.receipts.iter().find(|(_, earlier)| earlier.producer_id == producer_id);
+                            let first_offset = earlier.map_or(end_offsets[0], |&(offset, _)| offset);
+                            let index = self.receipts.partition_point(|&(offset, _)| offset <= first_offset);
                             let producer_id = producer_id.into();
-                            self.receipts.push(ReceiptSummary { producer_id, epoch, sequences, end_offset });
+                            let summary = ReceiptSummary { producer_id, epoch, sequences, end_offset };
+                            self.receipts.insert(index, (first_offset, summary));
+                            self.receipts.truncate(MAX_RECEIPT_SUMMARY_COUNT);
                         }
                     }
                     Record::End { start_offset, byte_count, name, descriptor } => runs.push(RunSummary {
@@ -50,7 +55,7 @@ impl RunScanner {
                         name: StreamName::parse(name)
                             .map_err(|_| SegmentError::Malformed("invalid stream name"))?,
                         range: start_offset..advance_offset(start_offset, byte_count)?,
-                        receipts: std::mem::take(&mut self.receipts),
+                        receipts: self.receipts.drain(..).map(|(_, summary)| summary).collect(),
                         descriptor: Bytes::copy_from_slice(descriptor),
                     }),
                     Record::Data { .. } => {}

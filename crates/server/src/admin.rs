@@ -8,7 +8,7 @@ use http::{Method, StatusCode};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_gateway::{AdminRequest, AdminResponse};
-use tailwater_node::{InitError, MemberChange, MemberChangeError};
+use tailwater_node::{ClaimError, InitError, MemberChange, MemberChangeError};
 use tailwater_placement::ClusterDescriptor;
 use tailwater_tiering::{CatalogError, RestoreOptions};
 use tailwater_types::NodeId;
@@ -35,6 +35,13 @@ struct RestoreRequest {
     #[serde(default)]
     accept_loss: bool,
     replicas: Option<u8>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ClaimRequest {
+    #[serde(default)]
+    accept_loss: bool,
 }
 
 #[derive(Deserialize)]
@@ -70,7 +77,9 @@ pub(crate) async fn handle_admin_request(
         path if is_read && let Some(suffix) = path.strip_prefix("/v1/cluster/recover/unconfirmed") => {
             crate::recover::export_unconfirmed(&server.node, suffix).await?
         }
-        "/v1/cluster/claim-bucket" if request.method == Method::POST => claim_bucket(&server),
+        "/v1/cluster/claim-bucket" if request.method == Method::POST => {
+            claim_bucket(&server, &request.body).await
+        }
         "/v1/cluster/resume" if request.method == Method::POST => resume_cluster(&server).await,
         "/v1/cluster/trust-disk" if request.method == Method::POST => {
             crate::trust_disk::trust_disk(&server.node, &request.body).await
@@ -167,10 +176,17 @@ async fn describe_bootstrap(server: &Server, result: Result<ClusterDescriptor, I
     }
 }
 
-fn claim_bucket(server: &Server) -> AdminResponse {
-    match server.node.claim_bucket() {
-        true => AdminResponse { status: 202, ..build_json(&json!({})) },
-        false => build_problem(503, "metadata_unavailable", MemberChangeError::Unavailable),
+async fn claim_bucket(server: &Server, body: &[u8]) -> AdminResponse {
+    let result = match serde_json::from_slice(if body.is_empty() { b"{}" } else { body }) {
+        Ok(ClaimRequest { accept_loss: false }) => server.node.claim_intact_bucket().await,
+        Ok(_) => server.node.claim_bucket().then_some(()).ok_or(ClaimError::NoCoordinator),
+        Err(error) => return build_problem(400, "invalid_confirmation", error),
+    };
+    match result {
+        Ok(()) => AdminResponse { status: 202, ..build_json(&json!({})) },
+        Err(error @ ClaimError::MissingObjects { .. }) => build_problem(409, "missing_objects", error),
+        Err(error @ ClaimError::Unchecked(_)) => build_problem(503, "storage_unavailable", error),
+        Err(error @ ClaimError::NoCoordinator) => build_problem(503, "metadata_unavailable", error),
     }
 }
 

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
-use tailwater_types::{ClusterId, RestoreSource};
+use tailwater_types::{ClusterId, RestoreSource, codec};
 
 use crate::BranchId;
 use crate::bucket::{Bucket, RequestError, send_request};
 use crate::history::{load_branch, select_branch};
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 /// Has no `source_branch`, and its cluster may never have written a heartbeat.
 const RELEASE_0_1_VERSION: u32 = 1;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +30,15 @@ struct CatalogEntry {
     /// The hexadecimal [`RestoreSelection::branch_id`].
     #[serde(skip_serializing_if = "Option::is_none")]
     source_branch: Option<String>,
+    /// [`Self::compute_checksum`]. Absent before version 3.
+    checksum: Option<u32>,
+}
+
+impl CatalogEntry {
+    fn compute_checksum(&self) -> u32 {
+        let Self { version, group_count, inherited_epoch_count, source_branch, checksum: _ } = self;
+        codec::compute_checksum(&codec::encode(&(version, group_count, inherited_epoch_count, source_branch)))
+    }
 }
 
 /// The operator's arguments to a restore.
@@ -97,6 +106,9 @@ pub enum CatalogError {
         /// Its groups that have never been available.
         group_count: usize,
     },
+    /// Stream IDs have no room for another epoch.
+    #[error("the source, or another restored cluster in the bucket, has used the last epoch")]
+    EpochsExhausted,
     /// The catalog or a heartbeat is missing, corrupt or of an unknown version.
     #[error("cannot use {path}: {cause}")]
     Invalid {
@@ -130,12 +142,14 @@ pub async fn create_catalog(
     group_count: u32,
     selection: Option<RestoreSelection>,
 ) -> Result<(), CatalogError> {
-    let entry = CatalogEntry {
+    let mut entry = CatalogEntry {
         version: FORMAT_VERSION,
         group_count,
         inherited_epoch_count: selection.map_or(0, |selection| selection.source.count_used_epochs()),
         source_branch: selection.and_then(|selection| Some(selection.branch_id?.to_string())),
+        checksum: None,
     };
+    entry.checksum = Some(entry.compute_checksum());
     let bytes = Bytes::from(serde_json::to_vec(&entry).expect("the entry has no map"));
     let path = build_catalog_path(cluster_id);
     let requests = async {
@@ -184,19 +198,54 @@ pub async fn find_restore_source(
         load_catalog(store, cluster_id).await?;
     let bucket = Bucket::new(store.clone(), cluster_id, 0);
     let branch_id = select_branch(&bucket, version == RELEASE_0_1_VERSION, options).await?;
+    let mut source = RestoreSource { cluster_id, last_epoch: 0, inherited_epoch_count };
     // Release 0.1, whose branch is the default, recorded no progress.
-    if let Some(branch_id) = branch_id.filter(|&id| id != BranchId::default())
-        && inherited_epoch_count > 0
-        && !options.accepts_loss
-        && let group_count @ 1.. = load_branch(&bucket, branch_id).await?.count_unreported_groups(group_count)
-    {
-        return Err(CatalogError::UnfinishedRestore { cluster_id, group_count });
+    if let Some(branch_id) = branch_id.filter(|&id| id != BranchId::default()) {
+        let branch = load_branch(&bucket, branch_id).await?;
+        if inherited_epoch_count > 0
+            && !options.accepts_loss
+            && let group_count @ 1.. = branch.count_unreported_groups(group_count)
+        {
+            return Err(CatalogError::UnfinishedRestore { cluster_id, group_count });
+        }
+        source.last_epoch = branch.get_last_epoch();
     }
     let prefix = Path::from(cluster_id.to_string());
-    let epochs: Vec<u32> = list_directories(store, Some(&prefix), |name| name.parse().ok()).await?;
-    let last_epoch = epochs.into_iter().max().unwrap_or(0);
-    let source = RestoreSource { cluster_id, last_epoch, inherited_epoch_count };
+    let parse_number = |name: &str| name.parse::<u32>().ok();
+    for epoch in list_directories(store, Some(&prefix), parse_number).await? {
+        source.last_epoch = source.last_epoch.max(epoch);
+        if version == FORMAT_VERSION {
+            continue;
+        }
+        // No checksum protects `group_count`. Each group notices a count that is too high.
+        let groups =
+            list_directories(store, Some(&prefix.clone().join(epoch.to_string())), parse_number).await?;
+        if let Some(group) = groups.into_iter().find(|&group| group >= group_count) {
+            let cause = format!("group_count is {group_count}, but group {group} has objects");
+            return Err(CatalogError::Invalid { path: build_catalog_path(cluster_id), cause });
+        }
+    }
     Ok(RestoreSelection { source, group_count, branch_id })
+}
+
+/// Returns each cluster in `store` that a restore has created, with the number of epochs that it has inherited.
+/// Omits a cluster whose catalog is missing or invalid.
+pub async fn list_restored_clusters(store: &dyn ObjectStore) -> Result<Vec<(ClusterId, u32)>, CatalogError> {
+    let mut clusters = Vec::new();
+    for cluster_id in list_directories(store, None, |name| name.parse().ok()).await? {
+        match load_catalog(store, cluster_id).await {
+            Ok(CatalogEntry { inherited_epoch_count: 0, .. }) | Err(CatalogError::Invalid { .. }) => {}
+            entry => clusters.push((cluster_id, entry?.inherited_epoch_count)),
+        }
+    }
+    Ok(clusters)
+}
+
+pub(crate) async fn load_group_count(
+    store: &dyn ObjectStore,
+    cluster_id: ClusterId,
+) -> Result<u32, CatalogError> {
+    Ok(load_catalog(store, cluster_id).await?.group_count)
 }
 
 /// Returns the [`RestoreSelection::branch_id`] that `cluster_id` was created with.
@@ -225,10 +274,14 @@ async fn load_catalog(store: &dyn ObjectStore, cluster_id: ClusterId) -> Result<
 /// Checks the version first, because another version may have other fields.
 fn decode_catalog(bytes: &[u8]) -> Result<CatalogEntry, String> {
     let value: serde_json::Value = serde_json::from_slice(bytes).map_err(|error| error.to_string())?;
-    if value["version"] != FORMAT_VERSION && value["version"] != RELEASE_0_1_VERSION {
+    if !(RELEASE_0_1_VERSION..=FORMAT_VERSION).any(|version| value["version"] == version) {
         return Err(format!("version is {}; expected {FORMAT_VERSION}", value["version"]));
     }
-    serde_json::from_value(value).map_err(|error| error.to_string())
+    let entry: CatalogEntry = serde_json::from_value(value).map_err(|error| error.to_string())?;
+    if entry.checksum != (entry.version == FORMAT_VERSION).then(|| entry.compute_checksum()) {
+        return Err("its checksum does not match its content".into());
+    }
+    Ok(entry)
 }
 
 async fn list_directories<T>(

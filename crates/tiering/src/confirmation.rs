@@ -12,7 +12,7 @@ use tailwater_streams::list_objects;
 use tailwater_types::{GroupId, ObjectDescriptor, Priority, SegmentId};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{TieringContext, TieringHost, format_object_path};
+use crate::{TieringContext, TieringHost};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_GROUPS: usize = 64;
@@ -119,10 +119,7 @@ fn has_enough_evidence(own_result: Option<bool>, peer_results: &[Option<bool>], 
 impl TieringContext {
     /// Returns whether this node's bucket has `object`, or `None` if the request fails.
     pub async fn find_object(&self, group: GroupId, object: ObjectDescriptor) -> Option<bool> {
-        match self.bucket.get_size(&format_object_path(self.bucket.cluster_id, group, object.key)).await {
-            Ok(byte_count) => Some(byte_count == object.byte_count),
-            Err(error) => error.is_not_found().then_some(false),
-        }
+        self.has_object(group, object).await.ok()
     }
 }
 

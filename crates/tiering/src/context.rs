@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use object_store::ObjectStore;
@@ -111,6 +112,7 @@ pub struct TieringContext {
     pub(crate) peer_lookup_rate: RateLimit,
     pub(crate) sweep_requested: Notify,
     pub(crate) next_warning: Mutex<Option<Instant>>,
+    accepted_epoch: AtomicU32,
 }
 
 impl TieringContext {
@@ -137,6 +139,7 @@ impl TieringContext {
             peer_lookup_rate: RateLimit::new(MAX_PEER_LOOKUPS_PER_SECOND),
             sweep_requested,
             next_warning,
+            accepted_epoch: AtomicU32::new(0),
         })
     }
 
@@ -165,6 +168,21 @@ impl TieringContext {
     /// Makes the idle led groups sweep their whole prefix now.
     pub fn request_sweep(&self) {
         self.sweep_requested.notify_waiters();
+    }
+
+    /// Returns the epochs of the clusters that this one was restored from. An operator sees each epoch of this
+    /// cluster increased by that number, so that `tiering.accepted_epoch` names one recovery.
+    pub fn count_inherited_epochs(&self) -> u32 {
+        self.config.restore_source.map_or(0, RestoreSource::count_used_epochs)
+    }
+
+    /// Lets each group whose epoch is at most `epoch` sweep its earlier epochs.
+    pub fn set_accepted_epoch(&self, epoch: u32) {
+        self.accepted_epoch.store(epoch, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_accepted_epoch(&self) -> u32 {
+        self.accepted_epoch.load(Ordering::Relaxed)
     }
 
     /// Returns the counters.

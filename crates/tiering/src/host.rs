@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tailwater_streams::{Command, GroupTime, TieringStatus};
-use tailwater_types::{ClusterId, EpochStart, GroupId, ObjectDescriptor, QuorumTime, Term};
+use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, QuorumTime, Term};
+
+use crate::GroupEpochs;
 
 const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -83,11 +85,11 @@ pub trait TieringHost {
     fn request_checkpoint(&self);
 
     /// Returns the forced recoveries of `group` in the lost cluster `cluster_id`, or why they are unavailable.
-    fn load_epoch_starts(
+    fn load_group_epochs(
         &self,
         cluster_id: ClusterId,
         group: GroupId,
-    ) -> impl Future<Output = Result<Vec<EpochStart>, String>>;
+    ) -> impl Future<Output = Result<GroupEpochs, String>>;
 }
 
 /// Proposes `command` with a deadline.

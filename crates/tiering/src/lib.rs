@@ -34,13 +34,14 @@ pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
 pub use bucket::{RequestError, format_object_path, get_transfer_timeout, parse_object_path};
 pub use catalog::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, delete_catalog, find_catalog,
-    find_restore_source, load_source_branch,
+    find_restore_source, list_restored_clusters, load_source_branch,
 };
 pub use context::{TieringConfig, TieringContext};
 pub use history::{BranchId, UploadHistory};
 pub use host::{LedGroup, ProposalResult, TieringHost, WriteAccess};
-pub use maintenance::{LifecycleConfig, MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
+pub use maintenance::{GroupEpochs, LifecycleConfig, MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 pub use metrics::{Counter, TieringMetrics};
+pub use missing_objects::ManifestPage;
 pub use object_store::ObjectStore;
 pub use ownership::{
     Arbiter, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,

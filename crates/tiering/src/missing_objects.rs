@@ -8,17 +8,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_streams::{Command, list_objects};
+use serde::{Deserialize, Serialize};
+use tailwater_streams::{Command, GroupHeader, list_objects};
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, SegmentId};
 use tokio::time::sleep;
 
 use crate::flush::rebuild_object;
 use crate::host::propose_command;
-use crate::{LedGroup, ProposalResult, TieringContext, TieringHost, WriteAccess, format_object_path};
+use crate::{
+    LedGroup, ProposalResult, RequestError, TieringContext, TieringHost, WriteAccess, format_object_path,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const SAMPLED_GROUP_COUNT: usize = 32;
 const MAX_CANDIDATE_COUNT: usize = 1024;
+const OBJECTS_PER_PAGE: usize = 4096;
+
+/// Consecutive entries of one replica's manifest.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ManifestPage {
+    /// Grows with each change of the manifest.
+    pub version: (u32, u64, SegmentId),
+    /// The entries.
+    pub objects: Vec<ObjectDescriptor>,
+    /// Where the next page starts. Absent at the end.
+    pub next_segment: Option<SegmentId>,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum ObjectState {
@@ -29,9 +44,11 @@ enum ObjectState {
     Unrepairable,
 }
 
+type ObjectStates = BTreeMap<(GroupId, ObjectKey), (ObjectDescriptor, ObjectState)>;
+
 /// The objects of led groups that the bucket may lack.
 #[derive(Default)]
-pub(crate) struct MissingObjects(Mutex<BTreeMap<(GroupId, ObjectKey), (ObjectDescriptor, ObjectState)>>);
+pub(crate) struct MissingObjects(Mutex<ObjectStates>);
 
 impl MissingObjects {
     pub fn add_candidate(&self, group: GroupId, object: ObjectDescriptor) {
@@ -40,12 +57,64 @@ impl MissingObjects {
             objects.entry((group, object.key)).or_insert((object, ObjectState::Candidate));
         }
     }
+
+    /// Returns the retained entries. Another thread can add a candidate of any group as soon as the lock is released.
+    fn retain_groups(&self, is_led: impl Fn(GroupId) -> bool) -> ObjectStates {
+        let mut objects = self.0.lock();
+        objects.retain(|&(group, _), _| is_led(group));
+        objects.clone()
+    }
 }
 
 impl TieringContext {
     /// Returns how many objects of the led groups are known to be missing from the bucket.
     pub fn count_missing_objects(&self) -> usize {
         self.missing_objects.0.lock().values().filter(|(_, state)| *state != ObjectState::Candidate).count()
+    }
+
+    /// Returns an object of `manifest` that the bucket lacks.
+    pub async fn find_missing_object(
+        &self,
+        group: GroupId,
+        manifest: &[ObjectDescriptor],
+    ) -> Result<Option<ObjectDescriptor>, RequestError> {
+        let mut listed_objects = BTreeSet::new();
+        for epoch in manifest.iter().map(|object| object.key.epoch).collect::<BTreeSet<_>>() {
+            listed_objects.extend(self.bucket.list_all_objects(group, epoch).await?);
+        }
+        for &object in manifest {
+            // The listing of a directory can omit a file.
+            if !listed_objects.contains(&(object.key, object.byte_count))
+                && !self.has_object(group, object).await?
+            {
+                return Ok(Some(object));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) async fn has_object(
+        &self,
+        group: GroupId,
+        object: ObjectDescriptor,
+    ) -> Result<bool, RequestError> {
+        match self.bucket.get_size(&format_object_path(self.bucket.cluster_id, group, object.key)).await {
+            Err(error) if error.is_not_found() => Ok(false),
+            result => Ok(result? == object.byte_count),
+        }
+    }
+
+    /// Returns the page from `first_segment` of this node's checkpoint of `group`, unless the read fails.
+    pub async fn read_manifest_page(&self, group: GroupId, first_segment: SegmentId) -> Option<ManifestPage> {
+        let view = self.replicas.open_view(group);
+        let status = view.get_header().map(GroupHeader::get_tiering_status).unwrap_or_default();
+        let read_page = move || list_objects(&view, first_segment, OBJECTS_PER_PAGE);
+        let objects = self.executor.run(Priority::Foreground, read_page).await.ok()?;
+        Some(ManifestPage {
+            version: (status.epoch, status.manifest_version, status.first_uncommitted_segment),
+            next_segment: objects.get(OBJECTS_PER_PAGE - 1).map(|last| SegmentId(last.last_segment.0 + 1)),
+            objects,
+        })
     }
 }
 
@@ -73,8 +142,7 @@ pub(crate) async fn repair_missing_objects(host: &impl TieringHost, context: &Ar
                 context.missing_objects.add_candidate(group, newest);
             }
         }
-        objects.lock().retain(|(group, _), _| led_groups.contains_key(group));
-        let entries = objects.lock().clone();
+        let entries = context.missing_objects.retain_groups(|group| led_groups.contains_key(&group));
         for (id @ (group, _), (object, state)) in entries {
             match repair_object(host, context, led_groups[&group], object, state).await {
                 Some(state) => objects.lock().insert(id, (object, state)),

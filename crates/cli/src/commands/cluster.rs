@@ -21,6 +21,8 @@ use crate::credentials::{CredentialArgs, build_agent};
 use crate::progress::Progress;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// For a request that lists every object, or uploads the uncheckpointed part of every log.
+const BULK_REQUEST_TIMEOUT: Duration = Duration::from_mins(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Arguments of `tailwater cluster`.
@@ -76,7 +78,11 @@ enum Operation {
     },
     /// Make this cluster the owner of its objects. Any other copy of it must be stopped. What only that copy has
     /// acknowledged is lost, and its offsets get other bytes
-    ClaimBucket,
+    ClaimBucket {
+        /// Do not check that the bucket has this cluster's objects. The bytes of missing ones are lost
+        #[arg(long)]
+        accept_loss: bool,
+    },
     /// Serve after a power loss although the bucket cannot be checked. If a copy of these disks has run
     /// elsewhere, what it has acknowledged is lost, and its offsets get other bytes
     Resume,
@@ -130,7 +136,7 @@ pub fn run_cluster_command(args: Args) -> anyhow::Result<()> {
         }
         Operation::Status { json: true } => serde_json::to_string_pretty(&client.get_status()?)?,
         Operation::Status { json: false } => format_status(&client.get_status()?),
-        Operation::ClaimBucket => format_status(&client.claim_bucket()?),
+        Operation::ClaimBucket { accept_loss } => format_status(&client.claim_bucket(accept_loss)?),
         Operation::Resume => {
             client.post_operation("resume", json!({}))?;
             "The cluster now serves, even if its bucket could not be checked.".into()

@@ -32,7 +32,7 @@ impl ForcedRecovery {
             Ownership::Unclaimed => self.require_no_legacy_writer(session_id).await?,
             Ownership::Contested | Ownership::Superseded => return Err(RecoveryError::BucketInUse),
         }
-        if self.plan_recovery().await?.plan_id != plan.plan_id {
+        if self.compute_plan().await?.plan_id != plan.plan_id {
             return Err(RecoveryError::PlanChanged(plan.plan_id.clone()));
         }
         Ok(())

@@ -27,13 +27,14 @@ pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
-pub(crate) use self::record::{find_epoch_starts, find_last_epoch};
+pub(crate) use self::record::{find_group_epochs, find_last_epoch};
 pub(crate) use self::unconfirmed::UncommittedRequest;
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView};
 use crate::control::ControlRequest;
 use crate::directory_check::DirectoryCheck;
 use crate::local_node::LocalNode;
+use crate::manifest_check::ManifestCheck;
 use crate::store_binding::StoreBinding;
 use crate::worker_request::WorkerRequest;
 
@@ -61,6 +62,9 @@ pub enum RecoveryError {
          this copy its own bucket (release 0.1 counts as running for 10 flush intervals after an upload)"
     )]
     BucketInUse,
+    /// A survivor or the bucket did not answer. Retry.
+    #[error("cannot check that the bucket has the survivors' objects: {0}")]
+    Unchecked(String),
     /// Some groups were not recovered. Retry.
     #[error("{0} groups still have no leader; run the recovery again")]
     Incomplete(usize),
@@ -140,6 +144,17 @@ impl ForcedRecovery {
     }
 
     pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
+        let plan = self.compute_plan().await?;
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
+        let survivors = plan.groups.iter().map(|planned| (planned.group, vec![planned.survivor])).collect();
+        let missing_objects =
+            check.find_missing_objects(survivors).await.map_err(RecoveryError::Unchecked)?;
+        Ok(RecoveryPlan { missing_objects, ..plan })
+    }
+
+    /// Returns the plan without its `missing_objects`.
+    async fn compute_plan(&self) -> Result<RecoveryPlan, RecoveryError> {
         let reports = self.exchange_reports(0, &[]).await?;
         Ok(RecoveryPlan::compute(&self.cluster.get_map(), &reports, self.node.config.node_id))
     }
@@ -163,9 +178,15 @@ impl ForcedRecovery {
             self.challenge_running_cluster(&plan).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
             let last_epoch = epochs.fold(record.last_epoch, u32::max);
-            record.last_epoch =
-                (last_epoch < MAX_EPOCH).then(|| last_epoch + 1).ok_or(RecoveryError::EpochsExhausted)?;
-            self.recovery_records.save_recovery_record(&mut record).await?;
+            if self.tiering.count_inherited_epochs() + last_epoch >= MAX_EPOCH {
+                return Err(RecoveryError::EpochsExhausted);
+            }
+            record.last_epoch = last_epoch + 1;
+            for GroupRecovery { group, last_entry, .. } in &plan.groups {
+                let parent_epoch = (last_entry.index > LogIndex::ZERO).then(|| get_epoch(last_entry.term));
+                record.parent_epochs.entry(*group).or_default().insert(record.last_epoch, parent_epoch);
+            }
+            self.recovery_records.reserve_epoch(&mut record).await?;
             tracing::warn!(epoch = record.last_epoch, group_count = plan.groups.len(), "forcing a recovery");
             reports = self.force_groups(record.last_epoch, &mut plan.groups, &reports).await?;
         }
@@ -182,12 +203,8 @@ impl ForcedRecovery {
                 && epoch > record.group_epochs.get(&group).copied().unwrap_or(0)
             {
                 record.group_epochs.insert(group, epoch);
-                // An empty group shares no stream with its earlier objects, so a restore may use them.
-                if !plan
-                    .groups
-                    .iter()
-                    .any(|planned| planned.group == group && planned.last_entry.index == LogIndex::ZERO)
-                {
+                let parent_epoch = record.parent_epochs.get(&group).and_then(|parents| parents.get(&epoch));
+                if parent_epoch != Some(&None) {
                     record.epoch_starts.entry(group).or_default().push(EpochStart { epoch, first_segment });
                 }
             }
@@ -197,7 +214,8 @@ impl ForcedRecovery {
         }
         let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
         match pending_count.max(count_unrecorded_groups(&record, &reports)) {
-            0 => Ok(record.last_epoch),
+            0 if record.last_epoch == 0 => Ok(0),
+            0 => Ok(self.tiering.count_inherited_epochs() + record.last_epoch),
             group_count => Err(RecoveryError::Incomplete(group_count)),
         }
     }

@@ -23,6 +23,9 @@ pub struct RecoveryPlan {
     pub unreachable_nodes: Vec<NodeId>,
     /// The groups without a quorum.
     pub groups: Vec<GroupRecovery>,
+    /// The groups whose survivor refers to objects that the bucket lacks, each with the path of one.
+    #[serde(default)]
+    pub missing_objects: BTreeMap<GroupId, String>,
 }
 
 /// One group's part of a [`RecoveryPlan`].
@@ -76,7 +79,12 @@ impl RecoveryPlan {
         for GroupRecovery { group, survivor, last_entry, missing_voters, .. } in &groups {
             (group, survivor, last_entry.index == LogIndex::ZERO, missing_voters).hash(&mut hasher);
         }
-        Self { plan_id: format!("{:016x}", hasher.finish()), unreachable_nodes, groups }
+        Self {
+            plan_id: format!("{:016x}", hasher.finish()),
+            unreachable_nodes,
+            groups,
+            missing_objects: BTreeMap::new(),
+        }
     }
 }
 

@@ -15,7 +15,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
-use tailwater_tiering::ObjectStore;
+use tailwater_tiering::{GroupEpochs, ObjectStore};
 use tailwater_types::{ClusterId, EpochStart, GroupId};
 use tokio::time::{sleep, timeout};
 
@@ -23,7 +23,9 @@ use super::RecoveryError;
 use crate::forced_recovery::{ForcedRecovery, RecoveryRecords};
 use crate::worker_request::WorkerRequest;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 1, corruption_message: "it is damaged" };
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 2, corruption_message: "it is damaged" };
+/// Has no `parent_epochs`.
+const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Startup waits this long for the object store, and then continues without it.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -39,6 +41,17 @@ pub(super) struct RecoveryRecord {
     pub group_epochs: BTreeMap<GroupId, u32>,
     /// Where the log of each recovered group continued. Saved with `group_epochs`.
     pub epoch_starts: BTreeMap<GroupId, Vec<EpochStart>>,
+    /// Each group's [`GroupEpochs::parent_epochs`]. Saved with `last_epoch`.
+    pub parent_epochs: BTreeMap<GroupId, BTreeMap<u32, Option<u32>>>,
+}
+
+impl RecoveryRecord {
+    fn decode(bytes: &[u8]) -> Result<Self, String> {
+        let Ok((version_count, last_epoch, group_epochs, epoch_starts)) = FORMAT_1.decode(bytes) else {
+            return FORMAT.decode(bytes);
+        };
+        Ok(Self { version_count, last_epoch, group_epochs, epoch_starts, parent_epochs: BTreeMap::new() })
+    }
 }
 
 fn build_record_prefix(cluster_id: ClusterId) -> Path {
@@ -63,12 +76,17 @@ pub(crate) async fn find_last_epoch(
     Ok(load_record_of(store, cluster_id).await?.last_epoch)
 }
 
-pub(crate) async fn find_epoch_starts(
+pub(crate) async fn find_group_epochs(
     store: &dyn ObjectStore,
     cluster_id: ClusterId,
     group: GroupId,
-) -> Result<Vec<EpochStart>, RecoveryError> {
-    Ok(load_record_of(store, cluster_id).await?.epoch_starts.remove(&group).unwrap_or_default())
+) -> Result<GroupEpochs, RecoveryError> {
+    let mut record = load_record_of(store, cluster_id).await?;
+    Ok(GroupEpochs {
+        last_epoch: record.group_epochs.remove(&group).unwrap_or(0),
+        starts: record.epoch_starts.remove(&group).unwrap_or_default(),
+        parent_epochs: record.parent_epochs.remove(&group).unwrap_or_default(),
+    })
 }
 
 async fn load_record_of(
@@ -83,8 +101,7 @@ async fn load_record_of(
         store.get(&path).await?.bytes().await.map(|bytes| Some((path, bytes)))
     };
     match call_store(fetch).await? {
-        Some((path, bytes)) => FORMAT
-            .decode(&bytes)
+        Some((path, bytes)) => RecoveryRecord::decode(&bytes)
             .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}"))),
         None => Ok(RecoveryRecord::default()),
     }
@@ -110,6 +127,24 @@ impl RecoveryRecords {
         record: &mut RecoveryRecord,
     ) -> Result<(), RecoveryError> {
         record.version_count += 1;
+        call_store(self.create_record(record)).await
+    }
+
+    /// Saves `record`, and checks that the store would have refused a concurrent reservation of its epoch.
+    pub(super) async fn reserve_epoch(&self, record: &mut RecoveryRecord) -> Result<(), RecoveryError> {
+        self.save_recovery_record(record).await?;
+        let is_refused = call_store(async {
+            match self.create_record(record).await {
+                Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+                result => result.map(|()| false),
+            }
+        });
+        is_refused.await?.then_some(()).ok_or_else(|| {
+            RecoveryError::from_store("it ignores If-None-Match, so two recoveries could use one epoch")
+        })
+    }
+
+    async fn create_record(&self, record: &RecoveryRecord) -> object_store::Result<()> {
         let path = build_record_prefix(self.cluster.descriptor.cluster_id)
             .join(format!("{:010}", record.version_count));
         let put = self.node.environment.object_store.put_opts(
@@ -117,7 +152,7 @@ impl RecoveryRecords {
             FORMAT.encode(record).into(),
             PutMode::Create.into(),
         );
-        call_store(put).await.map(drop)
+        put.await.map(drop)
     }
 }
 
@@ -134,8 +169,8 @@ impl ForcedRecovery {
                 sleep(RETRY_INTERVAL).await;
             }
         }
-        while let Err(error) = self.recovery_records.delete_accepted_operations().await {
-            tracing::warn!(%error, "cannot delete the unconfirmed operations of tiering.accepted_epoch");
+        while let Err(error) = self.recovery_records.apply_accepted_epoch(&self.tiering).await {
+            tracing::warn!(%error, "cannot apply tiering.accepted_epoch");
             sleep(RETRY_INTERVAL).await;
         }
     }
@@ -146,5 +181,20 @@ impl ForcedRecovery {
         }
         self.are_fences_applied.store(true, Ordering::Release);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::SegmentId;
+
+    use super::*;
+
+    #[test]
+    fn decode_version_1() {
+        // Two versions; epoch 1, in which group 7 continued at segment 5.
+        let record = RecoveryRecord::decode(&FORMAT_1.encode(&[2_u8, 1, 1, 7, 1, 1, 7, 1, 1, 5])).unwrap();
+        assert_eq!((record.version_count, record.last_epoch, record.group_epochs[&GroupId(7)]), (2, 1, 1));
+        assert_eq!(record.epoch_starts[&GroupId(7)], [EpochStart { epoch: 1, first_segment: SegmentId(5) }]);
     }
 }

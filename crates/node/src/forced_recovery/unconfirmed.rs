@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_replication::UncommittedPage;
 use tailwater_storage::FileFormat;
+use tailwater_tiering::TieringContext;
 use tailwater_types::{
     Append, CloseReason, ClusterId, Create, ForkStep, GroupId, LogIndex, LogPosition, MediaType, Mutation,
     NodeId, Operation, StreamCommand,
@@ -117,15 +118,23 @@ impl RecoveryRecords {
             .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}")))
     }
 
-    /// Deletes all saved operations if `tiering.accepted_epoch` covers the last recovery.
-    pub(super) async fn delete_accepted_operations(&self) -> Result<(), RecoveryError> {
-        let accepted_epoch = self.node.config.lifecycle.accepted_epoch;
+    /// Applies `tiering.accepted_epoch` if a recovery of this cluster has printed it. Deletes all saved operations if
+    /// that was the last recovery.
+    pub(super) async fn apply_accepted_epoch(&self, tiering: &TieringContext) -> Result<(), RecoveryError> {
+        let setting = self.node.config.lifecycle.accepted_epoch;
+        let accepted_epoch = setting.saturating_sub(tiering.count_inherited_epochs());
         if accepted_epoch == 0 {
             return Ok(());
         }
         // A recovery reserves its epoch before it saves anything, so the record must be read second.
         let names = self.list_unconfirmed_objects().await?;
-        if (1..=accepted_epoch).contains(&self.load_recovery_record().await?.last_epoch) {
+        let last_epoch = self.load_recovery_record().await?.last_epoch;
+        if accepted_epoch > last_epoch {
+            tracing::error!("ignoring tiering.accepted_epoch={setting}: no recovery has printed that epoch");
+            return Ok(());
+        }
+        tiering.set_accepted_epoch(accepted_epoch);
+        if accepted_epoch == last_epoch {
             for name in names {
                 let path = self.build_unconfirmed_prefix().join(name);
                 call_store(self.node.environment.object_store.delete(&path)).await?;
@@ -189,7 +198,8 @@ impl ForcedRecovery {
                 let store = &self.node.environment.object_store;
                 call_store(async {
                     match store.put_opts(&path, FORMAT.encode(&lines).into(), PutMode::Create.into()).await {
-                        Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                        // S3 also answers 409 beside a concurrent PUT, which can still fail.
+                        Err(object_store::Error::AlreadyExists { .. }) => store.head(&path).await.map(drop),
                         result => result.map(drop),
                     }
                 })

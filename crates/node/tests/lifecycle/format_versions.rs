@@ -12,7 +12,7 @@ use crate::cluster::{Launcher, run_test};
 use crate::forced_recovery::restore_cluster;
 use crate::{build_name, check_streams, create_streams};
 
-const VERSION_MESSAGE: &str = "it has format version 2; this release supports version 1";
+const VERSION_MESSAGE: &str = "it has format version 3; this release supports version 2";
 
 fn encode_version_2(magic: &[u8; 4]) -> Vec<u8> {
     FileFormat { magic: *magic, version: 2, corruption_message: "" }.encode(&"fields of version 2")
@@ -65,15 +65,15 @@ fn ignore_unknown_version_of_cached_cluster_map() {
 
 #[test]
 fn refuse_unknown_version_of_catalog() {
-    let content = br#"{"version": 3}"#.to_vec();
+    let content = br#"{"version": 4}"#.to_vec();
     run_test(async |launcher| {
-        assert_restore_fails(launcher, "cluster.json", content, "version is 3; expected 2").await
+        assert_restore_fails(launcher, "cluster.json", content, "version is 4; expected 3").await
     });
 }
 
 #[test]
 fn refuse_unknown_version_of_recovery_record() {
-    let content = encode_version_2(b"TWRC");
+    let content = FileFormat { magic: *b"TWRC", version: 3, corruption_message: "" }.encode(&());
     run_test(async |launcher| {
         assert_restore_fails(launcher, "recoveries/0000000001", content, VERSION_MESSAGE).await
     });

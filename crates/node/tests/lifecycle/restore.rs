@@ -1,5 +1,7 @@
 //! `cluster restore` from a bucket that has late, missing or unreferenced objects.
 
+mod recoveries;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -15,6 +17,7 @@ use crate::failover::build_append;
 use crate::forced_recovery::{
     STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster, run_in_both_modes,
 };
+use crate::restore_branches::{check_suffixes, run_restore};
 use crate::store_binding::connect_store;
 use crate::{build_name, check_streams, create_streams};
 
@@ -178,6 +181,29 @@ async fn restore_with_delayed_object(launcher: &mut Launcher, path: &Path) -> Ve
     processes
 }
 
+/// Checks that the restore of the first stream's group has stopped with `expected_cause`.
+async fn assert_restore_error(process: &Process, expected_cause: &str) {
+    let errors = process.node.get_cluster_status().await.restore_errors;
+    let cause = errors.get(&build_name(0).get_group(8).0);
+    assert!(cause.is_some_and(|cause| cause.contains(expected_cause)), "{errors:?}");
+}
+
+async fn accept_reported_loss(process: &Process, expected_cause: &str) {
+    assert_restore_error(process, expected_cause).await;
+    let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+    process.node.restore_cluster(options, None).await.unwrap();
+    wait_until(async || process.node.get_cluster_status().await.groups_available == 8).await;
+}
+
+async fn restore_from(launcher: &mut Launcher, source_id: ClusterId) -> Vec<Process> {
+    run_restore(launcher, RestoreOptions { cluster_id: Some(source_id), ..Default::default() }).await.unwrap()
+}
+
+/// Returns the ID of the only cluster that has uploaded objects.
+async fn find_source_id(launcher: &Launcher) -> ClusterId {
+    parse_object_path(&copy_objects(launcher, 0).await.pop_first().unwrap().0).unwrap().0
+}
+
 #[test]
 fn refuse_source_whose_own_restore_has_not_finished() {
     run_test(async |mut launcher| {
@@ -289,7 +315,9 @@ fn continue_restore_after_object_that_was_replaced_with_empty_one() {
         for path in upload_three_objects(&mut launcher).await {
             launcher.object_store.put(&path, Bytes::new().into()).await.unwrap();
         }
-        let info = get_stream_info(&restore_cluster(&mut launcher).await[0], 0).await;
+        let processes = restore_cluster(&mut launcher).await;
+        accept_reported_loss(&processes[0], "which is empty").await;
+        let info = get_stream_info(&processes[0], 0).await;
         let gap_end = (build_name(0).as_str().len() + "more".len()) as u64;
         assert_eq!((info.start_offset.0, info.tail_offset.0), (gap_end, gap_end + "more".len() as u64));
     });
@@ -332,5 +360,125 @@ fn restore_objects_beyond_first_page_of_listing() {
             launcher.object_store.put(&path, bytes.clone().into()).await.unwrap();
         }
         check_streams(&restore_cluster(&mut launcher).await[0], 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn refuse_catalog_with_any_inverted_bit() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let path = Path::from(format!("{}/cluster.json", find_source_id(&launcher).await));
+        let content = launcher.object_store.get(&path).await.unwrap().bytes().await.unwrap();
+        let processes = launcher.start_nodes(&Default::default());
+        for bit_index in 0..8 * content.len() {
+            let mut content = content.to_vec();
+            content[bit_index / 8] ^= 1 << (bit_index % 8);
+            launcher.object_store.put(&path, content.into()).await.unwrap();
+            let error = processes[0].node.restore_cluster(Default::default(), None).await.unwrap_err();
+            assert!(error.to_string().contains(path.as_ref()), "{error}");
+        }
+    });
+}
+
+#[test]
+fn refuse_wrong_group_count_in_catalog_without_checksum() {
+    for group_count in [4, 8, 9] {
+        run_test(async |mut launcher| {
+            upload_three_objects(&mut launcher).await;
+            let path = Path::from(format!("{}/cluster.json", find_source_id(&launcher).await));
+            let content = format!(r#"{{"version":2,"group_count":{group_count},"inherited_epoch_count":0}}"#);
+            launcher.object_store.put(&path, content.into()).await.unwrap();
+            let errors = match run_restore(&mut launcher, Default::default()).await {
+                Ok(processes) if group_count == 8 => {
+                    return check_suffixes(&processes[0], 0..STREAM_COUNT, "moremore").await;
+                }
+                Ok(processes) => format!("{:?}", processes[0].node.get_cluster_status().await.restore_errors),
+                Err(message) => message,
+            };
+            assert!(group_count != 8 && errors.contains(path.as_ref()), "{group_count}: {errors}");
+        });
+    }
+}
+
+#[test]
+fn restart_retention_after_keep_alives_or_outage() {
+    for sends_keep_alives in [true, false] {
+        run_test(async |mut launcher| {
+            launcher.lifecycle.retention = Duration::from_secs(30);
+            let (_machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..1).await;
+            for _ in 0..6 {
+                sleep(UPLOAD_DELAY).await;
+                if sends_keep_alives {
+                    let router = processes[0].wait_for_router().await;
+                    let result = router.submit_write(build_name(0), build_append("")).await;
+                    assert!(matches!(result, Ok(Outcome::Appended(_))), "{result:?}");
+                } else {
+                    processes.clear();
+                }
+            }
+            drop(processes);
+            let processes = restore_cluster(&mut launcher).await;
+            sleep(Duration::from_secs(15)).await;
+            check_streams(&processes[0], 1).await;
+            sleep(Duration::from_secs(25)).await;
+            check_streams_absent(&processes[0], 1).await;
+        });
+    }
+}
+
+#[test]
+fn assign_distinct_stream_ids_in_two_restores_of_one_source() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let (source_id, mut stream_ids) = (find_source_id(&launcher).await, Vec::new());
+        for _ in 0..2 {
+            let processes = restore_from(&mut launcher, source_id).await;
+            create_streams(&processes[0], STREAM_COUNT..STREAM_COUNT + 1).await;
+            stream_ids.push(get_stream_info(&processes[0], STREAM_COUNT).await.stream_id);
+        }
+        assert!(stream_ids[0] < stream_ids[1], "{stream_ids:?}");
+    });
+}
+
+#[test]
+fn publish_inherited_gaps_before_restore_finishes() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        erase_streams(&launcher, &processes[0], STREAM_COUNT, 0).await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        launcher.lifecycle = Default::default();
+        let source_id = restore_cluster(&mut launcher).await[0].node.get_descriptor().unwrap().cluster_id;
+        let processes = restore_from(&mut launcher, source_id).await;
+        assert_eq!(processes[0].node.get_cluster_status().await.restore_errors, BTreeMap::new());
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn restore_receipts_of_earliest_producers() {
+    run_test(async |mut launcher| {
+        let send_append = async |process: &Process, id: &str| {
+            let Operation::Append(mut append) = build_append("more") else { unreachable!() };
+            append.producer = Some(ProducerTuple { id: id.to_owned().into(), epoch: 0, sequence: 0 });
+            process.wait_for_router().await.submit_write(build_name(0), Operation::Append(append)).await
+        };
+        let producer_ids = ["w", "x", "y", "z", "a", "b", "c", "d"];
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        for id in producer_ids {
+            send_append(&processes[0], id).await.unwrap();
+        }
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        let processes = restore_cluster(&mut launcher).await;
+        for id in &producer_ids[..4] {
+            let result = send_append(&processes[0], id).await;
+            assert!(matches!(result, Ok(Outcome::Duplicate(_))), "{id}: {result:?}");
+        }
     });
 }

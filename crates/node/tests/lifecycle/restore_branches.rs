@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use tailwater_node::ClaimError;
 use tailwater_tiering::{BranchId, Ownership, RestoreOptions};
 use tailwater_types::*;
 use tokio::time::sleep;
 
-use crate::cluster::{Launcher, Process, run_test};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::ownership::{
     STREAM_COUNT, copy_machines, create_tiered_cluster, start_copy_during_pause, wait_for_ownership,
@@ -17,7 +18,7 @@ use crate::ownership::{
 use crate::restore::{UPLOAD_DELAY, copy_objects, delete_objects};
 use crate::{build_name, create_streams};
 
-async fn append_and_upload(process: &Process, indexes: std::ops::Range<usize>, text: &'static str) {
+pub async fn append_and_upload(process: &Process, indexes: std::ops::Range<usize>, text: &'static str) {
     let router = process.wait_for_router().await;
     for name in indexes.map(build_name) {
         let result = router.submit_write(name, build_append(text)).await;
@@ -26,7 +27,7 @@ async fn append_and_upload(process: &Process, indexes: std::ops::Range<usize>, t
     sleep(UPLOAD_DELAY).await;
 }
 
-async fn check_suffixes(process: &Process, indexes: std::ops::Range<usize>, expected_suffix: &str) {
+pub async fn check_suffixes(process: &Process, indexes: std::ops::Range<usize>, expected_suffix: &str) {
     let router = process.wait_for_router().await;
     for name in indexes.map(build_name) {
         let (start, expected) = (ReadStart::Beginning, format!("{name}{expected_suffix}"));
@@ -49,7 +50,7 @@ fn build_options(process: &Process, branch_id: Option<BranchId>) -> RestoreOptio
     }
 }
 
-async fn run_restore(launcher: &mut Launcher, options: RestoreOptions) -> Result<Vec<Process>, String> {
+pub async fn run_restore(launcher: &mut Launcher, options: RestoreOptions) -> Result<Vec<Process>, String> {
     launcher.switch_to_new_network();
     let processes = launcher.start_nodes(&Default::default());
     processes[0].node.restore_cluster(options, None).await.map_err(|error| error.to_string())?;
@@ -127,7 +128,7 @@ fn restore_chosen_copy_before_claim_and_original_after_it() {
 
         let originals = launcher.start_nodes(&machines);
         wait_for_ownership(&originals, Ownership::Superseded).await;
-        assert!(originals[0].node.claim_bucket());
+        originals[0].node.claim_intact_bucket().await.unwrap();
         wait_for_ownership(&originals, Ownership::Owner).await;
         append_and_upload(&originals[0], 0..4, "-original").await;
         drop(originals);
@@ -197,5 +198,34 @@ fn restore_either_of_two_contested_copies_on_request() {
             let options = RestoreOptions { branch_id: Some(BranchId(1)), ..options };
             processes[0].node.restore_cluster(options, None).await.unwrap_err();
         }
+    });
+}
+
+/// Returns snapshots of a lost cluster. It has since appended to each stream, and merged all of their objects.
+pub async fn take_snapshots_before_merge(launcher: &mut Launcher) -> [Machine; 3] {
+    let (machines, originals) = create_tiered_cluster(launcher).await;
+    let (snapshots, inputs) = (copy_machines(&machines), copy_objects(launcher, 0).await);
+    append_and_upload(&originals[0], 0..STREAM_COUNT, "-original").await;
+    wait_until(async || copy_objects(launcher, 0).await.keys().all(|path| !inputs.contains_key(path))).await;
+    snapshots
+}
+
+#[test]
+fn keep_merged_objects_of_original_after_claim_on_snapshots() {
+    run_test(async |mut launcher| {
+        let snapshots = take_snapshots_before_merge(&mut launcher).await;
+        let objects = copy_objects(&launcher, 0).await;
+        let copies = launcher.start_nodes(&snapshots);
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        let result = copies[0].node.claim_intact_bucket().await;
+        assert!(matches!(result, Err(ClaimError::MissingObjects { .. })), "{result:?}");
+        sleep(UPLOAD_DELAY).await;
+        assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+
+        assert!(copies[0].node.claim_bucket());
+        wait_for_ownership(&copies, Ownership::Owner).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        assert!(copy_objects(&launcher, 0).await.keys().eq(objects.keys()));
+        assert!(copies[0].node.get_cluster_status().await.missing_objects > 0);
     });
 }

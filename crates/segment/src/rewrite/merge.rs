@@ -1,9 +1,10 @@
 //! Merges consecutive objects record by record.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::sync::Arc;
 
-use tailwater_types::{ReceiptRun, StreamId, StreamOffset, codec};
+use tailwater_types::{ReceiptRun, SegmentId, StreamId, StreamOffset, codec};
 
 use super::erase::filter_record;
 use super::{Erasure, RewriteOutput, Rewriter, StoredSegment};
@@ -79,12 +80,20 @@ struct RunJoiner {
     has_data: bool,
     /// The receipts of the current input run.
     input_receipts: Vec<ReceiptRun>,
+    /// The bytes and receipts of these streams after these offsets are omitted.
+    end_offsets: BTreeMap<StreamId, StreamOffset>,
 }
 
 impl RunJoiner {
     fn add_record(&mut self, stream_id: StreamId, record: Record<'_>) -> Result<(), SegmentError> {
+        let limit = self.end_offsets.get(&stream_id).copied().unwrap_or(StreamOffset::MAX);
+        let count_kept_bytes =
+            |offset, byte_count: u64| byte_count.min(limit.saturating_distance_from(offset));
         match record {
+            Record::Data { offset, .. } if offset >= limit => {}
+            Record::End { start_offset, .. } if start_offset > limit => self.input_receipts.clear(),
             Record::Data { offset, data } => {
+                let data = &data[..count_kept_bytes(offset, data.len() as u64) as usize];
                 if !mem::replace(&mut self.has_data, true) {
                     self.start_input_run(stream_id, offset)?;
                 }
@@ -93,13 +102,16 @@ impl RunJoiner {
                 self.writer.add_data(stream_id, offset, data);
             }
             Record::Receipts { producer_id, epoch, first_sequence, deltas } => {
-                self.input_receipts.push(decode_receipts(producer_id, epoch, first_sequence, deltas)?);
+                let mut receipts = decode_receipts(producer_id, epoch, first_sequence, deltas)?;
+                receipts.end_offsets.retain(|&end_offset| end_offset <= limit);
+                self.input_receipts.push(receipts);
             }
             Record::End { start_offset, byte_count, name, descriptor } => {
                 if !mem::take(&mut self.has_data) {
                     self.start_input_run(stream_id, start_offset)?;
                 }
                 let receipts = mem::take(&mut self.input_receipts);
+                let byte_count = count_kept_bytes(start_offset, byte_count);
                 let run = self.get_run(stream_id, advance_offset(start_offset, byte_count)?)?;
                 run.receipt_count += receipts.iter().map(|part| part.end_offsets.len()).sum::<usize>();
                 run.receipts.extend(receipts);
@@ -160,6 +172,24 @@ impl Merger {
             |input: Option<&StoredSegment>| input.expect("a merge has inputs").footer.get_identity();
         let last_segment = get_identity(inputs.last()).last_segment;
         let identity = SegmentIdentity { last_segment, ..get_identity(inputs.first()) };
+        Self::with_identity(inputs, identity, options)
+    }
+
+    /// Copies `input` to an object that ends at `last_segment`, and in which the streams of `end_offsets` end at
+    /// those offsets or earlier.
+    pub fn truncate_input(
+        input: StoredSegment,
+        last_segment: SegmentId,
+        end_offsets: BTreeMap<StreamId, StreamOffset>,
+        options: WriterOptions,
+    ) -> Self {
+        let identity = SegmentIdentity { last_segment, ..input.footer.get_identity() };
+        let mut merger = Self::with_identity(vec![input], identity, options);
+        merger.joiner.end_offsets = end_offsets;
+        merger
+    }
+
+    fn with_identity(inputs: Vec<StoredSegment>, identity: SegmentIdentity, options: WriterOptions) -> Self {
         let mut writer = SegmentWriter::with_options(identity, options);
         writer.reserve_output(inputs.iter().map(|input| input.bytes.len()).sum());
         let create_cursor =
@@ -167,7 +197,13 @@ impl Merger {
         Self {
             cursors: inputs.into_iter().map(create_cursor).collect(),
             erasures: Arc::default(),
-            joiner: RunJoiner { writer, run: None, has_data: false, input_receipts: Vec::new() },
+            joiner: RunJoiner {
+                writer,
+                run: None,
+                has_data: false,
+                input_receipts: Vec::new(),
+                end_offsets: BTreeMap::new(),
+            },
         }
     }
 

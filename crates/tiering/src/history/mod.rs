@@ -61,6 +61,11 @@ impl Branch {
         self.ancestry.last().copied().unwrap_or_default()
     }
 
+    /// Returns the highest epoch that a group has reported.
+    pub fn get_last_epoch(&self) -> u32 {
+        self.progress.values().map(|progress| progress.epoch).fold(0, u32::max)
+    }
+
     /// Counts the groups that have never been available, as during a restore.
     pub fn count_unreported_groups(&self, group_count: u32) -> usize {
         group_count as usize - self.progress.range(..GroupId(group_count)).count()
@@ -89,6 +94,11 @@ impl UploadHistory {
     /// Returns whether each of `group_count` groups has been available.
     pub fn has_all_groups(&self, group_count: u32) -> bool {
         self.current.count_unreported_groups(group_count) == 0
+    }
+
+    /// Returns whether `group` has been available.
+    pub(crate) fn has_group(&self, group: GroupId) -> bool {
+        self.current.progress.contains_key(&group)
     }
 
     /// Begins `branch_id`, unless it is the current branch.

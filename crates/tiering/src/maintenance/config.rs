@@ -25,8 +25,8 @@ pub struct LifecycleConfig {
     pub gc_grace: Duration,
     /// How often a group processes its delete queue and sweeps orphans.
     pub gc_interval: Duration,
-    /// A group whose epoch is at most this also sweeps its earlier epochs, which erases what a forced
-    /// recovery has left. It is 0 by default, because those objects can be the last copy of lost appends.
+    /// An epoch that `cluster recover` has printed. The groups erase what that recovery and earlier ones
+    /// have left. It is 0 by default, because those objects can be the last copy of lost appends.
     /// Set it once they are no longer needed. See journal/assumptions-review.md.
     pub accepted_epoch: u32,
     /// Replaces the default of [`Self::get_takeover_delay`].

@@ -2,12 +2,15 @@
 //!
 //! A committed entry has made each of them unreferenceable forever, and no key is reused. A DELETE may
 //! therefore be repeated, or arrive at any later time. The grace period only saves readers a new plan.
+//!
+//! While the bucket lacks an object of the manifest, any other object can be the only copy of its bytes: its
+//! inputs, or the output of a merge by another copy of the cluster. The group then deletes nothing.
 
-use tailwater_streams::{Command, list_queued_deletions};
-use tailwater_types::ObjectKey;
+use tailwater_streams::{Command, list_objects, list_queued_deletions};
+use tailwater_types::{ObjectKey, SegmentId};
 
 use super::references::GapCursor;
-use super::{GroupTask, Result};
+use super::{GroupTask, MaintenanceError, Result};
 use crate::TieringHost;
 use crate::bucket::MAX_KEYS_PER_REQUEST;
 
@@ -40,6 +43,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             if keys.is_empty() {
                 return Ok(());
             }
+            if !self.is_manifest_verified.get() {
+                self.verify_manifest().await?;
+            }
             self.publish_gaps(gap_cursor).await?;
             self.delete_objects(&keys).await?;
             let deleted_count = keys.len() as u64;
@@ -47,6 +53,20 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             self.context.metrics.deleted_objects.add(deleted_count);
             *next_index = first_index + deleted_count;
         }
+    }
+
+    /// Fails unless the bucket has every object of the checkpoint's manifest.
+    pub(super) async fn verify_manifest(&self) -> Result<()> {
+        let group = self.led_group.group;
+        let manifest = self.read_view(|view, _| Ok(list_objects(view, SegmentId(0), usize::MAX)?)).await?;
+        let missing_object = self
+            .retry_request(async || Ok(self.context.find_missing_object(group, &manifest).await?))
+            .await?;
+        self.is_manifest_verified.set(missing_object.is_none());
+        missing_object.map_or(Ok(()), |object| {
+            self.context.missing_objects.add_candidate(group, object);
+            Err(MaintenanceError::DeletionSuspended)
+        })
     }
 
     pub(super) async fn delete_objects(&self, keys: &[ObjectKey]) -> Result<()> {

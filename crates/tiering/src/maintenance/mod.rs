@@ -13,10 +13,13 @@ mod memory;
 mod merge;
 mod references;
 mod restore;
+mod restore_epochs;
 mod restore_plan;
+mod restore_source;
 mod rewrite;
 mod sweep;
 
+use std::cell::Cell;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -34,7 +37,8 @@ use self::expiry::ExpiryCursors;
 use self::memory::RewriteMemory;
 use self::merge::MergeCursor;
 use self::references::GapCursor;
-pub use self::restore::{MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
+pub use self::restore_epochs::GroupEpochs;
+pub use self::restore_source::{MISSING_SEGMENTS_MESSAGE, accept_restore_loss};
 use self::rewrite::ManifestEditor;
 use self::sweep::SweepCursor;
 use crate::bucket::RequestError;
@@ -95,6 +99,8 @@ pub(crate) struct Maintenance {
     max_plan_bytes: usize,
     /// For the cluster that is being restored.
     source_attribution: OnceCell<Attribution>,
+    /// From this cluster's catalog. Only a restore reads it.
+    group_count: OnceCell<u32>,
 }
 
 impl Maintenance {
@@ -112,13 +118,20 @@ impl Maintenance {
             max_object_bytes: config.max_merged_bytes.min(rewrite_bytes as u64 / 2),
             max_plan_bytes: plan_bytes / 2,
             source_attribution: OnceCell::new(),
+            group_count: OnceCell::new(),
             context,
         }
     }
 
     /// Maintains one group for one period of leadership. Never returns.
     pub async fn maintain_group(&self, host: &impl TieringHost, led_group: LedGroup) {
-        let task = GroupTask { host, limits: self, context: &self.context, led_group };
+        let task = GroupTask {
+            host,
+            limits: self,
+            context: &self.context,
+            led_group,
+            is_manifest_verified: Cell::new(false),
+        };
         if let Some(source) = self.context.config.restore_source {
             Box::pin(task.run_restore(source)).await;
         }
@@ -132,6 +145,8 @@ struct GroupTask<'a, Host> {
     limits: &'a Maintenance,
     context: &'a Arc<TieringContext>,
     led_group: LedGroup,
+    /// Whether the last [`Self::verify_manifest`] has found every object.
+    is_manifest_verified: Cell<bool>,
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
@@ -212,10 +227,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     /// Must precede each request that deletes an object or declares one an orphan.
     fn require_delete_access(&self) -> Result<()> {
-        match self.host.get_write_access() {
-            WriteAccess::Delete => Ok(()),
-            _ => Err(MaintenanceError::DeletionSuspended),
-        }
+        self.require_access(WriteAccess::Delete)
+    }
+
+    fn require_access(&self, access: WriteAccess) -> Result<()> {
+        if self.host.get_write_access() >= access { Ok(()) } else { Err(MaintenanceError::DeletionSuspended) }
     }
 
     fn get_config(&self) -> &LifecycleConfig {

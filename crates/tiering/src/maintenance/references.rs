@@ -20,7 +20,7 @@ use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
 use crate::history::{Attribution, Origin};
-use crate::{LedGroup, TieringHost};
+use crate::{LedGroup, TieringHost, WriteAccess};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRL", version: 2, corruption_message: "it is damaged" };
 /// Has only the first three fields.
@@ -97,6 +97,12 @@ fn list_gaps(view: &GroupView, header: &GroupHeader) -> Result<Vec<Range<Segment
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Publishes a list in which every upload so far is either referenced or an orphan.
     pub(super) async fn publish_orphans(&self) -> Result<()> {
+        self.fence_earlier_uploads().await?;
+        self.publish_references(WriteAccess::Delete).await
+    }
+
+    /// Waits for a checkpoint whose fence is above every upload so far. It has all earlier entries too.
+    pub(super) async fn fence_earlier_uploads(&self) -> Result<()> {
         let key = self.allocate_key();
         // The fence would make the commits of these uploads fail.
         while self.context.bucket.get_last_finished_attempt(self.led_group.group) < key.attempt {
@@ -104,7 +110,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         self.commit_command(Command::RaiseFence { key }).await?;
         self.wait_for_header(|header| header.fence >= Some(key)).await;
-        self.publish_references().await
+        Ok(())
     }
 
     /// Publishes a list unless the last one has the checkpoint's gaps. Must precede the deletion of queued objects.
@@ -117,20 +123,24 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let gaps = self.read_view(list_gaps).await?;
         if cursor.published_gaps.is_none() && (!gaps.is_empty() || self.get_header().removed_bytes > 0) {
-            match self.load_references(&self.context.bucket, None).await {
-                Err(MaintenanceError::Metadata(_)) => self.publish_references().await?,
+            match self.load_references(&self.context.bucket, None, |_| true).await {
+                Err(MaintenanceError::Metadata(_)) => self.publish_references(WriteAccess::Delete).await?,
+                // A restore ignores that list if a recovery has discarded its epoch.
+                Ok(list) if list.epoch != 0 && list.epoch != self.led_group.status.epoch => {
+                    self.publish_references(WriteAccess::Delete).await?
+                }
                 list => cursor.published_gaps = Some(list?.gaps),
             }
         }
         if cursor.published_gaps.as_ref().is_some_and(|published_gaps| *published_gaps != gaps) {
-            self.publish_references().await?;
+            self.publish_references(WriteAccess::Delete).await?;
         }
         *cursor = GapCursor { manifest_version, published_gaps: Some(gaps) };
         Ok(())
     }
 
     /// Writes the list of the last checkpoint, under a path that sorts after the group's earlier ones.
-    pub(super) async fn publish_references(&self) -> Result<()> {
+    pub(super) async fn publish_references(&self, required_access: WriteAccess) -> Result<()> {
         let bucket = &self.context.bucket;
         self.wait_for_inherited_manifest().await;
         let put_list = async || {
@@ -149,7 +159,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 }))
             });
             let bytes = bytes.await?;
-            self.require_delete_access()?;
+            self.require_access(required_access)?;
             Ok(bucket.put_metadata(&build_prefix(bucket, self.led_group.group).join(name), bytes).await?)
         };
         self.retry_request(put_list).await
@@ -172,14 +182,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         .await
     }
 
-    /// Returns the group's last list in `bucket`, or one without orphans and gaps.
+    /// Returns the group's last list in `bucket` whose key `is_usable`, or one without orphans and gaps.
     pub(super) async fn load_references(
         &self,
         bucket: &Bucket,
         attribution: Option<&Attribution>,
+        is_usable: impl Fn(ObjectKey) -> bool,
     ) -> Result<ReferenceList> {
         let load_list = async || {
             let mut paths = list_paths(bucket, self.led_group.group).await?;
+            paths.retain(|path| parse_key(path).is_none_or(&is_usable));
             attribution.inspect(|attribution| remove_foreign_lists(&mut paths, attribution));
             let Some(path) = paths.pop() else {
                 return Ok(ReferenceList::default());

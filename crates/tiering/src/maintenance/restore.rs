@@ -3,47 +3,30 @@
 //! Each object is verified, indexed through the log, and copied into this cluster's prefix. The source
 //! is only read, so a restore can be abandoned or repeated, and two clusters never share an object.
 
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::stream::{self, StreamExt, TryStreamExt};
-use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt};
-use tailwater_segment::{EncodedSegment, Footer, RunScanner, SegmentIdentity, StoredSegment};
-use tailwater_streams::{Command, RestoreProgress, RestoredRun};
-use tailwater_types::{ClusterId, GroupId, ObjectDescriptor, ObjectKey, Priority, RestoreSource, SegmentId};
+use tailwater_segment::{
+    EncodedSegment, Footer, Merger, RewriteOutput, RunScanner, SegmentIdentity, StoredSegment,
+};
+use tailwater_streams::{Command, GroupHeader, RestoreProgress, RestoredRun, StreamDescriptor};
+use tailwater_types::{Expiry, GroupId, ObjectDescriptor, Priority, RestoreSource, RunSummary, SegmentId};
 use tokio::time::{Instant, sleep};
 
-use super::restore_plan::{RestorePlan, get_segments, subtract_ranges};
+use super::merge::WRITER_OPTIONS;
+use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
-use crate::bucket::{Bucket, RequestError, get_transfer_timeout, send_request};
-use crate::catalog::load_source_branch;
-use crate::history::{Attribution, Origin, load_branch};
-use crate::{TieringContext, TieringHost, WriteAccess, format_object_path};
+use crate::bucket::Bucket;
+use crate::catalog::{build_catalog_path, load_group_count};
+use crate::{OwnerRecords, TieringContext, TieringHost, WriteAccess, format_object_path};
 
-/// The start of the restore error that [`accept_restore_loss`] resolves.
-pub const MISSING_SEGMENTS_MESSAGE: &str = "missing objects for the segments";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const MAX_CONCURRENT_FOOTER_READS: usize = 16;
-/// One GET of this many bytes has the footer of an object of up to about 100 MB.
-const FOOTER_READ_BYTES: u64 = 64 << 10;
 const RUNS_PER_BATCH: usize = 256;
 /// An error is reported after this many attempts in a row, so that one wrong listing or response fails nothing.
 const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
 /// A blocked group reads all its footers in each attempt, so it pauses this many times as long as that took.
 const BLOCKED_PAUSE_FACTOR: u32 = 4;
-const MAX_REPORTED_RANGE_COUNT: usize = 8;
-
-fn build_accepted_loss_path(cluster_id: ClusterId) -> Path {
-    Path::from(format!("{cluster_id}/accepted-loss"))
-}
-
-/// Lets the groups of `cluster_id` finish their restore without the segments that are missing from its source.
-pub async fn accept_restore_loss(store: &dyn ObjectStore, cluster_id: ClusterId) -> Result<(), RequestError> {
-    let path = build_accepted_loss_path(cluster_id);
-    send_request(get_transfer_timeout(0), store.put(&path, Vec::new().into())).await.map(drop)
-}
 
 /// Withdraws a group's reported error when its restore or its leadership ends.
 struct RestoreErrorGuard<'a>(&'a TieringContext, GroupId);
@@ -88,210 +71,204 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
 
     /// Continues from the checkpoint. If the log is ahead of it, the first entry is rejected.
     async fn restore_group(&self, bucket: &Bucket, source: RestoreSource, is_retry: bool) -> Result<()> {
-        let RestoreProgress { next_segment, mut next_run_index, .. } = self.get_header().restore;
-        let objects = self.plan_restore(bucket, source, next_segment, is_retry).await?;
-        for &object in &objects {
-            self.restore_object(bucket, object, std::mem::take(&mut next_run_index)).await?;
+        let GroupHeader { restore, open_segment, .. } = self.get_header();
+        let finish = Command::FinishRestore { used_epoch_count: source.count_used_epochs() };
+        if !restore.is_partial() && self.is_emptied_after_restore().await? {
+            return self.commit_command(finish).await;
+        }
+        let RestoreProgress { next_segment, mut next_run_index, .. } = restore;
+        let plan = self.plan_restore(bucket, source, next_segment, is_retry).await?;
+        // The applied runs refer to `open_segment`, so the next object must still hold all of their bytes.
+        if next_run_index > 0
+            && !plan.objects.first().is_some_and(|next| get_segments(next).contains(&open_segment))
+        {
+            return Err(MaintenanceError::Metadata(format!(
+                "the objects of {} up to segment {open_segment} have changed during the restore; undo that \
+                 change, or restore again on empty nodes",
+                source.cluster_id
+            )));
+        }
+        let mut restored_ranges = Vec::new();
+        for (index, &object) in plan.objects.iter().enumerate() {
+            let substitute =
+                plan.substitutes.get(&object.key).map(|&stored| (stored, &plan.objects[index + 1..]));
+            if self.restore_object(bucket, object, substitute, std::mem::take(&mut next_run_index)).await? {
+                restored_ranges.push(get_segments(&object));
+            }
             self.context.restore_errors.lock().remove(&self.led_group.group);
         }
-        let end = objects.last().map_or(next_segment, |last| get_segments(last).end);
-        if !subtract_ranges(SegmentId(0)..end, objects.iter().map(get_segments)).is_empty()
-            && self.require_delete_access().is_ok()
-        {
-            // A restore of this cluster must not take the inherited gaps for missing objects.
+        let end = restored_ranges.last().map_or(next_segment, |last| last.end);
+        if !subtract_ranges(SegmentId(0)..end, restored_ranges.into_iter()).is_empty() {
+            // A restore of this cluster must not take the inherited gaps for missing objects. This list
+            // needs no delete access, because the group has replaced no object yet.
             self.wait_for_header(|header| header.restore.next_segment >= end).await;
-            self.publish_references().await?;
+            self.publish_references(WriteAccess::Upload).await?;
         }
-        self.commit_command(Command::FinishRestore { used_epoch_count: source.count_used_epochs() }).await
+        self.commit_command(finish).await
     }
 
-    /// Returns the objects from `next_segment` on. Fails if a segment is missing without the operator's consent.
-    async fn plan_restore(
+    /// Returns whether a forced recovery has started the group empty, and it may have served clients before.
+    /// Its source is then outdated, if it still exists.
+    async fn is_emptied_after_restore(&self) -> Result<bool> {
+        let (group, epoch) = (self.led_group.group, self.led_group.status.epoch);
+        if epoch == 0 || !self.load_epochs(self.context.bucket.cluster_id).await?.has_started_empty(epoch) {
+            return Ok(false);
+        }
+        let records = OwnerRecords::new(self.context);
+        let last_heartbeat = records.list_records().await?.heartbeats.into_iter().max();
+        // A recovery of the metadata group can discard the reports.
+        let may_have_served = match last_heartbeat.filter(|heartbeat| heartbeat.epoch == 0) {
+            Some(heartbeat) => records.load_heartbeat(heartbeat).await?.0.history.has_group(group),
+            None => true,
+        };
+        if !may_have_served {
+            return Ok(false);
+        }
+        // An earlier attempt may have started the restore, in entries that the checkpoint lacks.
+        self.fence_earlier_uploads().await?;
+        if self.get_header().restore.is_partial() { Err(MaintenanceError::Outdated) } else { Ok(true) }
+    }
+
+    /// If `object` is part of a discarded history's object, `substitute` has that object and the plan's later ones.
+    /// Returns false if nothing of it remains.
+    async fn restore_object(
         &self,
         bucket: &Bucket,
-        source: RestoreSource,
-        next_segment: SegmentId,
-        is_retry: bool,
-    ) -> Result<Vec<ObjectDescriptor>> {
-        let (group, _permit) = (self.led_group.group, self.limits.rewrites.acquire_slot().await);
-        let mut attribution = self.load_attribution(bucket).await?;
-        let mut entries = Vec::new();
-        for epoch in 0..=source.last_epoch {
-            entries
-                .extend(self.retry_request(async || Ok(bucket.list_all_objects(group, epoch).await?)).await?);
-        }
-        let reloaded_attribution;
-        if is_retry {
-            // A record may have been missing.
-            reloaded_attribution =
-                self.retry_request(async || Ok(attribution.reload_records(bucket).await?)).await?;
-            attribution = &reloaded_attribution;
-        }
-        let references = self.load_references(bucket, Some(attribution)).await?;
-        entries.retain(|&(key, _)| {
-            attribution.get_key_origin(key) != Origin::Foreign
-                && (!references.is_orphan(key) || attribution.is_from_later_branch(key, references.key))
-        });
-        // An operator replaces a corrupt object with an empty one, to restore the objects after it.
-        let skipped_count = entries.extract_if(.., |(_, byte_count)| *byte_count == 0).count();
-        let reads = stream::iter(entries).map(|(key, byte_count)| {
-            self.retry_request(async move || self.read_descriptor(bucket, key, byte_count).await)
-        });
-        let objects = reads.buffer_unordered(MAX_CONCURRENT_FOOTER_READS).try_collect().await?;
-        let load_starts = async || {
-            self.host.load_epoch_starts(source.cluster_id, group).await.map_err(MaintenanceError::Metadata)
-        };
-        let starts = if source.last_epoch > 0 { self.retry_request(load_starts).await? } else { Vec::new() };
-        let mut plan = RestorePlan::compute(group, objects, &references, attribution, &starts, next_segment);
-        if plan.missing_segments.len() > skipped_count || !plan.unattributed_keys.is_empty() {
-            match self
-                .context
-                .bucket
-                .get_size(&build_accepted_loss_path(self.context.bucket.cluster_id))
-                .await
-            {
-                Ok(_) => {
-                    tracing::warn!(%group, ?plan.missing_segments, ?plan.unattributed_keys, "restoring without the missing segments")
-                }
-                Err(error) if error.is_not_found() => {
-                    return Err(MaintenanceError::Metadata(describe_missing_objects(
-                        source.cluster_id,
-                        group,
-                        &plan,
-                        attribution,
-                    )));
-                }
-                Err(error) => return Err(error.into()),
-            }
-            plan.remove_objects_after_missing_upload();
-        }
-        Ok(plan.objects)
-    }
-
-    async fn load_attribution(&self, bucket: &Bucket) -> Result<&Attribution> {
-        let load_attribution = async || {
-            let Some(branch_id) = load_source_branch(&bucket.store, self.context.bucket.cluster_id).await?
-            else {
-                return Ok(Attribution::load(bucket, None).await?);
-            };
-            let branch = load_branch(bucket, branch_id).await?;
-            Ok(Attribution::load(bucket, Some(Arc::new(branch))).await?)
-        };
-        self.limits.source_attribution.get_or_try_init(|| self.retry_request(load_attribution)).await
-    }
-
-    /// Builds an object's manifest entry from its footer.
-    async fn read_descriptor(
-        &self,
-        bucket: &Bucket,
-        key: ObjectKey,
-        byte_count: u64,
-    ) -> Result<ObjectDescriptor> {
-        let group = self.led_group.group;
-        let read_suffix = |length: u64| {
-            let range = byte_count.saturating_sub(length)..byte_count;
-            bucket.get_range(group, key, range.clone(), get_transfer_timeout(range.end - range.start))
-        };
-        let build_error = |cause| MaintenanceError::Corrupt { key, cause };
-        let mut suffix = read_suffix(FOOTER_READ_BYTES).await?;
-        let footer_byte_count = Footer::decode_byte_count(&suffix).map_err(build_error)?;
-        if footer_byte_count > suffix.len() {
-            suffix = read_suffix(footer_byte_count as u64).await?;
-        }
-        let footer = Footer::decode(&suffix).map_err(build_error)?;
-        let SegmentIdentity { first_segment, last_segment, .. } = footer.get_identity();
-        let (footer_byte_count, footer_checksum) = (footer_byte_count as u32, footer.get_checksum());
-        Ok(ObjectDescriptor {
+        object: ObjectDescriptor,
+        substitute: Option<(ObjectDescriptor, &[ObjectDescriptor])>,
+        first_run_index: u64,
+    ) -> Result<bool> {
+        let ObjectDescriptor {
             key,
             first_segment,
             last_segment,
             byte_count,
             footer_byte_count,
             footer_checksum,
-        })
+        } = object;
+        let _permit = self.limits.rewrites.acquire_slot().await;
+        // A substitute is in memory beside one later object, and then beside its truncated copy.
+        let extra_bytes = substitute.map_or(0, |(_, later_objects)| {
+            later_objects.iter().map(|later| later.byte_count).fold(byte_count, u64::max)
+        });
+        let _reservation =
+            self.limits.rewrite_memory.reserve_input((byte_count + extra_bytes) as usize).await;
+        let (input, segment) = if let Some((stored, later_objects)) = substitute {
+            let output = self.truncate_object(bucket, stored, last_segment, later_objects).await?;
+            let RewriteOutput::Segment(segment) = output else { return Ok(false) };
+            let input = Footer::decode(&segment.bytes)
+                .and_then(|footer| StoredSegment::new(footer, segment.bytes.clone()));
+            (input.map_err(|cause| MaintenanceError::Corrupt { key, cause })?, segment)
+        } else {
+            let input = self.download_object(bucket, object).await?;
+            let bytes = input.get_bytes().clone();
+            (input, EncodedSegment { bytes, byte_count, footer_byte_count, footer_checksum })
+        };
+        let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
+        let upload = self.upload_object(identity, &segment);
+        let (uploaded, run_count) =
+            futures::try_join!(upload, self.restore_runs(bucket, object, input, first_run_index))?;
+        self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;
+        self.context.metrics.restored_bytes.add(byte_count);
+        Ok(true)
     }
 
-    async fn restore_object(
+    /// Returns a copy of `object` that ends at `last_segment`, and in which each stream ends where
+    /// `later_objects` continue it. They have a run of each open stream that a client has used since the recovery.
+    async fn truncate_object(
         &self,
         bucket: &Bucket,
         object: ObjectDescriptor,
-        first_run_index: u64,
-    ) -> Result<()> {
-        let ObjectDescriptor {
-            first_segment,
-            last_segment,
-            byte_count,
-            footer_byte_count,
-            footer_checksum,
-            ..
-        } = object;
-        let _permit = self.limits.rewrites.acquire_slot().await;
-        let _reservation = self.limits.rewrite_memory.reserve_input(byte_count as usize).await;
+        last_segment: SegmentId,
+        later_objects: &[ObjectDescriptor],
+    ) -> Result<RewriteOutput> {
         let input = self.download_object(bucket, object).await?;
-        let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
-        let segment = EncodedSegment {
-            bytes: input.get_bytes().clone(),
-            byte_count,
-            footer_byte_count,
-            footer_checksum,
-        };
-        let upload = self.upload_object(identity, &segment);
-        let (uploaded, run_count) =
-            futures::try_join!(upload, self.restore_runs(object, input, first_run_index))?;
-        self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;
-        self.context.metrics.restored_bytes.add(byte_count);
-        Ok(())
+        let (mut stream_ids, mut end_offsets) = (BTreeSet::new(), BTreeMap::new());
+        self.visit_runs(object, input.clone(), async |runs| {
+            stream_ids.extend(runs.iter().map(|run| run.stream_id));
+            Ok(())
+        })
+        .await?;
+        for &later in later_objects {
+            self.visit_runs(later, self.download_object(bucket, later).await?, async |runs| {
+                let first_runs = runs.iter().filter(|run| stream_ids.remove(&run.stream_id));
+                end_offsets.extend(first_runs.map(|run| (run.stream_id, run.range.start)));
+                Ok(())
+            })
+            .await?;
+        }
+        self.run_rewriter(Merger::truncate_input(input, last_segment, end_offsets, WRITER_OPTIONS), object)
+            .await
     }
 
-    /// Commits the runs of `input` from `first_run_index`. Returns the number of all its runs.
+    /// Commits all runs of `input`, with indexes from `first_run_index`. Returns the next index.
+    ///
+    /// An interrupted attempt may have used another object for these segments, so no run is skipped.
+    /// Applying a run again changes nothing.
     async fn restore_runs(
         &self,
+        bucket: &Bucket,
         object: ObjectDescriptor,
         input: StoredSegment,
         first_run_index: u64,
     ) -> Result<u64> {
-        let (mut scanner, mut run_count) = (RunScanner::new(input), 0);
+        let load_count = async || Ok(load_group_count(&bucket.store, self.context.bucket.cluster_id).await?);
+        let group_count = *self.limits.group_count.get_or_try_init(|| self.retry_request(load_count)).await?;
+        let (group, mut next_run_index) = (self.led_group.group, first_run_index);
+        self.visit_runs(object, input, async |runs| {
+            if runs.iter().any(|run| run.name.get_group(group_count) != group) {
+                return Err(MaintenanceError::Metadata(format!(
+                    "{} holds streams of another group, so group_count {group_count} in {} is wrong; correct it, \
+                     and restore again on empty nodes",
+                    format_object_path(bucket.cluster_id, group, object.key),
+                    build_catalog_path(bucket.cluster_id)
+                )));
+            }
+            let run_indexes = next_run_index..next_run_index + runs.len() as u64;
+            let mut proposals = run_indexes.clone().zip(runs).map(|(run_index, run)| {
+                let run = RestoredRun { segment_id: object.last_segment, run_index, run: self.restart_retention(run) };
+                self.commit_command(Command::RestoreRun(Box::new(run)))
+            });
+            // If the log is ahead of `first_run_index`, it would accept a later run without the earlier ones.
+            if next_run_index == first_run_index {
+                try_join_all(proposals.next()).await?;
+            }
+            next_run_index = run_indexes.end;
+            try_join_all(proposals).await.map(drop)
+        })
+        .await?;
+        Ok(next_run_index)
+    }
+
+    /// No object records a keep-alive or a pause of the service clock, so a stream's retention may have
+    /// started at any time before the loss.
+    fn restart_retention(&self, mut run: RunSummary) -> RunSummary {
+        if let Ok(mut descriptor) = StreamDescriptor::decode(&run.descriptor)
+            && descriptor.expiry == Expiry::Retention
+        {
+            descriptor.lifecycle.last_append_time = self.host.get_time().get_latest();
+            run.descriptor = descriptor.encode();
+        }
+        run
+    }
+
+    /// Passes the runs of `input`, which is the content of `object`, to `visit_batch` in order.
+    async fn visit_runs(
+        &self,
+        object: ObjectDescriptor,
+        input: StoredSegment,
+        mut visit_batch: impl AsyncFnMut(Vec<RunSummary>) -> Result<()>,
+    ) -> Result<()> {
+        let mut scanner = RunScanner::new(input);
         loop {
             let result;
             let scan_runs = || (scanner.scan_runs(RUNS_PER_BATCH), scanner);
             (result, scanner) = self.context.executor.run(Priority::Background, scan_runs).await;
             let runs = result.map_err(|cause| MaintenanceError::Corrupt { key: object.key, cause })?;
             if runs.is_empty() {
-                return Ok(run_count);
+                return Ok(());
             }
-            let indexed_runs = (run_count..).zip(runs).inspect(|_| run_count += 1);
-            let proposals = indexed_runs.filter(|(run_index, _)| *run_index >= first_run_index).map(
-                |(run_index, run)| {
-                    let run = RestoredRun { segment_id: object.last_segment, run_index, run };
-                    self.commit_command(Command::RestoreRun(Box::new(run)))
-                },
-            );
-            try_join_all(proposals).await?;
+            visit_batch(runs).await?;
         }
     }
-}
-
-fn describe_missing_objects(
-    cluster_id: ClusterId,
-    group: GroupId,
-    plan: &RestorePlan,
-    attribution: &Attribution,
-) -> String {
-    if let Some(&key) = plan.unattributed_keys.first() {
-        return format!(
-            "{MISSING_SEGMENTS_MESSAGE} in {}, which another copy of the cluster may have written; if the restored \
-             copy did, create the empty object {}",
-            format_object_path(cluster_id, group, key),
-            attribution.build_missing_record_path(key)
-        );
-    }
-    let descriptions = plan.missing_segments.iter().take(MAX_REPORTED_RANGE_COUNT).map(|missing| {
-        let position = match plan.objects.iter().rfind(|object| object.last_segment < missing.start) {
-            Some(previous) => format!("after {}", format_object_path(cluster_id, group, previous.key)),
-            None => format!("in {cluster_id}/*/{group}/"),
-        };
-        format!("{} to {} ({position})", missing.start, missing.end.0 - 1)
-    });
-    let suffix = if plan.missing_segments.len() > MAX_REPORTED_RANGE_COUNT { ", and more" } else { "" };
-    format!("{MISSING_SEGMENTS_MESSAGE} {}{suffix}", descriptions.collect::<Vec<_>>().join(", "))
 }

@@ -20,6 +20,8 @@ pub(super) struct RestorePlan {
     pub missing_segments: Vec<Range<SegmentId>>,
     /// Objects of unknown origin with segments that `objects` lack.
     pub unattributed_keys: Vec<ObjectKey>,
+    /// The descriptors in the bucket of those `objects` that [`Self::add_substitutes`] has added.
+    pub substitutes: BTreeMap<ObjectKey, ObjectDescriptor>,
     /// The earlier segments are known to have been in committed objects.
     committed_end: SegmentId,
 }
@@ -78,7 +80,32 @@ impl RestorePlan {
             .map(|range| range.start..range.end.min(end))
             .filter(|range| !range.is_empty())
             .collect();
-        Self { objects, missing_segments, unattributed_keys, committed_end }
+        Self { objects, missing_segments, unattributed_keys, substitutes: BTreeMap::new(), committed_end }
+    }
+
+    /// Fills missing segments from objects of discarded histories, each given with the end of the segments that its
+    /// history shares with the restored one. The lost voters may have merged a survivor's objects into them.
+    pub fn add_substitutes(&mut self, mut candidates: Vec<(ObjectDescriptor, SegmentId)>) {
+        candidates.sort_unstable_by_key(|(object, _)| Reverse(object.key));
+        for (candidate, shared_end) in candidates {
+            let Range { start, end } = get_segments(&candidate);
+            let filled_ranges = (self.missing_segments.iter())
+                .map(|missing| missing.start.max(start)..missing.end.min(end).min(shared_end));
+            let Some(Range { end, .. }) = filled_ranges.rev().find(|range| !range.is_empty()) else {
+                continue;
+            };
+            if self.objects.iter().any(|object| object.first_segment < start && start <= object.last_segment)
+            {
+                continue;
+            }
+            self.objects.retain(|object| !(start..end).contains(&object.first_segment));
+            self.objects.push(ObjectDescriptor { last_segment: SegmentId(end.0 - 1), ..candidate });
+            self.substitutes.insert(candidate.key, candidate);
+            self.missing_segments = (self.missing_segments.drain(..))
+                .flat_map(|missing| subtract_ranges(missing, std::iter::once(start..end)))
+                .collect();
+        }
+        self.objects.sort_unstable_by_key(|object| object.first_segment);
     }
 
     /// Ends the plan at the first missing segment that is not known to have been committed.
@@ -191,18 +218,24 @@ fn find_exact_cover(mut objects: Vec<ObjectDescriptor>) -> Option<Vec<ObjectDesc
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
 
-    /// Takes segment ranges in upload order, and returns the indexes of the chosen ones.
-    fn choose_indexes(ranges: &[(u64, u64)]) -> Vec<u64> {
-        let objects = (0..).zip(ranges).map(|(attempt, &(first, last))| ObjectDescriptor {
-            key: ObjectKey { attempt, ..ObjectKey::default() },
-            first_segment: SegmentId(first),
-            last_segment: SegmentId(last),
+    pub fn build_object(key: ObjectKey, first_segment: u64, last_segment: u64) -> ObjectDescriptor {
+        ObjectDescriptor {
+            key,
+            first_segment: SegmentId(first_segment),
+            last_segment: SegmentId(last_segment),
             byte_count: 0,
             footer_byte_count: 0,
             footer_checksum: 0,
+        }
+    }
+
+    /// Takes segment ranges in upload order, and returns the indexes of the chosen ones.
+    fn choose_indexes(ranges: &[(u64, u64)]) -> Vec<u64> {
+        let objects = (0..).zip(ranges).map(|(attempt, &(first, last))| {
+            build_object(ObjectKey { attempt, ..ObjectKey::default() }, first, last)
         });
         choose_objects(objects.collect()).iter().map(|object| object.key.attempt).collect()
     }

@@ -146,7 +146,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         })
     }
 
-    async fn run_rewriter(
+    pub(super) async fn run_rewriter(
         &self,
         mut rewriter: impl Rewriter + Send + 'static,
         first_input: ObjectDescriptor,

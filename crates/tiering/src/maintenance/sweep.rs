@@ -65,10 +65,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     /// What a forced recovery has set aside may hold bytes that count as erased, and no later round reaches it.
     fn report_unreachable_garbage(&self) {
         let LedGroup { group, status, .. } = self.led_group;
-        if status.epoch > self.get_config().accepted_epoch && self.get_header().erasure.erased_bytes > 0 {
+        if status.epoch > self.context.get_accepted_epoch() && self.get_header().erasure.erased_bytes > 0 {
             self.context.metrics.overdue_erasures.add(1);
             if self.context.take_warning_permit() {
-                tracing::warn!(%group, epoch = status.epoch, "erasure is incomplete until tiering.accepted_epoch is set to this epoch");
+                let epoch = status.epoch + self.context.count_inherited_epochs();
+                tracing::warn!(%group, epoch, "erasure is incomplete until tiering.accepted_epoch is set to this epoch");
             }
         }
     }
@@ -76,7 +77,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     /// Nothing is uploaded in an earlier epoch, so each is swept once in a period of leadership.
     async fn sweep_earlier_epochs(&self, next_epoch: &mut u32) -> Result<()> {
         let epoch = self.led_group.status.epoch;
-        while epoch <= self.get_config().accepted_epoch && *next_epoch < epoch {
+        while epoch <= self.context.get_accepted_epoch() && *next_epoch < epoch {
             self.sweep_all_pages(*next_epoch).await?;
             *next_epoch += 1;
         }
@@ -109,6 +110,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let keys = listed_keys.filter(|&key| key <= fence_limit).collect();
 
         let (mut keys, mut fence) = self.find_unreferenced_keys(keys).await?;
+        if !keys.is_empty() || !foreign_keys.is_empty() {
+            self.verify_manifest().await?;
+        }
         if let Some(&key) = keys.last().filter(|&&key| Some(key) > fence) {
             self.commit_command(Command::RaiseFence { key }).await?;
             self.wait_for_header(|header| header.fence >= Some(key)).await;

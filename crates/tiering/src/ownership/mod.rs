@@ -68,7 +68,8 @@ impl Ownership {
             ),
             Self::Superseded => Some(
                 "another copy of this cluster has used its bucket since these disks were written, so reads \
-                 and writes are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`",
+                 and writes are refused; to discard that copy, stop it and run `tailwater cluster claim-bucket`; \
+                 if that copy is lost, `tailwater cluster restore` on empty nodes keeps all that it has uploaded",
             ),
         }
     }

@@ -115,8 +115,8 @@ impl Shard {
 struct Host(Rc<Shard>);
 
 impl TieringHost for Host {
-    async fn load_epoch_starts(&self, _: ClusterId, _: GroupId) -> Result<Vec<EpochStart>, String> {
-        Ok(Vec::new())
+    async fn load_group_epochs(&self, _: ClusterId, _: GroupId) -> Result<GroupEpochs, String> {
+        Ok(GroupEpochs::default())
     }
 
     async fn list_led_groups(&self) -> Vec<LedGroup> {

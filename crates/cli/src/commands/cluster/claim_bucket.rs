@@ -3,16 +3,18 @@
 use std::time::Instant;
 
 use anyhow::{Context, bail};
+use serde_json::json;
 use tailwater_server::{ClusterStatus, Ownership};
 use ureq::http::StatusCode;
 
-use super::{ClusterClient, POLL_INTERVAL, REQUEST_TIMEOUT, read_body};
+use super::{BULK_REQUEST_TIMEOUT, ClusterClient, POLL_INTERVAL, REQUEST_TIMEOUT, read_body};
 use crate::progress::Progress;
 
 impl ClusterClient {
-    pub(super) fn claim_bucket(&self) -> anyhow::Result<ClusterStatus> {
+    pub(super) fn claim_bucket(&self, accepts_loss: bool) -> anyhow::Result<ClusterStatus> {
         let url = format!("{}/claim-bucket", self.base_url);
-        let (start_time, mut progress, mut coordinator) = (Instant::now(), Progress::start(), None);
+        let (mut start_time, mut progress, mut coordinator) = (Instant::now(), Progress::start(), None);
+        let mut last_result = Ok(());
         while start_time.elapsed() < REQUEST_TIMEOUT {
             let status = self.get_status()?;
             if status.bucket_ownership == Some(Ownership::Owner) {
@@ -20,16 +22,29 @@ impl ClusterClient {
             }
             // Only the coordinator's memory holds a claim.
             if status.coordinator.is_some() && status.coordinator != coordinator {
-                let result = self.agent.post(&url).content_type("application/json").send("{}");
-                if !result.as_ref().is_ok_and(|response| response.status() == StatusCode::SERVICE_UNAVAILABLE)
-                {
-                    read_body(result).with_context(|| format!("POST {url} failed"))?;
-                    coordinator = status.coordinator;
+                let request =
+                    self.agent.post(&url).config().timeout_global(Some(BULK_REQUEST_TIMEOUT)).build();
+                let (body, request_time) =
+                    (json!({ "accept_loss": accepts_loss }).to_string(), Instant::now());
+                let result = request.content_type("application/json").send(body);
+                let is_retryable = result
+                    .as_ref()
+                    .is_ok_and(|response| response.status() == StatusCode::SERVICE_UNAVAILABLE);
+                last_result = read_body(result).map(drop).with_context(|| format!("POST {url} failed"));
+                match last_result {
+                    Ok(()) => {
+                        coordinator = status.coordinator;
+                        // The claim starts after the listing of the objects.
+                        start_time += request_time.elapsed();
+                    }
+                    Err(error) if !is_retryable => return Err(error),
+                    Err(_) => {}
                 }
             }
             progress.report_state("checking that no other copy of the cluster is running".into());
             std::thread::sleep(POLL_INTERVAL);
         }
+        last_result?;
         bail!(
             "the bucket was not claimed: another copy of the cluster is running, release 0.1 has uploaded \
              in the last 10 flush intervals, the object store is unreachable, or there is no coordinator"

@@ -2,18 +2,16 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::io::{IsTerminal, Write};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use tailwater_server::RecoveryPlan;
 use tailwater_types::{LogIndex, NodeId};
 
-use super::{ClusterClient, read_body};
+use super::{BULK_REQUEST_TIMEOUT, ClusterClient, read_body};
 
 const CONFIRMATION: &str = "recover";
-/// A recovery may upload the uncheckpointed part of every log.
-const RECOVERY_TIMEOUT: Duration = Duration::from_mins(30);
+const NOTHING_TO_RECOVER: &str = "Every group can elect a leader. There is nothing to recover.";
 
 /// How the plan is confirmed.
 #[derive(clap::Args)]
@@ -33,7 +31,8 @@ impl ClusterClient {
     /// Prints the plan, carries it out once it is confirmed, and returns the result.
     pub(super) fn recover_groups(&self, args: RecoverArgs) -> anyhow::Result<String> {
         let url = format!("{}/recover", self.base_url);
-        let body = read_body(self.agent.get(&url).call()).with_context(|| format!("GET {url} failed"))?;
+        let request = self.agent.get(&url).config().timeout_global(Some(BULK_REQUEST_TIMEOUT)).build();
+        let body = read_body(request.call()).with_context(|| format!("GET {url} failed"))?;
         let plan: RecoveryPlan =
             serde_json::from_str(&body).with_context(|| format!("{url} did not return a plan"))?;
         if !plan.groups.is_empty() {
@@ -45,7 +44,7 @@ impl ClusterClient {
             .agent
             .post(&url)
             .config()
-            .timeout_global(Some(RECOVERY_TIMEOUT))
+            .timeout_global(Some(BULK_REQUEST_TIMEOUT))
             .build()
             .content_type("application/json");
         let body =
@@ -54,7 +53,8 @@ impl ClusterClient {
             ));
         let result: Value = serde_json::from_str(&body.with_context(|| format!("POST {url} failed"))?)?;
         Ok(match plan.groups.len() {
-            0 => "Every group can elect a leader. There is nothing to recover.".into(),
+            0 if result["epoch"] == 0 => NOTHING_TO_RECOVER.into(),
+            0 => format!("{NOTHING_TO_RECOVER} The last recovery has epoch {}.", result["epoch"]),
             group_count => format!(
                 "Recovered {group_count} groups in epoch {}. Each has one replica until others are added: see `tailwater cluster status`.{}",
                 result["epoch"],
@@ -114,6 +114,9 @@ fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
         missing_voters.sort_unstable();
         let loss = match (group.last_entry.index, group.unconfirmed.operation_count) {
             (LogIndex::ZERO, _) => "ALL STREAMS: no replica survives",
+            _ if plan.missing_objects.contains_key(&group.group) => {
+                "UPLOADED BYTES of any age, and changes that the survivor lacks"
+            }
             (_, 1..) if !keeps_uncommitted => "changes that the survivor lacks, and unconfirmed operations",
             _ => "changes that the survivor lacks",
         };
@@ -135,10 +138,18 @@ fn format_plan(plan: &RecoveryPlan, keeps_uncommitted: bool) -> String {
             loss,
         ]));
     }
+    if let Some(path) = plan.missing_objects.values().next() {
+        lines.push(format!(
+            "\nThe survivors of {} groups refer to objects that the bucket lacks, such as\n{path}.\n\
+             Reads of their bytes WILL FAIL. If the missing voters have merged these objects, do not recover:\n\
+             stop all nodes and run `tailwater cluster restore` on empty ones, which keeps all uploaded bytes.",
+            plan.missing_objects.len()
+        ));
+    }
     let unconfirmed = plan.count_unconfirmed();
     if unconfirmed.operation_count > 0 {
         lines.push(format!(
-            "\nThe survivors hold {} unconfirmed operations on {} streams, with {} bytes. Each may have been\n\
+            "\nThe survivors hold up to {} unconfirmed operations on {} streams, with {} bytes. Each may have been\n\
              acknowledged, or replaced by another operation on the missing voters.",
             unconfirmed.operation_count, unconfirmed.stream_count, unconfirmed.byte_count
         ));

@@ -1,0 +1,151 @@
+//! Sequences of `cluster recover` and `cluster restore`.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use super::{
+    UPLOAD_DELAY, accept_reported_loss, check_streams_absent, delete_objects, find_source_id,
+    upload_three_objects,
+};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::failover::build_append;
+use crate::forced_recovery::{STREAM_COUNT, lose_majority, recover_groups, restore_cluster};
+use crate::restore_branches::{append_and_upload, check_suffixes, take_snapshots_before_merge};
+use crate::{build_name, check_streams, create_streams};
+
+const NEW_INDEXES: std::ops::Range<usize> = 2 * STREAM_COUNT..4 * STREAM_COUNT;
+
+async fn start_and_recover(launcher: &mut Launcher, id: u32, machine: &Machine) -> Process {
+    let survivor = launcher.start_node(id, machine).unwrap();
+    sleep(Duration::from_secs(2)).await;
+    recover_groups(launcher, &survivor).await;
+    survivor
+}
+
+async fn upload_new_streams(process: &Process) {
+    create_streams(process, NEW_INDEXES).await;
+    sleep(UPLOAD_DELAY).await;
+}
+
+/// Restores the bucket's only cluster onto the returned machines.
+async fn create_restored_cluster(launcher: &mut Launcher, replica_count: u8) -> ([Machine; 3], Vec<Process>) {
+    let machines = Default::default();
+    let processes = launcher.start_nodes(&machines);
+    processes[0].node.restore_cluster(Default::default(), Some(replica_count)).await.unwrap();
+    sleep(2 * UPLOAD_DELAY).await;
+    (machines, processes)
+}
+
+#[test]
+fn restore_history_of_old_voter_after_second_recovery() {
+    run_test(async |mut launcher| {
+        let (machines, survivor) = lose_majority(&mut launcher).await;
+        recover_groups(&launcher, &survivor).await;
+        upload_new_streams(&survivor).await;
+        for _ in 0..2 {
+            append_and_upload(&survivor, NEW_INDEXES, "-discarded").await;
+        }
+        drop(survivor);
+        upload_new_streams(&start_and_recover(&mut launcher, 2, &machines[1]).await).await;
+        let processes = restore_cluster(&mut launcher).await;
+        check_suffixes(&processes[0], 0..STREAM_COUNT, "lost").await;
+        check_suffixes(&processes[0], STREAM_COUNT..NEW_INDEXES.end, "").await;
+    });
+}
+
+#[test]
+fn report_missing_recovery_record_unless_reservation_suffices() {
+    for has_reservation in [false, true] {
+        run_test(async |mut launcher| {
+            let (_machines, survivor) = lose_majority(&mut launcher).await;
+            recover_groups(&launcher, &survivor).await;
+            upload_new_streams(&survivor).await;
+            drop(survivor);
+            delete_objects(
+                &launcher,
+                if has_reservation { "/recoveries/0000000002" } else { "/recoveries/" },
+            )
+            .await;
+            let processes = restore_cluster(&mut launcher).await;
+            if !has_reservation {
+                accept_reported_loss(&processes[0], "/recoveries/").await;
+            }
+            check_streams(&processes[0], STREAM_COUNT).await;
+            check_suffixes(&processes[0], NEW_INDEXES, "").await;
+        });
+    }
+}
+
+#[test]
+fn restore_from_merged_object_that_survivor_did_not_know() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.takeover_delay = Some(Duration::from_secs(1));
+        let snapshots = take_snapshots_before_merge(&mut launcher).await;
+        let survivor = launcher.start_node(3, &snapshots[2]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let plan = survivor.node.plan_recovery().await.unwrap();
+        assert!(plan.missing_objects.contains_key(&build_name(0).get_group(8)), "{plan:?}");
+        recover_groups(&launcher, &survivor).await;
+        // This closes each stream, and tells the client its final offset.
+        for name in (0..STREAM_COUNT).map(build_name) {
+            survivor.wait_for_router().await.submit_write(name, build_append("refused")).await.unwrap();
+        }
+        upload_new_streams(&survivor).await;
+        drop(survivor);
+        let processes = restore_cluster(&mut launcher).await;
+        accept_reported_loss(&processes[0], "missing objects").await;
+        // The restored objects merge meanwhile.
+        sleep(UPLOAD_DELAY).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+        check_suffixes(&processes[0], NEW_INDEXES, "").await;
+    });
+}
+
+#[test]
+fn start_group_of_restored_cluster_empty_without_survivor() {
+    for keeps_source in [false, true] {
+        run_test(async |mut launcher| {
+            upload_three_objects(&mut launcher).await;
+            let source_id = find_source_id(&launcher).await;
+            let (_machines, mut processes) = create_restored_cluster(&mut launcher, 1).await;
+            let router = processes[0].wait_for_router().await;
+            for name in (0..STREAM_COUNT).map(build_name) {
+                router.submit_write(name, tailwater_types::Operation::Delete).await.unwrap();
+            }
+            if !keeps_source {
+                delete_objects(&launcher, &format!("{source_id}/")).await;
+            }
+            processes.truncate(1);
+            let node = &processes[0].node;
+            node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+            wait_until(async || node.get_cluster_status().await.groups_available == 8).await;
+            check_streams_absent(&processes[0], STREAM_COUNT).await;
+        });
+    }
+}
+
+#[test]
+fn keep_unconfirmed_operations_unless_printed_epoch_is_accepted() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let (machines, mut processes) = create_restored_cluster(&mut launcher, 3).await;
+        processes.pop();
+        create_streams(&processes[0], NEW_INDEXES).await;
+        processes.clear();
+        machines[0].disk.lose_power(1);
+        machines[0].marker.clear_position();
+        let survivor = start_and_recover(&mut launcher, 1, &machines[0]).await;
+        let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
+        let printed_epoch = survivor.node.force_recovery(&plan_id, false).await.unwrap();
+        drop(survivor);
+        // A recovery of the source would have printed epoch 1.
+        for (accepted_epoch, is_accepted) in [(1, false), (printed_epoch + 1, false), (printed_epoch, true)] {
+            launcher.lifecycle.accepted_epoch = accepted_epoch;
+            let survivor = launcher.start_node(1, &machines[0]).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            let names = survivor.node.list_unconfirmed_objects().await.unwrap();
+            assert_eq!(names.is_empty(), is_accepted, "tiering.accepted_epoch={accepted_epoch}");
+        }
+    });
+}
