@@ -4,6 +4,7 @@
 //! continues from the last entry in its log. So the clock counts neither an outage nor a step of any wall
 //! clock, and an election loses only the time since that entry.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tailwater_raft::has_quorum;
@@ -16,8 +17,13 @@ use crate::group::{Context, Group};
 
 /// A longer interval between two checks means that the leader was paused, and is not counted.
 const MAX_CHECK_INTERVAL: Duration = GROUP_HEARTBEAT_INTERVAL.saturating_mul(2);
-/// The clock stands still for this long after a refusal, while the client waits for `Retry-After`.
+/// The clock stands still for this long after a refusal, while the client waits for `Retry-After`. After an
+/// outage, the pause also compensates for the time that was counted before a check detected it.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(2);
+const _: () = assert!(MAX_CHECK_INTERVAL.as_millis() < REFUSAL_PAUSE.as_millis());
+/// Writes can be waiting on the link of a voter that has been silent for this long. After a longer silence they
+/// have been relayed, or their clients have left that node.
+const DELAYING_SILENCE: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(3);
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -62,12 +68,18 @@ impl ServiceClock {
         UnixMillis::from_duration(self.used_time)
     }
 
-    fn record_check(&mut self, is_available: bool, now: Duration) {
-        if is_available {
+    fn stop_until(&mut self, end: Duration) {
+        self.stopped_until = self.stopped_until.max(Some(end));
+    }
+
+    fn record_check(&mut self, is_available: bool, has_silent_voter: bool, now: Duration) {
+        if !is_available || now.saturating_sub(self.checked_at) > MAX_CHECK_INTERVAL {
+            self.stop_until(now + REFUSAL_PAUSE);
+        } else if has_silent_voter {
+            self.stop_until(now);
+        } else {
             self.read_time(now);
             self.stopped_until.take_if(|end| *end <= now);
-        } else {
-            self.stopped_until.get_or_insert(now);
         }
         (self.checked_time, self.checked_at) = (self.used_time, now);
     }
@@ -114,7 +126,7 @@ impl LeaderClock {
     /// Stops the service clock, because a request that would have restarted a timer was refused.
     pub(crate) fn record_refusal(&mut self, now: Duration) {
         if let Some(clock) = &mut self.service {
-            clock.stopped_until = Some(now + REFUSAL_PAUSE);
+            clock.stop_until(now + REFUSAL_PAUSE);
         }
     }
 }
@@ -136,7 +148,17 @@ impl Group {
         let last_time = unapplied_time.or(context.machines.get_header(self.id).service_time);
         self.leader.clock.service = last_time.map(|time| ServiceClock::start(time, context.now));
         self.leader.clock.waiting_index = None;
+        // Unlike a transfer, an election after a leader's silence ends an outage.
+        if self.has_silent_voter(context) {
+            self.leader.clock.record_refusal(context.now);
+        }
         self.update_wall_time(context);
+    }
+
+    fn has_silent_voter(&self, context: &Context) -> bool {
+        let is_silent = |node| DELAYING_SILENCE.contains(&context.health.get_silence(node, context.now));
+        let voters = &self.replica.get_log().get_membership().voters;
+        voters.iter().any(|&node| node != context.config.node_id && is_silent(node))
     }
 
     /// Also starts the group's first service clock. Existing streams have wall-clock deadlines, so with
@@ -173,8 +195,9 @@ impl Group {
             && self.check_availability(true, context).is_none();
         self.leader.clock.waiting_index =
             (log.get_last().index > self.get_applied_index()).then_some(self.get_applied_index());
+        let has_silent_voter = self.has_silent_voter(context);
         let Some(clock) = &mut self.leader.clock.service else { return };
-        clock.record_check(is_available, now);
+        clock.record_check(is_available, has_silent_voter, now);
         let header = context.machines.get_header(self.id);
         let has_short_timers = header.timer_count > 0
             || header.last_idle_deadline > header.service_time.unwrap_or(UnixMillis::ZERO);
