@@ -99,8 +99,11 @@ pub(crate) fn encode_fragment(
     })
 }
 
+fn get_receipt_bytes(run: &ReceiptRun) -> usize {
+    run.producer_id.len() + run.end_offsets.len() * RECEIPT_BYTES
+}
+
 fn get_content_bytes(run: &StreamRun) -> usize {
-    let get_receipt_bytes = |run: &ReceiptRun| run.producer_id.len() + run.end_offsets.len() * RECEIPT_BYTES;
     let receipt_bytes: usize = run.receipts.iter().map(get_receipt_bytes).sum();
     run.name.as_str().len() + run.descriptor.len() + run.data.len() + receipt_bytes
 }
@@ -116,6 +119,8 @@ fn split_run(mut run: StreamRun) -> impl Iterator<Item = StreamRun> {
             run.start_offset += part.data.len() as u64;
             parts.push(part);
         }
+        // Each part repeats the name and descriptor, so producers share a part while it has free bytes.
+        let mut free_bytes = 0;
         for receipts in all_receipts {
             let mut first_sequence = receipts.first_sequence;
             for end_offsets in receipts.end_offsets.chunks(FRAGMENT_BYTES / RECEIPT_BYTES) {
@@ -123,10 +128,46 @@ fn split_run(mut run: StreamRun) -> impl Iterator<Item = StreamRun> {
                 let part =
                     ReceiptRun { producer_id, epoch, first_sequence, end_offsets: end_offsets.to_vec() };
                 first_sequence += end_offsets.len() as u64;
-                parts.push(StreamRun { receipts: vec![part], ..run.clone() });
+                let byte_count = get_receipt_bytes(&part);
+                if byte_count > free_bytes {
+                    parts.push(run.clone());
+                    free_bytes = FRAGMENT_BYTES;
+                }
+                free_bytes = free_bytes.saturating_sub(byte_count);
+                parts.last_mut().expect("a part has free bytes").receipts.push(part);
             }
         }
     }
     let unsplit_run = parts.is_empty().then_some(run);
     parts.into_iter().chain(unsplit_run)
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::StreamName;
+
+    use super::*;
+
+    #[test]
+    fn store_name_once_for_receipts_of_many_producers() {
+        let build_receipts = |index: u64| ReceiptRun {
+            producer_id: format!("{index:036}").as_str().into(),
+            epoch: 0,
+            first_sequence: 0,
+            end_offsets: vec![StreamOffset(index + 1)],
+        };
+        let run = StreamRun {
+            stream_id: StreamId(1),
+            name: StreamName::parse(&"n".repeat(1000)).unwrap(),
+            start_offset: StreamOffset::ZERO,
+            data: vec![0; 10_000].into(),
+            receipts: (0..10_000).map(build_receipts).collect(),
+            descriptor: Bytes::new(),
+        };
+        let parts: Vec<_> = split_run(run.clone()).collect();
+        let total_bytes: usize = parts.iter().map(get_content_bytes).sum();
+        assert!(total_bytes < get_content_bytes(&run) * 11 / 10, "the parts have {total_bytes} bytes");
+        assert!(parts.iter().all(|part| get_content_bytes(part) <= FRAGMENT_BYTES + 1000));
+        assert_eq!(tailwater_segment::merge_runs(parts).unwrap(), [run]);
+    }
 }

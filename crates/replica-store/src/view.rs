@@ -21,6 +21,9 @@ use crate::store::{CommittedState, get_replicated_row};
 use crate::transaction::visit_rows_until;
 use crate::writer::FilePin;
 
+/// Every fragment repeats the names of its streams, so a segment's runs are merged while it is read.
+const MAX_UNMERGED_RUN_COUNT: usize = 16_384;
+
 /// The result of [`GroupView::find_hot_receipt`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum HotReceipt {
@@ -134,10 +137,14 @@ impl GroupView {
         let Some(generation) = self.get_local_generation(segment_id).filter(|_| is_sealed) else {
             return Ok(None);
         };
-        let mut runs = Vec::new();
+        let (mut runs, mut merged_count) = (Vec::new(), 0);
         self.visit_fragments_until(generation, segment_id, |fragment| {
             let (footer, data) = self.load_fragment(segment_id, fragment)?;
             runs.extend(footer.decode_runs(&data, u64::MAX)?);
+            if runs.len() >= 2 * merged_count + MAX_UNMERGED_RUN_COUNT {
+                runs = merge_runs(std::mem::take(&mut runs))?;
+                merged_count = runs.len();
+            }
             Ok(false)
         })?;
         Ok(Some(merge_runs(runs)?))

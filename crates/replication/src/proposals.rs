@@ -155,7 +155,12 @@ impl ProposalContext {
 
 impl Group {
     /// Appends `write` to the log of a replica that accepts proposals.
-    pub(crate) fn propose_write(&mut self, write: ProposedWrite, context: &mut Context) {
+    pub(crate) fn propose_write(&mut self, mut write: ProposedWrite, context: &mut Context) {
+        if write.command.condition.is_none() && !context.machines.get_header(self.id).uses_version_3_rules() {
+            // This condition always holds.
+            write.command.condition =
+                Some(tailwater_types::IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
+        }
         context.machines.prefetch_write_rows(self.id, &write.command);
         let time = self.leader.clock.assign_entry_time(true, context.now);
         self.append_proposal(Proposed::Write(time, write), context);

@@ -46,6 +46,11 @@ impl<E> PageQueue<E> {
         self.pending_pages.front().map_or(self.unrequested.start, |(range, _)| range.start)
     }
 
+    /// Returns the part of the range that has not been yielded.
+    pub fn get_remaining_range(&self) -> Range<StreamOffset> {
+        self.get_offset()..self.unrequested.end
+    }
+
     /// Returns whether a greater depth would request another page, and would not exceed `max_depth`.
     pub fn can_increase_depth(&self, max_depth: usize) -> bool {
         self.depth < max_depth && !self.has_failed && !self.unrequested.is_empty()

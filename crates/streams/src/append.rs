@@ -96,7 +96,11 @@ impl Transition<'_> {
         if let (Some(tuple), Some(producer)) = (&append.producer, producer)
             && producer.has_passed_tuple(tuple)
         {
-            return self.answer_retry(stream, producer, tuple, append.close.is_some());
+            let result = self.answer_retry(stream, producer, tuple, append.close.is_some());
+            if !matches!(result, WriteResult::Outcome(Outcome::Rejected(_))) {
+                self.renew_ttl(stream);
+            }
+            return result;
         }
         if let Err(outcome) = validate_append(stream, producer, append) {
             return WriteResult::Outcome(outcome);
@@ -147,6 +151,9 @@ impl Transition<'_> {
         }
         if !self.buffers.are_receipts_writable(producer.last_buffer) {
             let segment_id = self.header.open_segment;
+            if !producer.segments.ends_with_segment(segment_id) {
+                self.count_run_bytes(tuple.id.len());
+            }
             if let Some(page) = producer.segments.add_segment(tuple.sequence, segment_id) {
                 let prefix = keys::build_sequence_prefix(stream_id, &producer.id, producer.epoch);
                 self.writes.put_row(&keys::build_page_key(prefix, page.end, segment_id), &page);

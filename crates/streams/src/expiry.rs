@@ -37,6 +37,14 @@ impl Transition<'_> {
         }
     }
 
+    /// Renews `Stream-TTL` for a successful request that appends nothing.
+    pub fn renew_ttl(&mut self, stream: &mut StreamRow) {
+        if stream.needs_renewal(self.time) && self.header.uses_version_3_rules() {
+            self.renew_expiry(stream);
+            self.is_row_changed = true;
+        }
+    }
+
     #[inline]
     fn record_idle_deadline(&mut self, stream: &StreamRow) {
         if stream.idle_deadline > self.header.last_idle_deadline && self.time.service.is_some() {

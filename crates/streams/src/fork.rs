@@ -83,6 +83,9 @@ impl Transition<'_> {
             ForkStep::Complete { fork_id, data, close } => {
                 self.complete_fork(find_incarnation(row, *fork_id)?, data, *close)
             }
+            ForkStep::Publish { fork_id, begin, data, close } => {
+                self.publish_fork(find_incarnation(row, *fork_id)?, begin, data, *close)
+            }
             ForkStep::Abort(fork_id) => match find_incarnation(row, *fork_id)?.get_visibility() {
                 Visibility::Copying => Ok(self.remove_stream(row)),
                 Visibility::Visible | Visibility::SoftDeleted => Ok(DONE),
@@ -117,7 +120,7 @@ impl Transition<'_> {
                 self.store_hidden_bytes(stream, &[]);
             }
             (Visibility::SoftDeleted, _) => return Err(StreamError::HeldByForks),
-            (Visibility::Visible, true) => {}
+            (Visibility::Visible, true) => self.renew_ttl(stream),
         }
         describe_progress(stream)
     }
@@ -171,6 +174,7 @@ impl Transition<'_> {
         }
         stream.extension.get_or_insert_default().pin_count += 1;
         *pin = Some(fork.clone());
+        self.renew_ttl(stream);
         self.is_row_changed = true;
         Ok(DONE)
     }
@@ -185,6 +189,36 @@ impl Transition<'_> {
             self.store_hidden_bytes(stream, data);
         }
         describe_progress(stream)
+    }
+
+    fn publish_fork(
+        &mut self,
+        stream: &mut StreamRow,
+        begin: &BeginFork,
+        data: &[u8],
+        close: Option<CloseReason>,
+    ) -> Result<Outcome, StreamError> {
+        // A request without an explicit offset may have extended the copy since `begin` was applied.
+        match (stream.get_visibility(), has_configuration(stream, begin)) {
+            (Visibility::Copying, true) => {}
+            (Visibility::Copying, false) => return Err(StreamError::ForkInProgress),
+            (Visibility::Visible, false) => return Err(StreamError::ConfigurationMismatch),
+            (Visibility::Visible, true) | (Visibility::SoftDeleted, _) => return describe_progress(stream),
+        }
+        let extension = stream.extension.as_mut().expect("a copying stream is a fork");
+        if let Some(origin) = extension.origin.as_mut().filter(|origin| origin.fork_offset < begin.range.end)
+        {
+            origin.fork_offset = begin.range.end;
+            extension.lineage = begin.lineage.clone();
+            self.store_hidden_bytes(stream, &[]);
+        }
+        match self.complete_fork(stream, data, close)? {
+            Outcome::Created(_) => {
+                self.trim_stream(stream, stream.build_token(begin.range.start.min(stream.tail_offset)))?;
+                Ok(Outcome::Created(stream.get_info()))
+            }
+            progress => Ok(progress),
+        }
     }
 
     fn complete_fork(

@@ -66,6 +66,13 @@ pub struct GroupHeader {
 }
 
 impl GroupHeader {
+    /// Returns whether the group has applied an entry with a condition, which earlier releases did not write.
+    /// Rules that those releases lacked start there, so that their entries have one effect on every replica.
+    #[inline]
+    pub fn uses_version_3_rules(&self) -> bool {
+        self.removals.is_some()
+    }
+
     /// Returns a new stream ID that is above `floor` and above every earlier one.
     pub fn allocate_stream_id(&mut self, floor: StreamId) -> StreamId {
         let previous_id = self.last_stream_id.0.max(self.get_epoch_base()).max(floor.0);

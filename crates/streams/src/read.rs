@@ -58,11 +58,7 @@ pub(crate) fn plan_stream_read(
         Ok(offset) => offset,
         Err(rejection) => return ReadPlan::Ready(Err(rejection)),
     };
-    let needs_renewal = if is_pinned {
-        stream.get_visibility() == Visibility::SoftDeleted
-    } else {
-        stream.needs_renewal(time)
-    };
+    let needs_renewal = stream.get_visibility() == Visibility::SoftDeleted || stream.needs_renewal(time);
     if request.renews_ttl && needs_renewal {
         return ReadPlan::Propose(Command::Renew { name: request.name.clone() });
     }

@@ -178,7 +178,7 @@ impl StreamRow {
     }
 
     pub fn build_token(&self, offset: StreamOffset) -> OffsetToken {
-        self.get_lineage().build_token(self.stream_id, offset)
+        OffsetToken { stream_id: self.stream_id, offset }
     }
 
     /// Returns the offset of `token` if it belongs to this incarnation and is not after the tail.

@@ -25,13 +25,17 @@ pub(crate) struct IndexPage {
 impl SegmentIndex {
     /// Records that `segment_id` holds the positions from `start`. Returns a page if one became full.
     pub(crate) fn add_segment(&mut self, start: u64, segment_id: SegmentId) -> Option<IndexPage> {
-        if self.0.last().is_some_and(|&(_, last_segment)| last_segment == segment_id) {
+        if self.ends_with_segment(segment_id) {
             return None;
         }
         let page = (self.0.len() == MAX_ENTRY_COUNT)
             .then(|| IndexPage { entries: std::mem::take(self), end: start });
         self.0.push((start, segment_id));
         page
+    }
+
+    pub(crate) fn ends_with_segment(&self, segment_id: SegmentId) -> bool {
+        self.0.last().is_some_and(|&(_, last_segment)| last_segment == segment_id)
     }
 
     pub(crate) fn is_empty(&self) -> bool {

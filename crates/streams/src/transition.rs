@@ -17,6 +17,9 @@ use crate::time::GroupTime;
 /// What each change adds to `open_byte_count`, so that changes without bytes also fill a segment.
 const CHANGE_OVERHEAD_BYTES: u64 = 8;
 
+/// What the first change of a stream or producer in a segment adds to `open_byte_count`, besides its text.
+const RUN_OVERHEAD_BYTES: u64 = 64;
+
 /// What a deletion adds to `removed_bytes`, for the name and descriptor in objects.
 const STREAM_OVERHEAD_BYTES: u64 = 64;
 
@@ -49,7 +52,7 @@ impl Transition<'_> {
             Some(Visibility::Visible) | None => {}
         }
         match row {
-            Some(stream) => confirm_configuration(stream, create),
+            Some(stream) => confirm_configuration(stream, create).inspect(|_| self.renew_ttl(stream)),
             None => Ok(Outcome::Created(row.insert(self.create_stream(create)).get_info())),
         }
     }
@@ -67,7 +70,7 @@ impl Transition<'_> {
         token: OffsetToken,
     ) -> Result<Outcome, StreamError> {
         let stream = self.find_visible_stream(row)?;
-        self.trim_stream(stream, token)
+        self.trim_stream(stream, token).inspect(|_| self.renew_ttl(stream))
     }
 
     /// Removes an expired stream. Fails with the answer to a client that addresses a missing or hidden one.
@@ -115,8 +118,18 @@ impl Transition<'_> {
 
     fn start_run(&mut self, stream: &mut StreamRow) {
         self.header.open_since.get_or_insert(self.time.wall.earliest);
+        if !stream.extents.ends_with_segment(self.header.open_segment) {
+            self.count_run_bytes(self.name.as_str().len() + stream.content_type.get_text().len());
+        }
         self.add_extent(stream);
         self.buffers.start_run(stream, self.name, self.header.open_segment);
+    }
+
+    /// Counts a new run or receipt run of the open segment, whose upload holds all of them in memory.
+    pub fn count_run_bytes(&mut self, text_bytes: usize) {
+        if self.header.uses_version_3_rules() {
+            self.header.open_byte_count += text_bytes as u64 + RUN_OVERHEAD_BYTES;
+        }
     }
 
     /// Records that the open segment holds `stream` from its tail.

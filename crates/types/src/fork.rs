@@ -14,7 +14,8 @@ const MAX_ANCESTOR_COUNT: usize = 32;
 
 /// The ancestors whose tokens name a fork's inherited positions. Empty for other streams.
 ///
-/// Each entry is the last position of one ancestor. IDs and positions both ascend.
+/// Each entry is the last position of one ancestor. IDs ascend, and positions never descend. A fork issues only its
+/// own tokens, because a later fork with its name would accept an ancestor's.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lineage(Option<Arc<Vec<OffsetToken>>>);
 
@@ -28,13 +29,6 @@ impl Lineage {
         self.0.as_deref().map_or(&[], Vec::as_slice)
     }
 
-    /// Returns the token of `offset` in the stream `stream_id`, which has this lineage.
-    #[inline]
-    pub fn build_token(&self, stream_id: StreamId, offset: StreamOffset) -> OffsetToken {
-        let ancestor = self.get_ancestors().iter().find(|ancestor| offset <= ancestor.offset);
-        OffsetToken { stream_id: ancestor.map_or(stream_id, |ancestor| ancestor.stream_id), offset }
-    }
-
     /// Returns whether `token` belongs to the stream `stream_id`, which has this lineage.
     pub fn accepts_token(&self, stream_id: StreamId, token: OffsetToken) -> bool {
         let is_inherited =
@@ -45,8 +39,8 @@ impl Lineage {
     /// Returns the lineage of a fork at `fork_offset` of the stream `stream_id`, which has this lineage.
     pub fn derive_fork(&self, stream_id: StreamId, fork_offset: StreamOffset) -> Self {
         let mut ancestors = self.get_ancestors().to_vec();
-        ancestors.retain(|ancestor| ancestor.offset < fork_offset);
-        ancestors.push(self.build_token(stream_id, fork_offset));
+        ancestors.iter_mut().for_each(|ancestor| ancestor.offset = ancestor.offset.min(fork_offset));
+        ancestors.push(OffsetToken { stream_id, offset: fork_offset });
         Self(Some(Arc::new(ancestors.split_off(ancestors.len().saturating_sub(MAX_ANCESTOR_COUNT)))))
     }
 }
@@ -108,7 +102,7 @@ pub enum ForkStep {
         /// The bytes.
         data: Bytes,
     },
-    /// On the fork: makes a fully copied fork visible.
+    /// [`Self::Publish`] without a range, as the logs of earlier releases contain it.
     Complete {
         /// The fork.
         fork_id: StreamId,
@@ -125,6 +119,18 @@ pub enum ForkStep {
     Unpin(PinRelease),
     /// On any name of a group: drops the entries before this index from the group's release queue.
     CompleteReleases(u64),
+    /// On the fork: makes it visible once it has the bytes that `begin` asks for. A copy that an earlier
+    /// request began is first extended and trimmed to that range.
+    Publish {
+        /// The fork.
+        fork_id: StreamId,
+        /// The first step of the same request.
+        begin: BeginFork,
+        /// The first bytes after the inherited ones.
+        data: Bytes,
+        /// Closes the fork after `data`.
+        close: Option<CloseReason>,
+    },
 }
 
 /// The pending task to unpin a source, which the removal of a fork creates.
@@ -169,12 +175,13 @@ mod tests {
         let lineage = Lineage::EMPTY
             .derive_fork(StreamId(1), StreamOffset(5))
             .derive_fork(StreamId(2), StreamOffset(9));
-        let tokens = [0, 5, 6, 9, 10].map(|offset| lineage.build_token(StreamId(3), StreamOffset(offset)));
-        assert_eq!(tokens.map(|token| token.stream_id.0), [1, 1, 2, 2, 3]);
+        let tokens =
+            [(1, 0), (1, 5), (2, 0), (2, 9), (3, 0), (3, 10)].map(|(id, offset)| build_token(id, offset));
         assert!(tokens.iter().all(|&token| lineage.accepts_token(StreamId(3), token)));
         assert!(!lineage.accepts_token(StreamId(3), build_token(1, 6)));
         assert!(!lineage.accepts_token(StreamId(3), build_token(2, 10)));
-        assert_eq!(lineage.derive_fork(StreamId(3), StreamOffset(4)).get_ancestors(), [build_token(1, 4)]);
+        let ancestors = [1, 2, 3].map(|id| build_token(id, 4));
+        assert_eq!(lineage.derive_fork(StreamId(3), StreamOffset(4)).get_ancestors(), ancestors);
     }
 
     #[test]
@@ -182,6 +189,6 @@ mod tests {
         let lineage =
             (1..=100).fold(Lineage::EMPTY, |lineage, id| lineage.derive_fork(StreamId(id), StreamOffset(id)));
         assert_eq!(lineage.get_ancestors().len(), MAX_ANCESTOR_COUNT);
-        assert!(lineage.accepts_token(StreamId(101), lineage.build_token(StreamId(101), StreamOffset(1))));
+        assert!(lineage.accepts_token(StreamId(101), build_token(100, 1)));
     }
 }

@@ -98,7 +98,9 @@ impl Operation {
             Self::Create(create) => create.data.len(),
             Self::Append(append) => append.data.len(),
             Self::Fork(step) => match &**step {
-                ForkStep::Copy { data, .. } | ForkStep::Complete { data, .. } => data.len(),
+                ForkStep::Copy { data, .. }
+                | ForkStep::Complete { data, .. }
+                | ForkStep::Publish { data, .. } => data.len(),
                 _ => 0,
             },
             Self::Conditional(_, mutation) => match &**mutation {

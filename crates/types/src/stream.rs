@@ -147,7 +147,7 @@ pub struct StreamInfo {
 impl StreamInfo {
     /// Returns the token that clients get for the position `offset`.
     pub fn build_token(&self, offset: StreamOffset) -> OffsetToken {
-        self.lineage.build_token(self.stream_id, offset)
+        OffsetToken { stream_id: self.stream_id, offset }
     }
 
     /// Returns whether `token` belongs to this incarnation, or to the part that it inherited.

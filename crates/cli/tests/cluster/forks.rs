@@ -199,3 +199,39 @@ fn report_producers_readers_and_close_reason() {
     let events = send_to_stream(&cluster, "GET", "chat?offset=0&live=sse").get_text();
     assert!(events.contains(r#""closeReason":"cancelled""#), "{events}");
 }
+
+#[test]
+fn inherit_current_range_when_continuing_interrupted_copy() {
+    let mut cluster = start_cluster(build_tiering_options());
+    let mut source = RecordedStream::create(&cluster, 0, "source");
+    source.append_generated_bytes(0, 100);
+    wait_until_tiered(&cluster, &[0, 1, 2]);
+    cluster.set_store_faults(r#"{"stall": true}"#);
+    let url = cluster.get_stream_url(0, "fork");
+    let request =
+        thread::spawn(move || send_request("PUT", &url, &[("stream-forked-from", "/v1/stream/source")], &[]));
+    wait_until("the source is pinned", || get_json(&cluster, "/v1/inspect/source")["fork_count"] == 1);
+    cluster.kill_node(0);
+    assert!(!request.join().unwrap().is_ok_and(|response| response.status < 500));
+    cluster.set_store_faults("{}");
+
+    source.append_generated_bytes(1, 20);
+    assert_eq!(get_next_offset(&create_fork(&cluster, "source", "fork", b"")).offset, StreamOffset(120));
+    assert_bytes_equal(&send_to_stream(&cluster, "GET", "fork").body, source.get_content(), "fork");
+}
+
+#[test]
+fn refuse_tokens_of_deleted_fork_in_its_successor() {
+    let cluster = start_cluster(ClusterOptions::default());
+    send_with_retries("PUT", &cluster.get_stream_url(0, "source"), &[BINARY_TYPE], b"question;");
+    create_fork(&cluster, "source", "fork", b"");
+    let metadata = send_to_stream(&cluster, "HEAD", "fork");
+    send_to_stream(&cluster, "DELETE", "fork");
+    create_fork(&cluster, "source", "fork", b"second answer");
+    for header in ["stream-start-offset", "stream-next-offset"] {
+        let target = format!("fork?offset={}", metadata.get_header(header).unwrap());
+        assert_problem(&send_to_stream(&cluster, "GET", &target), 410, "stream_recreated");
+        let trim_url = format!("{}/v1/trim/{target}", cluster.get_node_url(0));
+        assert_problem(&send_with_retries("POST", &trim_url, &[], &[]), 410, "stream_recreated");
+    }
+}

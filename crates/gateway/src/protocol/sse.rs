@@ -8,7 +8,7 @@ mod data_event;
 
 use bytes::Bytes;
 use tailwater_router::Chunk;
-use tailwater_types::{CloseReason, Lineage, MediaType, OffsetToken, StreamId, StreamOffset};
+use tailwater_types::{CloseReason, MediaType, OffsetToken, StreamId, StreamOffset};
 
 use self::data_event::DataEvent;
 use super::json;
@@ -111,7 +111,6 @@ struct Control {
 #[derive(Debug)]
 pub struct EventEncoder {
     stream_id: StreamId,
-    lineage: Lineage,
     framing: Framing,
     /// The incomplete character, line break or JSON message that ended the previous chunk.
     held_bytes: Vec<u8>,
@@ -121,19 +120,7 @@ pub struct EventEncoder {
 
 impl EventEncoder {
     pub fn new(stream_id: StreamId, framing: Framing) -> Self {
-        Self {
-            stream_id,
-            lineage: Lineage::EMPTY,
-            framing,
-            held_bytes: Vec::new(),
-            open_event: None,
-            is_last_event: false,
-        }
-    }
-
-    /// Gives the inherited positions of a fork the tokens of its ancestors.
-    pub fn with_lineage(self, lineage: Lineage) -> Self {
-        Self { lineage, ..self }
+        Self { stream_id, framing, held_bytes: Vec::new(), open_event: None, is_last_event: false }
     }
 
     /// Returns the control event for a reader that starts at `tail_offset` of an open stream.
@@ -228,7 +215,7 @@ impl EventEncoder {
     }
 
     fn finish_frame(&mut self, control: &Control, frame: &mut Vec<u8>) {
-        let token = self.lineage.build_token(self.stream_id, control.next_offset).to_ascii();
+        let token = OffsetToken { stream_id: self.stream_id, offset: control.next_offset }.to_ascii();
         if let Some(event) = self.open_event.take() {
             event.finish(frame);
             write_event_end(frame, &token);

@@ -140,7 +140,7 @@ impl StreamService {
             json::check_message_start(&chunk.data)?;
         }
         let framing = Framing::select(&media_type, query.requests_base64, first_chunk.as_deref());
-        let encoder = EventEncoder::new(info.stream_id, framing).with_lineage(info.lineage.clone());
+        let encoder = EventEncoder::new(info.stream_id, framing);
         let events =
             EventStream::new(&self.config, client.clone(), (tail, reservation), encoder, first_chunk, query);
         let head = ResponseHead {

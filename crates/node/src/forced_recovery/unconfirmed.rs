@@ -74,7 +74,9 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
         Operation::Delete => json!({ "operation": "delete" }),
         Operation::Trim(offset) => json!({ "operation": "trim", "offset": offset.to_string() }),
         Operation::Fork(step) => match &**step {
-            ForkStep::Copy { data, .. } | ForkStep::Complete { data, .. } => {
+            ForkStep::Copy { data, .. }
+            | ForkStep::Complete { data, .. }
+            | ForkStep::Publish { data, .. } => {
                 json!({ "operation": "fork", "data": BASE64_STANDARD.encode(data) })
             }
             ForkStep::Remove(_) => json!({ "operation": "delete" }),

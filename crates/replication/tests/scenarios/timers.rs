@@ -4,9 +4,12 @@ use std::time::Duration;
 
 use tailwater_replication::NodeCondition;
 use tailwater_streams::Command;
-use tailwater_types::{Append, Bytes, Expiry, Operation, Reply, StreamError};
+use tailwater_types::{
+    Append, Bytes, Create, Expiry, ForkStep, Incarnation, OffsetToken, Operation, Reply, StreamError,
+    StreamId, StreamOffset,
+};
 
-use crate::cluster::{GROUP, NODES, TestCluster, build_name, build_read, build_write};
+use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_read, build_write};
 
 const TIMEOUT_SECONDS: u32 = 20;
 const TIMEOUT: Duration = Duration::from_secs(TIMEOUT_SECONDS as u64);
@@ -150,5 +153,63 @@ fn restart_timers_at_keep_alive_without_waking_readers() {
         assert!(cluster.router_inbox.is_empty(), "{:?}", cluster.router_inbox);
         cluster.advance_time(TIMEOUT * 5 / 4);
         assert!(has_fired(&mut cluster, timer), "{timer:?} did not fire");
+    }
+}
+
+#[test]
+fn compensate_for_time_until_outage_is_detected() {
+    for check_phase_ms in (0..500).step_by(100) {
+        let mut cluster = start_timer(Timer::WriterTimeout);
+        cluster.advance_time(Duration::from_millis(check_phase_ms));
+        cluster.append_bytes(1, 0, 1);
+        cluster.advance_time(TIMEOUT - Duration::from_millis(1100));
+        NODES.into_iter().for_each(|id| cluster[id].is_wal_hung = true);
+        for _ in 0..19 {
+            cluster.send_request(1, 1, build_write(Operation::CheckTimer));
+            cluster.advance_time(Duration::from_millis(100));
+        }
+        NODES.into_iter().for_each(|id| cluster[id].is_wal_hung = false);
+        cluster.advance_time(Duration::from_secs(1));
+        assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the start of the outage was counted");
+        cluster.advance_time(Duration::from_secs(3));
+        assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+    }
+}
+
+#[test]
+fn ignore_time_in_which_writes_can_wait_on_the_link_of_a_voter() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    cluster.advance_time(TIMEOUT - Duration::from_millis(1500));
+    cluster.isolate_node(3);
+    cluster.advance_time(Duration::from_millis(2500));
+    assert!(!has_fired(&mut cluster, Timer::WriterTimeout), "the timer fired while a voter was silent");
+    cluster.advance_time(Duration::from_secs(3));
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout), "a dead voter has stopped the timer");
+}
+
+#[test]
+fn renew_ttl_at_trim_fork_duplicate_and_repeated_creation() {
+    for request_index in 0..4 {
+        let mut cluster = start_timer(Timer::Ttl);
+        cluster.append_bytes(1, 0, 1);
+        let stream_id = cluster.read_stream(1, false).info.stream_id;
+        let fork = Incarnation { name: build_name("fork"), stream_id: StreamId(99) };
+        let requests = [
+            build_write(Operation::Trim(OffsetToken { stream_id, offset: StreamOffset(1) })),
+            build_write(Operation::Fork(Box::new(ForkStep::Pin { source_id: stream_id, fork, fence: 0 }))),
+            build_append(0, 1),
+            build_write(Operation::Create(Create {
+                content_type: "application/octet-stream".into(),
+                expiry: Expiry::IdleSeconds(TIMEOUT.as_secs()),
+                data: Bytes::new(),
+                close: None,
+                writer_timeout_seconds: None,
+            })),
+        ];
+        let request = &requests[request_index];
+        cluster.advance_time(TIMEOUT * 3 / 4);
+        cluster.call_node(1, request.clone());
+        cluster.advance_time(TIMEOUT * 3 / 4);
+        assert!(!has_fired(&mut cluster, Timer::Ttl), "{request:?} did not renew the TTL");
     }
 }

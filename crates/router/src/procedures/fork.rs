@@ -16,8 +16,10 @@ use super::messages::resolve_token;
 use super::{ProcedureError, Result};
 use crate::{PageQueue, RouteError, RouterHandle, UnavailableCause};
 
-/// A request starts again this often if concurrent requests abort its copy or fence its pin.
+/// A request starts again this often if concurrent requests abort its copy.
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// An attempt repeats its pin this often if the removals of other forks raise the source's fence.
+const MAX_PIN_COUNT: usize = 16;
 /// Most pages of the source that are read ahead of the copy. Each copied page allows one more.
 const MAX_READ_AHEAD_COUNT: usize = 8;
 
@@ -90,7 +92,7 @@ fn clear_ambiguity(error: ProcedureError) -> ProcedureError {
 }
 
 /// Maps the loss of an incarnation, or of its bytes, to `None`, after which the request starts again.
-fn detect_removal(result: Result<Outcome>) -> Result<Option<Outcome>> {
+fn detect_removal<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(ProcedureError::Rejected(
             StreamError::NotFound | StreamError::IncarnationMismatch | StreamError::OffsetTrimmed(_),
@@ -138,9 +140,9 @@ impl Attempt<'_> {
         &self,
         admit_copy: impl AsyncFn(usize) -> Admission,
     ) -> Result<Option<Outcome>> {
-        let outcome = self.begin_fork().await?;
+        let (begin, outcome) = self.begin_fork().await?;
         let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { return Ok(Some(outcome)) };
-        let result = self.pin_and_copy(fork_id, outcome, admit_copy).await;
+        let result = self.pin_and_copy(fork_id, &begin, outcome, admit_copy).await;
         // A group without a leader would delay the answer again. The copy timeout covers that case.
         let is_unreachable = matches!(
             result,
@@ -159,7 +161,7 @@ impl Attempt<'_> {
         result
     }
 
-    async fn begin_fork(&self) -> Result<Outcome> {
+    async fn begin_fork(&self) -> Result<(BeginFork, Outcome)> {
         let (request, info) = (self.request, &self.source.info);
         let anchor = request.offset.map_or(Ok(info.tail_offset), |token| resolve_token(info, token))?;
         let is_trimmed = anchor < info.start_offset;
@@ -186,30 +188,55 @@ impl Attempt<'_> {
             copy_timeout_seconds: request.copy_timeout_seconds,
             may_create: refusal.is_none(),
         };
-        match (self.router.execute_begin(&request.name, begin, request.creation_token).await, refusal) {
+        match (self.router.execute_begin(&request.name, begin.clone(), request.creation_token).await, refusal)
+        {
             (Err(ProcedureError::Rejected(StreamError::NotFound)), Some(refusal)) => Err(refusal.into()),
-            (result, _) => result.map_err(clear_ambiguity),
+            (result, _) => Ok((begin, result.map_err(clear_ambiguity)?)),
         }
+    }
+
+    /// Returns the progress of the pinned fork, or `None` if the request must start again.
+    ///
+    /// Aborting a fenced fork would raise the fence again, and so refuse the pins of all concurrent forks.
+    async fn pin_source(&self, fork_id: StreamId, mut progress: Outcome) -> Result<Option<Outcome>> {
+        let (source_id, mut fence) = (self.source.info.stream_id, self.source.pin_fence);
+        for _ in 0..MAX_PIN_COUNT {
+            let fork = Incarnation { name: self.request.name.clone(), stream_id: fork_id };
+            let pin = ForkStep::Pin { source_id, fork, fence };
+            match self.router.execute_step(&self.request.source, pin).await? {
+                Outcome::Fork(ForkOutcome::Done) => return Ok(Some(progress)),
+                _ => {
+                    fence =
+                        self.router.describe_source(&self.request.source, Some(source_id)).await?.pin_fence
+                }
+            }
+            // The fork exists after the fence was read, so the release of its pin will raise that fence.
+            let empty_copy = ForkStep::Copy { fork_id, offset: StreamOffset::ZERO, data: Bytes::new() };
+            progress = self.execute_step(empty_copy).await?;
+            if !matches!(progress, Outcome::Fork(ForkOutcome::Copying { .. })) {
+                return Ok(Some(progress));
+            }
+        }
+        Ok(None)
     }
 
     async fn pin_and_copy<Admission>(
         &self,
         fork_id: StreamId,
-        mut outcome: Outcome,
+        begin: &BeginFork,
+        outcome: Outcome,
         admit_copy: impl AsyncFn(usize) -> Admission,
     ) -> Result<Option<Outcome>> {
-        let fork = Incarnation { name: self.request.name.clone(), stream_id: fork_id };
-        let pin = ForkStep::Pin { source_id: self.source.info.stream_id, fork, fence: self.source.pin_fence };
-        match detect_removal(self.router.execute_step(&self.request.source, pin).await) {
-            Ok(Some(Outcome::Fork(ForkOutcome::Done))) => {}
+        let mut outcome = match detect_removal(self.pin_source(fork_id, outcome).await) {
+            Ok(Some(Some(outcome))) => outcome,
             Ok(_) | Err(ProcedureError::Rejected(StreamError::SoftDeleted)) => return Ok(None),
             Err(error) => return Err(clear_ambiguity(error)),
-        }
+        };
         let mut pages = None;
         while let Outcome::Fork(ForkOutcome::Copying { remaining, .. }) = outcome {
             let result = if remaining.is_empty() {
-                let (data, close) = (self.data.clone(), self.request.close);
-                self.execute_step(ForkStep::Complete { fork_id, data, close }).await
+                let (begin, data, close) = (begin.clone(), self.data.clone(), self.request.close);
+                self.execute_step(ForkStep::Publish { fork_id, begin, data, close }).await
             } else {
                 let _admission =
                     admit_copy((remaining.end - remaining.start).min(MAX_READ_PAGE_BYTES as u64) as usize)
@@ -229,8 +256,8 @@ impl Attempt<'_> {
         pages: &mut Option<PageQueue<ProcedureError>>,
     ) -> Result<Outcome> {
         let offset = remaining.start;
-        // An equal request may be copying too, and may have gone further.
-        pages.take_if(|pages| pages.get_offset() != offset);
+        // An equal request may be copying too, and may have gone further or extended the range.
+        pages.take_if(|pages| pages.get_remaining_range() != remaining);
         let queue = pages.get_or_insert_with(|| {
             let (router, source) = (self.router.clone(), self.request.source.clone());
             let source_id = self.source.info.stream_id;

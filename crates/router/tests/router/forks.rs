@@ -19,7 +19,7 @@ fn answer_step(step: &ForkStep) -> Outcome {
         ForkStep::Begin(_) => build_progress(StreamOffset::ZERO),
         ForkStep::Pin { .. } => Outcome::Fork(ForkOutcome::Done),
         ForkStep::Copy { offset, data, .. } => build_progress(*offset + data.len() as u64),
-        ForkStep::Complete { .. } => Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES))),
+        ForkStep::Publish { .. } => Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES))),
         other => panic!("unexpected step {other:?}"),
     }
 }
@@ -45,9 +45,8 @@ fn answer_request(request: &Request) -> Reply {
     }
 }
 
-#[test]
-fn copy_source_when_the_budget_holds_fewer_than_two_pages() {
-    let mut harness = Harness::with_config(1, 400_000, 1);
+/// Runs a fork to its end, and checks that it has all of the source.
+fn assert_fork_succeeds(mut harness: Harness, mut answer: impl FnMut(&Request) -> Reply) {
     let (router, request) = (harness.router.clone(), ForkRequest::new(build_name("fork"), build_name("s")));
     let mut fork =
         Task::new(Box::pin(router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new()))));
@@ -57,7 +56,34 @@ fn copy_source_when_the_budget_holds_fewer_than_two_pages() {
         }
         let requests = harness.take_requests();
         assert!(!requests.is_empty(), "the fork waits without a request");
-        requests.iter().for_each(|sent| harness.send_reply(sent, answer_request(&sent.request)));
+        requests.iter().for_each(|sent| harness.send_reply(sent, answer(&sent.request)));
     };
     assert_eq!(result, Ok(Outcome::Created(build_info(2, StreamOffset(SOURCE_BYTES)))));
+}
+
+#[test]
+fn copy_source_when_the_budget_holds_fewer_than_two_pages() {
+    assert_fork_succeeds(Harness::with_config(1, 400_000, 1), answer_request);
+}
+
+/// [`answer_step`] panics at an abort, which would raise the fence for other forks.
+#[test]
+fn repeat_fenced_pin_without_aborting_the_copy() {
+    const LAST_FENCE: u64 = 6;
+    let mut pin_fence = 0;
+    assert_fork_succeeds(Harness::with_config(1, 400_000, 1), |request| {
+        let mut reply = answer_request(request);
+        if let Reply::Answer(answer) = &mut reply
+            && let Answer::Source(Some(source)) = &mut **answer
+        {
+            source.pin_fence = pin_fence;
+            pin_fence = LAST_FENCE.min(pin_fence + 1);
+        } else if let Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) = request
+            && let ForkStep::Pin { fence: ..LAST_FENCE, .. } = **step
+            && let Reply::Applied { outcome, .. } = &mut reply
+        {
+            *outcome = Outcome::Fork(ForkOutcome::Fenced);
+        }
+        reply
+    });
 }

@@ -1,7 +1,9 @@
 //! Tests of the state machine through its public API.
 
 mod commands;
+mod forks;
 mod model;
 mod properties;
 mod replica;
 mod scenarios;
+mod segment_size;

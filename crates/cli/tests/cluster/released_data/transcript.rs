@@ -40,6 +40,18 @@ pub struct Response {
     pub body: String,
 }
 
+impl Response {
+    /// Releases up to de4f570 gave the inherited positions of a fork the ID of its source.
+    fn use_own_id_in_start_offset(&mut self) {
+        let own_id = self.headers.get("stream-next-offset").and_then(|token| token.split_once('_'));
+        if let Some(own_id) = own_id.map(|(id, _)| id.to_owned())
+            && let Some(token) = self.headers.get_mut("stream-start-offset")
+        {
+            token.replace_range(..own_id.len(), &own_id);
+        }
+    }
+}
+
 impl Request {
     pub fn new(method: &str, target: &str, headers: &[(&str, &str)], body: &str) -> Self {
         let headers = headers.iter().map(|&(name, value)| (name.into(), value.into())).collect();
@@ -82,7 +94,9 @@ impl Transcript {
     }
 
     pub fn load(path: &Path) -> Self {
-        serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+        let mut transcript: Self = serde_json::from_slice(&fs::read(path).unwrap()).unwrap();
+        transcript.0.iter_mut().for_each(|(_, response)| response.use_own_id_in_start_offset());
+        transcript
     }
 
     #[track_caller]

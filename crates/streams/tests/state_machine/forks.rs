@@ -1,0 +1,49 @@
+//! Requests that continue the hidden copy of an interrupted fork.
+
+use std::ops::Range;
+
+use tailwater_types::*;
+
+use crate::commands::*;
+use crate::replica::{ApplyResult, Replica};
+
+fn build_begin(range: Range<u64>) -> BeginFork {
+    BeginFork {
+        source: Incarnation { name: parse_name("source"), stream_id: StreamId(99) },
+        lineage: Lineage::EMPTY.derive_fork(StreamId(99), StreamOffset(range.end)),
+        range: StreamOffset(range.start)..StreamOffset(range.end),
+        is_offset_explicit: false,
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        is_closed: false,
+        writer_timeout_seconds: None,
+        copy_timeout_seconds: 30,
+        may_create: true,
+    }
+}
+
+fn execute_step(replica: &mut Replica, step: ForkStep) -> Outcome {
+    match replica.execute_command(build_command("fork", None, Operation::Fork(Box::new(step)))) {
+        ApplyResult::Outcome(outcome) => outcome,
+        result => panic!("expected an outcome, got {result:?}"),
+    }
+}
+
+#[test]
+fn extend_and_trim_joined_copy_to_the_range_of_the_publishing_request() {
+    let mut replica = Replica::new(0);
+    let outcome = execute_step(&mut replica, ForkStep::Begin(build_begin(0..4)));
+    let Outcome::Fork(ForkOutcome::Copying { fork_id, .. }) = outcome else { panic!("got {outcome:?}") };
+    let build_copy = |offset, data| ForkStep::Copy { fork_id, offset: StreamOffset(offset), data };
+    execute_step(&mut replica, build_copy(0, Bytes::from_static(b"abcd")));
+
+    let begin = build_begin(2..6);
+    execute_step(&mut replica, ForkStep::Begin(begin.clone()));
+    let publish = ForkStep::Publish { fork_id, begin: begin.clone(), data: Bytes::new(), close: None };
+    let remaining = StreamOffset(4)..StreamOffset(6);
+    let outcome = execute_step(&mut replica, publish.clone());
+    assert_eq!(outcome, Outcome::Fork(ForkOutcome::Copying { fork_id, remaining }));
+    execute_step(&mut replica, build_copy(4, Bytes::from_static(b"ef")));
+    let Outcome::Created(info) = execute_step(&mut replica, publish) else { panic!("the fork is hidden") };
+    assert_eq!((info.start_offset..info.tail_offset, info.lineage), (begin.range, begin.lineage));
+}
