@@ -233,3 +233,12 @@ nothing promises that it lasts. In two starts with all processes on one core, 18
 times the elections exceeded the transfers by exactly the 3,073 groups, so each gap was a leadership transfer. The test now requires
 3,072 won elections at once, and then waits for the status. A `dev` that does not wait for its nodes fails both versions, in 3 of 3 runs.
 The model that made this change also wrote this paragraph.
+
+## A survivor's old directory, and resumed claims
+
+Neither change has been checked by a model that did not write it.
+
+| Change | Why it is as strict |
+|---|---|
+| 99f3bd3: `force_recovery_under_faults` no longer requires the path "old data directory of a survivor started". The new test `start_old_directory_of_survivor` requires it of 25 seeds of the new scenario `survivor-copy` | About 1% of the `forced-recovery` seeds reached the path, so 60 seeds missed it on about every second commit, whatever that commit changed. The 60 seeds and their checks remain. In both scenarios a moved survivor now waits for its first publication, where the fault ended without the return before |
+| ddb06e9: the simulator's check "one successor" counts finished recoveries instead of won claims | A start with the same freshness marker now resumes an interrupted claim, so two processes can win it in turn. The check still fails if a second one recovers with any trust but `Lost`. A process that dies before its recovery ends has not voted |
