@@ -186,6 +186,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   }
 
   async #findResponse(chat: ChatState, options: ReconnectOptions<M>): Promise<ChatResponse | undefined> {
+    // A `cancelResponse` in the same task must see this. The answer to `sendRequest` clears it.
+    chat.isResponseUnknown = true;
     await raceWithSignal(
       chat.sendRequest?.catch(() => {}),
       options.abortSignal,
