@@ -170,6 +170,17 @@ async def test_fence_failed_producer_before_read(endpoints, transport, handles, 
         assert await read_state(stream) == ("old text one two", None)
 
 
+async def test_fence_earlier_epochs_with_flush(handles):
+    producer = handles[0].create_producer(identity=ProducerIdentity("job", 0))
+    await producer.append(" one")
+    successor = handles[1].create_producer(identity=ProducerIdentity("job", 1))
+    await successor.flush()
+    with pytest.raises(TailwaterError, match="stale_epoch"):
+        await producer.append(" two")
+    await successor.append(" two")
+    assert await read_state(handles[1]) == ("old text one two", None)
+
+
 async def test_return_no_earlier_offset_as_final(handles):
     identity = ProducerIdentity("job", 0)
     async with handles[0].create_producer(identity=identity) as producer:

@@ -117,6 +117,10 @@ export class AppendSequence<T> extends AppendSource implements EncodingState {
     return this.#position < 0 ? this.#offsetToken : formatOffset(this.#incarnation, this.#position);
   }
 
+  hasValues(): boolean {
+    return this.#appendCount > 0;
+  }
+
   /** Whether at most one append is unsent. */
   hasCapacity(): boolean {
     return this.#appendCount - this.#sentCount <= 1;

@@ -79,8 +79,13 @@ export class Producer<T> {
     return this.#sequence.hasCapacity() ? RESOLVED_PROMISE : this.#sequence.waitForCapacity();
   }
 
-  /** Resolves with `acknowledgedOffset` when all earlier values are durable. */
+  /**
+   * Resolves with `acknowledgedOffset` when all earlier values are durable. Before the first value, it fences
+   * the earlier epochs of `identity`, so that a later read shows all that they have stored.
+   */
   flush(): Promise<string | undefined> {
+    if (this.#sequence.identity.epoch > 0 && !this.#sequence.hasValues())
+      return this.#fenceEarlierEpochs().then(() => this.acknowledgedOffset);
     return this.#sequence.waitForAcknowledgements();
   }
 
@@ -130,10 +135,18 @@ export class Producer<T> {
     }
   }
 
+  async #fenceEarlierEpochs(): Promise<void> {
+    await this.#sequence.completeBinding();
+    const { connection, identity, signal } = this.#sequence;
+    const request = this.#sequence.buildFenceRequest();
+    const headers = { ...request.headers, "Producer-Epoch": `${identity.epoch - 1}` };
+    await connection.sendRequest({ ...request, headers, signal, expectedStatus: 204 }, () => {});
+  }
+
   async #closeStream(reason: CloseReason): Promise<Closure> {
     this.#idleMonitor.stopProbes();
     this.#sequence.endValues();
-    await this.flush();
+    await this.#sequence.waitForAcknowledgements();
     const headers = await this.#sequence.sendClosure(reason);
     // A duplicate of another producer's append succeeds without closing the stream.
     if (headers.get("producer-seq") && !headers.get("stream-closed")) throw this.#buildEpochError();

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
+import { Client, FencedError, RetryTimeoutError, StreamClosedError } from "@tailwater/client";
 import { collectChunks, collectText, createGate, startCluster, TEST_OPTIONS, waitUntil } from "./support.js";
 
 /** Fails the next `delayCount` writes, and keeps them for `deliverFirstRequest`. */
@@ -163,6 +163,22 @@ test("incarnations", TEST_OPTIONS, async (context) => {
       });
     }
   }
+
+  await testStream("flush fences the earlier epochs", async ({ network, stream, otherStream }) => {
+    const producer = stream.createProducer({ identity: { id: "job", epoch: 0 } });
+    await producer.append(" one");
+    // This producer has not failed, so only its successor can fence it.
+    network.delayCount = Number.POSITIVE_INFINITY;
+    const refusal = assert.rejects(producer.append(" two"), FencedError);
+    await network.waitForDelayedRequest();
+    const successor = otherStream.createProducer({ identity: { id: "job", epoch: 1 } });
+    await successor.flush();
+    assert.equal(await readState(otherStream), "old text one: open");
+    network.delayCount = 0;
+    await refusal;
+    await successor.append(" two");
+    assert.equal(await readState(otherStream), "old text one two: open");
+  });
 
   await testStream("close returns no earlier offset as final", async ({ stream }) => {
     const identity = { id: "job", epoch: 0 };

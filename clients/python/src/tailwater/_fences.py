@@ -38,11 +38,16 @@ def get_fences(stored_name: str) -> frozenset[Fence]:
     return fences_by_name.get(stored_name, frozenset())
 
 
+def build_fence_request(name: str, producer_headers: Mapping[str, str]) -> Request:
+    """Returns the request that ends the epoch in `producer_headers` and all earlier ones."""
+    headers = {**producer_headers, "producer-fence": "true"}
+    return Request("POST", build_stream_path(name), headers, expected_status=204)
+
+
 def register_fence(connection: Connection, producer_headers: Mapping[str, str]) -> Fence:
     """The next `complete_fences` for the stream sends the fence."""
     endpoint_urls = frozenset(connection.cluster.routes.urls)
-    headers = {**producer_headers, "producer-fence": "true"}
-    request = Request("POST", build_stream_path(connection.name), headers, expected_status=204)
+    request = build_fence_request(connection.name, producer_headers)
     fence = Fence(get_stored_name(connection.name), request, endpoint_urls, connection.token)
     with fences_lock:
         fences_by_name[fence.stored_name] = get_fences(fence.stored_name) | {fence}

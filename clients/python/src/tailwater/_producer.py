@@ -19,7 +19,7 @@ from ._batcher import Append, AppendHead, Batcher
 from ._connection import Connection
 from ._encoding import Encoder
 from ._errors import ResponseError, TailwaterError
-from ._fences import complete_fences, get_fences, register_fence, start_fence
+from ._fences import build_fence_request, complete_fences, get_fences, register_fence, start_fence
 from ._incarnation import fetch_incarnation
 from ._protocol import CloseReason, Closure, build_close_headers, get_stored_name, parse_closure
 from ._renewal import Creation, Renewer
@@ -126,8 +126,18 @@ class AsyncProducer(Generic[T]):
             await asyncio.sleep(0)
 
     async def flush(self) -> str | None:
-        """Returns `acknowledged_offset` when all earlier values are durable."""
-        return await self._wait_for_count(self._acknowledged_count + len(self._appends))
+        """Returns `acknowledged_offset` when all earlier values are durable.
+
+        Before the first value, it fences the earlier epochs of `identity`, so that a later read shows all
+        that they have stored.
+        """
+        append_count = self._acknowledged_count + len(self._appends)
+        if append_count == 0 and self._identity.epoch > 0:
+            await self._complete_binding()
+            connection = self._head.connection
+            headers = self._head.headers | {"producer-epoch": str(self._identity.epoch - 1)}
+            await connection.send_request(build_fence_request(connection.name, headers), lambda *_: None)
+        return await self._wait_for_count(append_count)
 
     async def close(self, reason: CloseReason = "completed") -> Closure:
         """Flushes, and then closes the stream."""
@@ -135,7 +145,7 @@ class AsyncProducer(Generic[T]):
             self._is_closing = True
             self._stop_renewals()
             self._enqueue_bytes(self._encoder.get_remainder())
-        await self.flush()
+        await self._wait_for_count(self._acknowledged_count + len(self._appends))
         return await self._send_closure(reason)
 
     async def _send_closure(self, reason: CloseReason) -> Closure:
