@@ -166,6 +166,8 @@ fn change_record_lock(
 #[derive(Debug)]
 pub struct MappedMarker {
     file: File,
+    /// Another descriptor of `file`. A mapping would keep its locks until some time after an `exec` or an exit.
+    lock_file: File,
     boot_id_hash: u64,
     /// The mapping of `file`, and the index of the owner's record.
     selection: OnceLock<(MmapRaw, usize)>,
@@ -198,16 +200,21 @@ impl MappedMarker {
             let message = format!("file is owned by another user (UID {})", metadata.uid());
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
-        let marker = Self { file, boot_id_hash: xxh3_64(boot_id), selection: OnceLock::new() };
+        let marker = Self {
+            file,
+            lock_file: options.open(path)?,
+            boot_id_hash: xxh3_64(boot_id),
+            selection: OnceLock::new(),
+        };
         marker.run_exclusively(|| marker.initialize_layout())?;
         Ok(marker)
     }
 
     /// Runs `operation` while no other process extends the file or assigns a record.
     fn run_exclusively<T>(&self, operation: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
-        change_record_lock(&self.file, 0, libc::F_OFD_SETLKW, libc::F_WRLCK as _)?;
+        change_record_lock(&self.lock_file, 0, libc::F_OFD_SETLKW, libc::F_WRLCK as _)?;
         let result = operation();
-        change_record_lock(&self.file, 0, libc::F_OFD_SETLK, libc::F_UNLCK as _).and(result)
+        change_record_lock(&self.lock_file, 0, libc::F_OFD_SETLK, libc::F_UNLCK as _).and(result)
     }
 
     fn initialize_layout(&self) -> io::Result<()> {
@@ -226,12 +233,14 @@ impl MappedMarker {
         let mapping = map_records(&self.file, 1)?;
         let is_foreign = |record: &&MarkerLayout| record.owner_hash.load(Ordering::SeqCst) != owner_hash;
         let index = get_records(&mapping).iter().take_while(is_foreign).count();
-        change_record_lock(&self.file, index, libc::F_OFD_SETLK, libc::F_WRLCK as _).map_err(|error| {
-            io::Error::new(
-                error.kind(),
-                format!("another process with this node.id may be using it: {error}"),
-            )
-        })?;
+        change_record_lock(&self.lock_file, index, libc::F_OFD_SETLK, libc::F_WRLCK as _).map_err(
+            |error| {
+                io::Error::new(
+                    error.kind(),
+                    format!("another process with this node.id may be using it: {error}"),
+                )
+            },
+        )?;
         let mapping = map_records(&self.file, index + 1)?;
         let records = get_records(&mapping);
         records[index].owner_hash.store(owner_hash, Ordering::SeqCst);
@@ -303,6 +312,13 @@ mod tests {
             assert_eq!((marker.load_position(), id), (Some(build_position(run_id)), RunId(run_id)));
         }
         assert_eq!(select_marker(file.path(), b"reboot", owners[0], 9).unwrap().1, RunId(9));
+    }
+
+    #[test]
+    fn release_lock_before_mapping() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let _mapping = select_marker(file.path(), b"boot", (1, 1), 1).unwrap().0.selection.take();
+        select_marker(file.path(), b"boot", (1, 1), 2).unwrap();
     }
 
     #[test]
