@@ -8,6 +8,8 @@ import type { Stream } from "./stream.js";
 
 export interface ChatResponse extends ResponseHistory {
   readonly stream: Stream;
+  /** The incarnation in the offsets of `stream`, once a read has had one. */
+  incarnation: number | undefined;
   isClosed: boolean;
   /** Set by `cancelResponse`. The response may still complete before the closure reaches a node. */
   isCancelled: boolean;
@@ -123,7 +125,8 @@ export class ResponseRead implements ChatView {
       if (closeReason === "cancelled") data.push({ type: "abort" });
       if (closeReason === "failed") data.push({ type: "error", errorText: "The response failed." });
       response.isClosed ||= closeReason !== undefined;
-      yield* replay.convertMessages(data, `${stream.name}@${Number.parseInt(offset, 10)}`);
+      response.incarnation = Number.parseInt(offset, 10);
+      yield* replay.convertMessages(data, `${stream.name}@${response.incarnation}`);
       if (closeReason) yield* replay.convertEnd();
       if (closeReason === "cancelled" || (closeReason && response.isCancelled)) throw buildAbortError();
     }

@@ -80,6 +80,12 @@ function loadContinuedMessage(chatId: string, streamName: string): UIMessage | u
   }
 }
 
+/** Whether the route has used the name of `response` again for a later one. */
+async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortSignal): Promise<boolean> {
+  const metadata = incarnation === undefined ? undefined : await stream.getMetadata(signal && { signal });
+  return metadata !== undefined && Number.parseInt(metadata.nextOffset, 10) !== incarnation;
+}
+
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
   response.isCancelled = true;
   return response.isClosed ? undefined : response.stream.close("cancelled");
@@ -161,6 +167,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const stream = this.#client.getStream(answer.stream);
     return {
       stream,
+      incarnation: undefined,
       isClosed: false,
       isCancelled: false,
       isOriginKnown: false,
@@ -196,8 +203,12 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const { sendRequest } = chat;
     const body = await super.reconnectToStream(options);
     let response = body ? await this.#parseAnswer(body) : undefined;
-    if (response && response.stream.name === chat.response?.stream.name) response = chat.response;
-    else if (response) response.continuedMessage = loadContinuedMessage(options.chatId, response.stream.name);
+    const lastResponse = chat.response;
+    if (response && response.stream.name === lastResponse?.stream.name) {
+      if (!(await isReplaced(lastResponse, options.abortSignal))) response = lastResponse;
+    } else if (response) {
+      response.continuedMessage = loadContinuedMessage(options.chatId, response.stream.name);
+    }
     // The response to a message that was sent meanwhile is newer.
     if (chat.sendRequest === sendRequest)
       Object.assign(chat, { isResponseUnknown: false }, response && { response });

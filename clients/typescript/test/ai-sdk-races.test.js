@@ -78,6 +78,21 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
+  await context.test("cancelResponse closes a resumed response that reuses a stream name", async () => {
+    const { chat, completion, producer, streams } = await startChat(buildText("First."));
+    await producer.close();
+    await completion;
+    await streams[0].delete();
+    await streams[0].create({ contentType: "application/json" });
+    const nextProducer = streams[0].createMessageProducer();
+    for (const chunk of buildText("Second.")) await nextProducer.append(chunk);
+    const resumption = chat.resumeStream();
+    await waitUntil("the second response is shown", () => chat.getResponseText().includes("Second."));
+    await chat.transport.cancelResponse(chat.id);
+    assert.equal((await streams[0].close()).closeReason, "cancelled");
+    await resumption;
+  });
+
   await context.test("cancelResponse does not close the response to a later message", async () => {
     const [replyGate, laterRouteGate] = [createGate(), createGate()];
     const nodeFetch = (url, request) =>
