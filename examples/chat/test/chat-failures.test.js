@@ -110,6 +110,7 @@ testInBrowsers("chat failures", async (context, { endpoints, server, openPage, p
     startServer();
     await waitForText(page, ".status", "The generation failed");
     await waitUntil("the first generation ends", () => !firstModel.isGenerating);
+    assert.ok(firstModel.signal.aborted);
   });
 
   await testPage("retries its request for the endpoints", async (page) => {

@@ -9,6 +9,7 @@ export class GatedModel {
 
   async *generateResponse({ history, prompt, signal }) {
     this.history = history;
+    this.signal = signal;
     this.prompts.push(prompt);
     this.isGenerating = true;
     try {
