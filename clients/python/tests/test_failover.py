@@ -74,6 +74,26 @@ async def test_prefer_retry_after_ms_and_report_connection_states(endpoints):
     assert states == ["connected", "reconnecting", "connected", "reconnecting", "disconnected"]
 
 
+async def test_retry_unanswered_deletion_before_idle_timeout(endpoints):
+    is_deleted = asyncio.Event()
+
+    async def delay_first_deletion(request, forward_request):
+        if request.method == "DELETE" and len(proxy.get_requests("DELETE")) == 1:
+            await is_deleted.wait()
+        return await forward_request()
+
+    async with (
+        HttpProxy(endpoints[0], delay_first_deletion) as proxy,
+        AsyncClient([proxy.url], policy=LONG_IDLE_POLICY) as client,
+    ):
+        [stream] = await create_streams(client, "silent-deletion", 1)
+        try:
+            await asyncio.wait_for(stream.delete(), 60)
+        finally:
+            is_deleted.set()
+        assert await stream.get_info() is None
+
+
 async def test_leave_silent_endpoint_once(endpoints):
     async def hold_request(*_):
         await asyncio.Future()

@@ -17,6 +17,7 @@ class DelayingTransport(httpx.AsyncHTTPTransport):
 
     delay_count = 0
     on_delay = None
+    exempt_methods = ("GET", "HEAD")
 
     def __init__(self):
         super().__init__()
@@ -26,7 +27,7 @@ class DelayingTransport(httpx.AsyncHTTPTransport):
         return AsyncClient(endpoints, http_client=httpx.AsyncClient(transport=self), **options)
 
     async def handle_async_request(self, request):
-        if self.delay_count == 0 or request.method in ("GET", "HEAD"):
+        if self.delay_count == 0 or request.method in self.exempt_methods:
             return await super().handle_async_request(request)
         self.delay_count -= 1
         self.delayed_requests.append(request)
@@ -168,6 +169,56 @@ async def test_fence_failed_producer_before_read(endpoints, transport, handles, 
         await transport.deliver_first_request()
         await stream.create_producer(identity=identity and ProducerIdentity("writer", 1)).append(" two")
         assert await read_state(stream) == ("old text one two", None)
+
+
+async def test_fence_failed_producer_through_other_endpoints(endpoints, transport, handles):
+    policy = RetryPolicy()
+    async with (
+        transport.create_client(endpoints[:1], policy=policy) as client,
+        AsyncClient(endpoints[1:]) as other_client,
+    ):
+        producer = client.get_stream(handles[0].name).create_producer()
+        await producer.append(" one")
+        object.__setattr__(policy, "retry_timeout", 0)
+        transport.delay_count = float("inf")
+        with pytest.raises(RetryTimeoutError):
+            await producer.append(" two")
+        stream = other_client.get_stream(handles[0].name)
+        assert await read_state(stream) == ("old text one", None)
+        await transport.deliver_first_request()
+        assert await read_state(stream) == ("old text one", None)
+
+
+@pytest.mark.parametrize("identity", [None, ProducerIdentity("writer", 0)], ids=["random", "fixed"])
+async def test_bind_first_producer_to_created_incarnation(handles, identity):
+    stream, other_stream = handles
+    await stream.create()
+    await replace_stream(other_stream)
+    with pytest.raises(TailwaterError, match="stream_recreated"):
+        await stream.create_producer(identity=identity).append("old")
+    await stream.create_producer(identity=identity).append("!")
+    assert await read_state(stream) == ("new text!", None)
+
+
+async def test_delete_during_first_append(transport, handles):
+    stream, other_stream = handles
+    is_delayed, is_replaced = asyncio.Event(), asyncio.Event()
+
+    async def wait_for_replacement():
+        is_delayed.set()
+        await is_replaced.wait()
+
+    transport.delay_count, transport.on_delay = float("inf"), wait_for_replacement
+    transport.exempt_methods += ("DELETE",)
+    producer = stream.create_producer()
+    await producer.submit("old")
+    await is_delayed.wait()
+    await stream.delete()
+    await replace_stream(other_stream)
+    transport.delay_count = 0
+    is_replaced.set()
+    with pytest.raises(TailwaterError, match="stream_recreated"):
+        await producer.flush()
 
 
 async def test_fence_earlier_epochs_with_flush(handles):

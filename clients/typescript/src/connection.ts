@@ -20,6 +20,8 @@ export class Connection implements RoutedStream {
   writerTimeoutSeconds: number | undefined;
   /** The last incarnation that this handle has seen. Another handle may have replaced it since. */
   incarnation: string | undefined;
+  /** The incarnation of this handle's last creation, until a producer is made. That producer is bound to it. */
+  createdIncarnation: string | undefined;
   token: string | undefined;
   /** Whether `loadToken` must complete before the next request. */
   needsToken: boolean;

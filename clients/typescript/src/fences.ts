@@ -18,6 +18,8 @@ interface Fence {
   /** The failed producer's connection. */
   readonly connection: Connection;
   readonly request: HttpRequest;
+  /** The clients with other endpoints that have sent it. They may belong to another cluster. */
+  readonly otherSenders: WeakSet<Transport>;
 }
 
 const fencesByName = new SetMap<string, Fence>();
@@ -26,7 +28,7 @@ const backgroundQueues = new SetMap<Transport, Fence>();
 
 export function startFence(connection: Connection, request: HttpRequest): void {
   const { name, transport } = connection;
-  const fence = { connection, request };
+  const fence = { connection, request, otherSenders: new WeakSet<Transport>() };
   fencesByName.addValue(getStoredName(name), fence);
   backgroundQueues.addValue(transport, fence);
   if (backgroundQueues.getValues(transport).size === 1) void sendBackgroundFences(transport);
@@ -45,9 +47,10 @@ export async function completeFences(
   // The caller may be a listener of a producer's signal, which runs before the listener that starts the fence.
   await undefined;
   for (const fence of fencesByName.getValues(getStoredName(name))) {
-    if (!connection.transport.endpoints.sharesUrl(fence.connection.transport.endpoints)) continue;
-    // If neither token allows writing, neither client can continue the stream, and the fence stays pending.
-    for (const sender of new Set([connection, fence.connection])) {
+    if (fence.otherSenders.has(connection.transport)) continue;
+    const senders = sharesEndpoint(fence, connection) ? [connection, fence.connection] : [connection];
+    // If no token allows writing, no sender can continue the stream, and the fence stays pending.
+    for (const sender of new Set(senders)) {
       try {
         await sendFence(fence, sender, new RetryState(sender, signal), signal);
         break;
@@ -65,7 +68,12 @@ async function sendFence(fence: Fence, sender: Connection, retryState: RetryStat
     const isUnsupported = error instanceof ResponseError && error.status === 400;
     if (!isUnsupported && !isAbsentStream(error)) throw error;
   }
-  fencesByName.deleteValue(getStoredName(fence.connection.name), fence);
+  if (sharesEndpoint(fence, sender)) fencesByName.deleteValue(getStoredName(fence.connection.name), fence);
+  else fence.otherSenders.add(sender.transport);
+}
+
+function sharesEndpoint(fence: Fence, { transport }: Connection): boolean {
+  return transport.endpoints.sharesUrl(fence.connection.transport.endpoints);
 }
 
 async function sendBackgroundFences(transport: Transport): Promise<void> {

@@ -103,6 +103,7 @@ export async function sendCreation(
   ]);
   const parseResponse = (headers: ResultHeaders) => {
     connection.incarnation = parseIncarnation(headers);
+    connection.createdIncarnation = connection.incarnation;
     return parseOffset(headers);
   };
   const retryState = new RetryState(connection, undefined);

@@ -164,6 +164,27 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     }
   }
 
+  await testStream("a read through other endpoints fences a producer", async ({ network, stream }) => {
+    const options = { endpoints: endpoints.slice(0, 1), fetch: network.fetch };
+    const producer = new Client(options).getStream(stream.name).createProducer();
+    await producer.append(" one");
+    [network.delayCount, options.retryTimeoutMs] = [Number.POSITIVE_INFINITY, 0];
+    await assert.rejects(producer.append(" two"), RetryTimeoutError);
+    const nextStream = new Client({ endpoints: endpoints.slice(1) }).getStream(stream.name);
+    assert.equal(await readState(nextStream), "old text one: open");
+    await network.deliverFirstRequest();
+    assert.equal(await readState(nextStream), "old text one: open");
+    network.delayCount = 0;
+  });
+
+  await testStream("the first producer keeps the created incarnation", async ({ stream, otherStream }) => {
+    await stream.create();
+    await replaceStream(otherStream);
+    await assert.rejects(stream.createProducer().append("old"), { code: "stream_recreated" });
+    await stream.createProducer().append("!");
+    assert.equal(await readState(stream), "new text!: open");
+  });
+
   await testStream("flush fences the earlier epochs", async ({ network, stream, otherStream }) => {
     const producer = stream.createProducer({ identity: { id: "job", epoch: 0 } });
     await producer.append(" one");

@@ -109,6 +109,7 @@ class AsyncStream:
             )
 
         self._creation = await send_creation(self._connection, request, parse_creation, source_name)
+        self._connection.created_incarnation = self._connection.incarnation
         return self._creation.info.next_offset
 
     def _parse_info(self, headers: Mapping[str, str], _: bytes) -> StreamInfo:
@@ -160,8 +161,12 @@ class AsyncStream:
     async def delete(self) -> None:
         """Also succeeds if the stream does not exist, as it does not for the retry of a deletion."""
         # An earlier producer must not bind itself to the incarnation that the caller creates next.
-        bindings = self._connection.cluster.pending_bindings
-        if tasks := [task for task, name in bindings.items() if name == get_stored_name(self.name)]:
+        tasks = []
+        for task, (name, keep_incarnation) in self._connection.cluster.pending_bindings.items():
+            if name == get_stored_name(self.name):
+                keep_incarnation()
+                tasks.append(task)
+        if tasks:
             await asyncio.wait(tasks)
         request = Request("DELETE", self._path, {}, expected_status=204)
         try:

@@ -5,7 +5,7 @@ import json
 import logging
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from contextlib import asynccontextmanager, suppress
 from typing import Any
 
@@ -36,8 +36,11 @@ class Cluster:
         self.policy = policy
         self.request_pools: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(POOL_SIZE))
         self.background_fence_lock = asyncio.Lock()
-        self.pending_bindings: dict[asyncio.Task[None], str] = {}
-        """The unanswered requests of producers for their incarnation, with the stream's stored name."""
+        self.pending_bindings: dict[asyncio.Task[None], tuple[str, Callable[[], None]]] = {}
+        """The unanswered requests of producers for their incarnation.
+
+        Each has the stream's stored name, and a function that binds the producer to its cached incarnation.
+        """
         self._transport = transport
         self._tasks: set[asyncio.Task[None]] = set()
         self.is_closed = False

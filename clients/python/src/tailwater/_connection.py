@@ -38,6 +38,8 @@ class Connection:
         self.state: ConnectionState = "connecting"
         self.incarnation: str | None = None
         """The last incarnation that this handle has seen. Another handle may have replaced it since."""
+        self.created_incarnation: str | None = None
+        """That of this handle's last creation, until a producer is made. That producer is bound to it."""
         self.token = None if callable(token) else token
         self.needs_token = callable(token)
         self.token_provider = token if callable(token) else None

@@ -9,9 +9,10 @@ import asyncio
 import threading
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from weakref import WeakSet
 
-from ._cluster import logger
+from ._cluster import Cluster, logger
 from ._connection import Connection
 from ._errors import ABSENT_STATUSES, ResponseError, RetryTimeoutError, TailwaterError
 from ._protocol import build_stream_path, get_stored_name
@@ -27,6 +28,11 @@ class Fence:
     endpoint_urls: frozenset[str]
     token: str | None
     """The failed producer's last token."""
+    other_senders: WeakSet[Cluster] = field(default_factory=WeakSet)
+    """The clients with other endpoints that have sent it. They may belong to another cluster."""
+
+    def shares_endpoint(self, connection: Connection) -> bool:
+        return not self.endpoint_urls.isdisjoint(connection.cluster.routes.urls)
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
@@ -66,10 +72,11 @@ def start_fence(connection: Connection, producer_headers: Mapping[str, str]) -> 
 async def complete_fences(connection: Connection, name: str) -> None:
     """Returns when no failed producer of this process can append to the stream `name`."""
     for fence in get_fences(get_stored_name(name)):
-        if fence.endpoint_urls.isdisjoint(connection.cluster.routes.urls):
-            continue
-        # If neither token allows writing, neither can continue the stream, and the fence stays pending.
-        for sender in (connection, Connection(name, connection.cluster, fence.token)):
+        senders = [connection]
+        if fence.shares_endpoint(connection):
+            senders.append(Connection(name, connection.cluster, fence.token))
+        # If no token allows writing, no sender can continue the stream, and the fence stays pending.
+        for sender in senders:
             try:
                 await send_fence(fence, sender)
             except ResponseError as error:
@@ -78,7 +85,7 @@ async def complete_fences(connection: Connection, name: str) -> None:
 
 
 async def send_fence(fence: Fence, sender: Connection) -> None:
-    if fence not in get_fences(fence.stored_name):
+    if fence not in get_fences(fence.stored_name) or sender.cluster in fence.other_senders:
         return
     try:
         await sender.send_request(fence.request, lambda *_: None)
@@ -87,7 +94,9 @@ async def send_fence(fence: Fence, sender: Connection) -> None:
         if error.status not in (400, *ABSENT_STATUSES):
             raise
     with fences_lock:
-        if remaining_fences := get_fences(fence.stored_name) - {fence}:
+        if not fence.shares_endpoint(sender):
+            fence.other_senders.add(sender.cluster)
+        elif remaining_fences := get_fences(fence.stored_name) - {fence}:
             fences_by_name[fence.stored_name] = remaining_fences
         else:
             fences_by_name.pop(fence.stored_name, None)

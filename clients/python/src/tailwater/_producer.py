@@ -77,9 +77,12 @@ class AsyncProducer(Generic[T]):
         self._is_bound = False
         # Whether `_head` names the handle's cached incarnation, which may be stale.
         self._is_provisional = False
-        if connection.incarnation and not identity and not get_fences(get_stored_name(connection.name)):
-            self._set_incarnation(connection.incarnation)
-            self._is_provisional = True
+        if connection.incarnation and not get_fences(get_stored_name(connection.name)):
+            self._is_bound = connection.incarnation == connection.created_incarnation
+            self._is_provisional = not self._is_bound and not identity
+            if self._is_bound or self._is_provisional:
+                self._set_incarnation(connection.incarnation)
+        connection.created_incarnation = None
         self._first_outcome = asyncio.Event()
         self._binding_task: asyncio.Task[None] | None = None
         # The unacknowledged appends. The batcher has received the first `_started_count` of them.
@@ -99,7 +102,8 @@ class AsyncProducer(Generic[T]):
         # The stream may be replaced before the first value. Without a running loop, the first request binds.
         with suppress(RuntimeError):
             asyncio.get_running_loop()
-            self._start_binding()
+            if not self._is_bound:
+                self._start_binding()
 
     async def append(self, value: T) -> str | None:
         """Returns when `value` and all earlier values are durable, with an offset at or after its end."""
@@ -224,7 +228,10 @@ class AsyncProducer(Generic[T]):
         if not self._binding_task or self._binding_task.done():
             self._binding_task = connection.cluster.start_task(self._select_incarnation())
             self._binding_task.add_done_callback(remove_task)
-            connection.cluster.pending_bindings[self._binding_task] = get_stored_name(connection.name)
+            connection.cluster.pending_bindings[self._binding_task] = (
+                get_stored_name(connection.name),
+                self._keep_cached_incarnation,
+            )
         return self._binding_task
 
     async def _select_incarnation(self) -> None:
@@ -246,6 +253,11 @@ class AsyncProducer(Generic[T]):
     def _set_incarnation(self, incarnation: str) -> None:
         if incarnation:
             self._head.set_headers(self._head.headers | {"stream-incarnation": incarnation})
+
+    def _keep_cached_incarnation(self) -> None:
+        if self._is_provisional:
+            self._is_bound, self._is_provisional = True, False
+            self._first_outcome.set()
 
     def _apply_first_outcome(self, append: Append) -> None:
         """Ends `_is_provisional`. If the cache was stale, `append` is sent again after a lookup."""
