@@ -104,10 +104,11 @@ impl ClusterMap {
 }
 
 fn check_address(member: Option<&Member>, node: &NodeDescriptor) -> Result<bool, MemberChangeError> {
+    let member = member.filter(|member| member.state != MemberState::Removed);
     match member {
         Some(member) if member.address != node.address => {
             Err(MemberChangeError::AddressConflict { node: node.id, address: member.address.clone() })
         }
-        _ => Ok(member.is_some_and(|member| member.state != MemberState::Removed)),
+        _ => Ok(member.is_some()),
     }
 }
