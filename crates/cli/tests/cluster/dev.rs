@@ -1,10 +1,11 @@
 //! `tailwater dev`: reopening, restarting a node, and refusing bad arguments.
 
 use std::net::TcpListener;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
-use tailwater_testkit::{ClusterOptions, PortRange, TestCluster, send_request};
+use tailwater_testkit::{ClusterOptions, PortRange, TestCluster, send_request, wait_until};
 
 use crate::support::PROGRAM;
 
@@ -48,4 +49,24 @@ fn name_the_cause_of_a_failed_start() {
     let _listener = TcpListener::bind(("127.0.0.1", port + 1)).unwrap();
     let message = run_failing_dev(directory.path(), port, &[]);
     assert!(message.contains(&format!("cannot listen on 127.0.0.1:{}", port + 1)), "{message}");
+}
+
+#[test]
+fn reach_the_local_object_store_without_the_http_proxy() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortRange::reserve());
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    proxy.set_nonblocking(true).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.args(["dev", "--exit-with-stdin", "--nodes", "1", "--groups", "4"]);
+    command.args(["--port", &ports.get_first_port().to_string(), "--data-dir"]).arg(directory.path());
+    command.env("http_proxy", format!("http://{}", proxy.local_addr().unwrap()));
+    command.env_remove("no_proxy").env_remove("NO_PROXY");
+    let mut dev = command.process_group(0).stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut has_used_proxy = false;
+    wait_until("the cluster is ready or has used the proxy", || {
+        has_used_proxy = proxy.accept().is_ok();
+        has_used_proxy || directory.path().join("cluster.json").exists()
+    });
+    dev.wait().unwrap();
+    assert!(!has_used_proxy);
 }

@@ -1,8 +1,8 @@
 //! The processes of a cluster's members.
 
-use std::io;
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
+use std::{env, io};
 
 use rustix::process::Signal;
 use tailwater_process::{ChildProcess, read_log_tail};
@@ -24,6 +24,9 @@ pub(super) struct MemberProcess {
 impl MemberProcess {
     pub fn spawn(member: &Member) -> io::Result<Self> {
         let mut command = Command::new(&member.command[0]);
+        // An HTTP proxy cannot reach the local object store.
+        let direct_hosts = env::var("NO_PROXY").or_else(|_| env::var("no_proxy")).unwrap_or_default();
+        command.env("NO_PROXY", format!("127.0.0.1,{direct_hosts}"));
         let child = ChildProcess::start(command.args(&member.command[1..]), &member.get_log_path())?;
         Ok(Self { name: member.name.clone(), child, is_exit_reported: false })
     }
