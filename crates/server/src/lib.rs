@@ -7,6 +7,7 @@
 //! | `service` | Listeners, control calls and the object store's connections |
 //! | `maintenance`, `stored-reads`, `tiering`, `cluster` | One [`tailwater_node::Service`] each |
 //! | `memory` | Compares resident memory with the budget |
+//! | `log` | Writes to standard error |
 //! | `credentials` | Reloads keys and certificates |
 //! | `read-N`, `checkpoint-0`, `background-N`, `compaction-0` | Blocking disk and CPU work, by priority |
 
@@ -20,6 +21,7 @@ mod credentials;
 mod forecast;
 mod health_checks;
 mod listeners;
+mod log_writer;
 mod memory;
 mod metrics;
 mod pacing;

@@ -189,6 +189,11 @@ fn add_node_metrics(output: &mut Exposition, stats: &NodeStats) {
         ("wal_syncs_total", "WAL group commits.", stats.wal_sync_count),
         ("damaged_replicas", "Replicas with damaged hot files.", stats.corrupt_replica_count as u64),
         ("checkpoints_total", "Checkpoints written.", stats.checkpoint_count),
+        (
+            "dropped_log_records_total",
+            "Records that standard error did not take.",
+            crate::log_writer::get_dropped_record_count(),
+        ),
     ] {
         output.add_metric(name, help, value);
     }

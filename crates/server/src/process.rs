@@ -22,6 +22,7 @@ use crate::credentials::Credentials;
 use crate::forecast::{Forecast, sample_storage_usage};
 use crate::health_checks::HealthChecks;
 use crate::listeners::{accept_clients, accept_peers, bind_listener};
+use crate::log_writer::{FLUSH_TIMEOUT, LogWriter, flush_log, start_log_thread};
 use crate::memory::{ReleaseFreeMemory, start_memory_monitor};
 use crate::settings::LogFormat;
 use crate::transport::{PeerSecurity, TransportMetrics};
@@ -97,7 +98,22 @@ impl Server {
 /// Runs a node until SIGTERM, SIGINT or a fatal error. Its threads end with the process, so the
 /// caller must then exit. Also installs the process's logger and panic hook.
 pub fn run_server(settings: Settings, release_free_memory: ReleaseFreeMemory) -> anyhow::Result<()> {
-    configure_process(settings.log_format);
+    configure_process(settings.log_format)?;
+    let result = run_runtime(settings, release_free_memory);
+    if result.is_err() {
+        schedule_forced_exit();
+    }
+    flush_log();
+    result
+}
+
+/// Ends the process by SIGALRM if its last message blocks on standard error.
+fn schedule_forced_exit() {
+    // SAFETY: `alarm` has no precondition.
+    unsafe { libc::alarm(3 * FLUSH_TIMEOUT.as_secs() as u32) };
+}
+
+fn run_runtime(settings: Settings, release_free_memory: ReleaseFreeMemory) -> anyhow::Result<()> {
     settings.check_exposure()?;
     settings.warn_about_small_budget();
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -113,9 +129,10 @@ pub fn run_server(settings: Settings, release_free_memory: ReleaseFreeMemory) ->
     result.map_err(|error| quarantine::restart_after_corruption(error, &disk))
 }
 
-fn configure_process(log_format: LogFormat) {
+fn configure_process(log_format: LogFormat) -> anyhow::Result<()> {
+    start_log_thread().context("cannot start the log thread")?;
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| LogWriter);
     let logger = logger.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false);
     match log_format {
         LogFormat::Text => logger.try_init().ok(),
@@ -125,6 +142,8 @@ fn configure_process(log_format: LogFormat) {
     // A node with a dead thread would still send heartbeats, so a panic stops the process in every build.
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |information| {
+        schedule_forced_exit();
+        flush_log();
         print_panic(information);
         std::process::abort();
     }));
@@ -133,6 +152,7 @@ fn configure_process(log_format: LogFormat) {
     if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }) {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
+    Ok(())
 }
 
 async fn serve_until_stopped(

@@ -51,6 +51,7 @@ pub(crate) fn restart_after_corruption(error: anyhow::Error, disk: &LocalDisk) -
 }
 
 fn restart_process() -> io::Result<std::convert::Infallible> {
+    crate::log_writer::flush_log();
     Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec())
 }
 

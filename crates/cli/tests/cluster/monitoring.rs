@@ -1,6 +1,9 @@
 //! Metrics, the files that refer to them, and structured logs.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 
 use serde_json::Value;
 use tailwater_testkit::{ClusterOptions, TestCluster, wait_until};
@@ -108,4 +111,25 @@ fn attribute_a_slow_append_to_its_stages_and_its_trace() {
         cluster.read_node_log(0).contains(TRACEPARENT)
     });
     assert!(cluster.get_metric(0, "tailwater_append_duration_seconds_sum") >= 0.25);
+}
+
+#[test]
+fn serve_and_stop_while_nobody_reads_the_log() {
+    let mut cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let mut stream = RecordedStream::create(&cluster, 0, "chat");
+    cluster.terminate_node(0);
+    // The path is removed before the cluster, which reads its logs after a failure.
+    let log_path =
+        tempfile::TempPath::try_from_path(cluster.get_data_directory(0).with_extension("log")).unwrap();
+    std::fs::remove_file(&log_path).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&log_path).status().unwrap().success());
+    let flags = rustix::fs::OFlags::NONBLOCK.bits() as i32;
+    let mut pipe = File::options().read(true).write(true).custom_flags(flags).open(&log_path).unwrap();
+    while pipe.write(b"\n").is_ok() {}
+
+    cluster.restart_node(0);
+    cluster.wait_until_ready();
+    stream.append_bytes(0, b"Hello");
+    stream.assert_reads_back(0);
+    cluster.terminate_node(0);
 }
