@@ -112,6 +112,7 @@ impl Dispatcher {
         let worker = match message {
             Message::Raft { group, .. }
             | Message::Request { group, .. }
+            | Message::DelayedRequests { group, .. }
             | Message::Unsubscribe { group, .. } => group.get_worker(worker_count),
             Message::Reply { worker, .. } | Message::Pong { worker, .. } => *worker,
             Message::Heartbeat(heartbeat) if usize::from(heartbeat.worker_count) == worker_count => {

@@ -361,6 +361,7 @@ impl Worker {
             }
             Message::Raft { .. }
             | Message::Request { .. }
+            | Message::DelayedRequests { .. }
             | Message::Unsubscribe { .. }
             | Message::Heartbeat(_) => {
                 shard.receive_message(source, message, now);

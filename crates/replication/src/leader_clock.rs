@@ -4,12 +4,12 @@
 //! continues from the last entry in its log. So the clock counts neither an outage nor a step of any wall
 //! clock, and an election loses only the time since that entry.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tailwater_raft::has_quorum;
 use tailwater_streams::{Command, GroupTime, LogRecord, MAX_CLOCK_SPREAD_MS, ServiceMillis};
-use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime, UnixMillis};
+use tailwater_types::{GroupId, LogIndex, Payload, QuorumTime, StreamName, UnixMillis};
 
 use crate::Shard;
 use crate::config::{GROUP_HEARTBEAT_INTERVAL, NODE_TIMEOUT};
@@ -24,6 +24,10 @@ const _: () = assert!(MAX_CHECK_INTERVAL.as_millis() < REFUSAL_PAUSE.as_millis()
 /// Writes can be waiting on the link of a voter that has been silent for this long. After a longer silence they
 /// have been relayed, or their clients have left that node.
 const DELAYING_SILENCE: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(3);
+/// A router reports a request within this time after the previous attempt of its client was refused.
+const DELAY_REPORT_PAUSE: Duration = Duration::from_secs(4);
+/// The bounds of [`ServiceClock::wall_credit_ms`]. They limit the effect of a step of the quorum's wall time.
+const WALL_CREDIT_RANGE_MS: RangeInclusive<i64> = -1000..=250;
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
@@ -44,6 +48,10 @@ struct ServiceClock {
     last_activity_time: Duration,
     /// While present, the clock stands still. The first successful check from this instant on restarts it.
     stopped_until: Option<Duration>,
+    /// The quorum's wall time at `checked_at`, once there has been a check.
+    checked_wall_time: Option<UnixMillis>,
+    /// How much further that wall time has advanced than this clock. Negative if this node's clock runs fast.
+    wall_credit_ms: i64,
 }
 
 impl ServiceClock {
@@ -56,6 +64,8 @@ impl ServiceClock {
             saved_time: time,
             last_activity_time: time,
             stopped_until: None,
+            checked_wall_time: None,
+            wall_credit_ms: *WALL_CREDIT_RANGE_MS.end(),
         }
     }
 
@@ -72,7 +82,13 @@ impl ServiceClock {
         self.stopped_until = self.stopped_until.max(Some(end));
     }
 
-    fn record_check(&mut self, is_available: bool, has_silent_voter: bool, now: Duration) {
+    fn record_check(
+        &mut self,
+        is_available: bool,
+        has_silent_voter: bool,
+        wall_time: UnixMillis,
+        now: Duration,
+    ) {
         if !is_available || now.saturating_sub(self.checked_at) > MAX_CHECK_INTERVAL {
             self.stop_until(now + REFUSAL_PAUSE);
         } else if has_silent_voter {
@@ -81,7 +97,20 @@ impl ServiceClock {
             self.read_time(now);
             self.stopped_until.take_if(|end| *end <= now);
         }
+        self.limit_rate(wall_time, now);
         (self.checked_time, self.checked_at) = (self.used_time, now);
+    }
+
+    /// Skips the next interval if the clock has advanced further than the quorum's `wall_time`.
+    fn limit_rate(&mut self, wall_time: UnixMillis, now: Duration) {
+        let Some(previous_time) = self.checked_wall_time.replace(wall_time) else { return };
+        let counted_ms = (self.used_time.as_millis() - self.checked_time.as_millis()) as i64;
+        self.wall_credit_ms = (self.wall_credit_ms - counted_ms)
+            .saturating_add(wall_time.0.wrapping_sub(previous_time.0) as i64)
+            .clamp(*WALL_CREDIT_RANGE_MS.start(), *WALL_CREDIT_RANGE_MS.end());
+        if self.wall_credit_ms < 0 {
+            self.stop_until(now);
+        }
     }
 
     fn is_save_due(&self, min_interval: Duration) -> bool {
@@ -197,14 +226,26 @@ impl Group {
             (log.get_last().index > self.get_applied_index()).then_some(self.get_applied_index());
         let has_silent_voter = self.has_silent_voter(context);
         let Some(clock) = &mut self.leader.clock.service else { return };
-        clock.record_check(is_available, has_silent_voter, now);
-        let header = context.machines.get_header(self.id);
-        let has_short_timers = header.timer_count > 0
-            || header.last_idle_deadline > header.service_time.unwrap_or(UnixMillis::ZERO);
+        clock.record_check(is_available, has_silent_voter, self.leader.clock.wall_time.earliest, now);
+        let has_short_timers = context.machines.get_header(self.id).has_short_timers();
         let min_interval_ms =
             if has_short_timers { 0 } else { context.condition.retention_ms / SAVES_PER_RETENTION };
         if is_available && clock.is_save_due(Duration::from_millis(min_interval_ms)) {
             self.save_service_time(context);
+        }
+    }
+
+    /// Stops the service clock if a timer of one of `names` could fire before its request arrives. Other delayed
+    /// requests do not, so that a busy client does not stop the timers of all others. No `names` stands for any.
+    pub(crate) fn record_delayed_requests(&mut self, names: &[StreamName], context: &Context) {
+        if self.get_led_term().is_none() || !context.machines.get_header(self.id).has_short_timers() {
+            return;
+        }
+        let Some(clock) = &mut self.leader.clock.service else { return };
+        let horizon = clock.read_time(context.now).saturating_add(DELAY_REPORT_PAUSE.as_millis() as u64);
+        if names.is_empty() || names.iter().any(|name| context.machines.may_time_out(self.id, name, horizon))
+        {
+            clock.stop_until(context.now + DELAY_REPORT_PAUSE);
         }
     }
 

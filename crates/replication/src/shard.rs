@@ -116,6 +116,11 @@ impl Shard {
                     group.leader.subscriptions.remove(group.id, stream_id, from, worker, &mut self.context);
                 }
             }
+            Message::DelayedRequests { group, names } => {
+                if let Some(group) = self.groups.get_mut(group) {
+                    group.record_delayed_requests(&names, &self.context);
+                }
+            }
             Message::Heartbeat(heartbeat) => self.receive_heartbeat(from, heartbeat),
             _ => {}
         }

@@ -117,6 +117,7 @@ impl Router {
             self.handle_node_failure(node);
         }
         self.requests.advance_timers();
+        self.requests.report_delays();
         self.tails.process_completions(&mut self.requests);
         self.tails.advance_timers(&mut self.requests);
         self.tick_wakers.drain(..).for_each(Waker::wake);

@@ -157,6 +157,17 @@ impl RowCache {
         }
     }
 
+    /// Returns the row of `name` if it is cached or loading.
+    pub fn peek_stream_row(&self, owner: Owner, name: &StreamName) -> Option<&Row> {
+        let slot = self.find_slot(
+            owner,
+            keys::STREAM_TAG,
+            name.as_str().as_bytes(),
+            compute_stream_hash(owner, name),
+        );
+        slot.map(|slot| self.get_row(slot))
+    }
+
     #[inline]
     fn find_slot(&self, owner: Owner, tag: u8, suffix: &[u8], hash: u32) -> Option<Slot> {
         let found = self.table.find(widen_hash(hash), |&(entry_hash, slot)| {

@@ -81,6 +81,13 @@ impl StreamRow {
         }
     }
 
+    /// Returns whether the stream's TTL or timer ends by `time`, unless a request restarts it.
+    pub fn has_timeout_by(&self, time: UnixMillis) -> bool {
+        let ttl_deadline =
+            matches!(self.expiry, tailwater_types::Expiry::IdleSeconds(_)).then_some(self.idle_deadline);
+        ttl_deadline.into_iter().chain(self.get_timer_deadline()).any(|deadline| deadline <= time)
+    }
+
     /// Returns when a stalled copy is aborted, a stream without appends is closed, or the bytes of a
     /// soft-deleted one are discarded.
     fn get_timer_deadline(&self) -> Option<UnixMillis> {

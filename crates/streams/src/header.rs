@@ -73,6 +73,11 @@ impl GroupHeader {
         self.removals.is_some()
     }
 
+    /// Returns whether a stream may have a TTL or a timer.
+    pub fn has_short_timers(&self) -> bool {
+        self.timer_count > 0 || self.last_idle_deadline > self.service_time.unwrap_or(UnixMillis::ZERO)
+    }
+
     /// Returns a new stream ID that is above `floor` and above every earlier one.
     pub fn allocate_stream_id(&mut self, floor: StreamId) -> StreamId {
         let previous_id = self.last_stream_id.0.max(self.get_epoch_base()).max(floor.0);

@@ -1,9 +1,11 @@
 //! The state machines of all of one shard's groups.
 
 use bytes::Bytes;
-use tailwater_types::{GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand, StreamId};
+use tailwater_types::{
+    GroupId, LogIndex, LogPosition, Query, ReadRequest, StreamCommand, StreamId, StreamName,
+};
 
-use crate::cache::{Owner, RowCache, RowLoad, RowMiss};
+use crate::cache::{Owner, Row, RowCache, RowLoad, RowMiss};
 use crate::changes::CapturedChanges;
 use crate::command::{AppendRecord, Applied, Command, LogRecord, WriteResult};
 use crate::group::Group;
@@ -11,6 +13,7 @@ use crate::header::{GroupHeader, TieringStatus};
 use crate::query::QueryPlan;
 use crate::read::ReadPlan;
 use crate::time::GroupTime;
+use crate::time::ServiceMillis;
 use crate::warm_up::{Batch, WARM_UP_BATCH_LENGTH};
 use tailwater_types::cpu_cache::prefetch_value;
 
@@ -227,6 +230,14 @@ impl StateMachines {
     #[inline]
     pub(crate) fn find_open_group(&self, group: GroupId) -> Option<&Group> {
         self.groups.get(group.0 as usize)?.as_deref()
+    }
+
+    /// Returns whether the TTL or timer of `name` ends by the service time `time`, or its row is not cached.
+    pub fn may_time_out(&self, group: GroupId, name: &StreamName, time: ServiceMillis) -> bool {
+        match self.find_open_group(group).and_then(|group| self.cache.peek_stream_row(group.owner, name)) {
+            Some(Row::Stream(row)) => row.as_ref().is_some_and(|stream| stream.has_timeout_by(time)),
+            _ => true,
+        }
     }
 
     /// Returns the applied tiering progress of `group`.

@@ -254,6 +254,13 @@ pub enum Message {
         /// The content.
         payload: Bytes,
     },
+    /// To the shard that owns `group`: a router holds or has refused requests that would restart timers.
+    DelayedRequests {
+        /// The group.
+        group: GroupId,
+        /// The streams of those requests. Empty if they were too many to list.
+        names: Vec<crate::StreamName>,
+    },
 }
 
 /// Accepts outgoing messages without blocking. `destination` may be the sender's own node.

@@ -52,6 +52,7 @@ impl StreamService {
             && self.router.get_stats().request_bytes > RESTRICTED_REQUEST_BYTES;
         let delay = self.router.check_shedding(name, class).or(lacks_memory.then_some(Duration::ZERO))?;
         self.metrics.shed_writes.add(1);
+        self.router.record_refusal(name);
         Some(delay.clamp(MIN_REFUSAL_DELAY, MAX_REFUSAL_DELAY))
     }
 

@@ -213,3 +213,41 @@ fn renew_ttl_at_trim_fork_duplicate_and_repeated_creation() {
         assert!(!has_fired(&mut cluster, Timer::Ttl), "{request:?} did not renew the TTL");
     }
 }
+
+#[test]
+fn ignore_time_in_which_a_router_delays_a_request_of_the_stream() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout] {
+        for (name, is_delayed) in [("stream", true), ("other", false)] {
+            let mut cluster = start_timer(timer);
+            cluster.call_node(1, build_read("other", false));
+            for _ in 0..TIMEOUT_SECONDS + 5 {
+                let names = vec![build_name(name)];
+                cluster.send_message(2, 1, tailwater_types::Message::DelayedRequests { group: GROUP, names });
+                cluster.advance_time(Duration::from_secs(1));
+            }
+            assert_eq!(
+                has_fired(&mut cluster, timer),
+                !is_delayed,
+                "{timer:?} with delayed requests of {name}"
+            );
+            cluster.advance_time(Duration::from_secs(10));
+            assert!(has_fired(&mut cluster, timer), "{timer:?} did not fire after the delay");
+        }
+    }
+}
+
+#[test]
+fn count_no_more_time_than_the_quorum_when_the_clock_of_the_leader_runs_fast() {
+    for timer in [Timer::Ttl, Timer::WriterTimeout] {
+        let mut cluster = start_timer(timer);
+        let mut follower_offset_ms = 100_000;
+        for (true_duration, should_fire) in [(TIMEOUT * 9 / 10, false), (TIMEOUT / 2, true)] {
+            for _ in 0..true_duration.as_millis() / 200 {
+                follower_offset_ms -= 100;
+                [2, 3].into_iter().for_each(|id| cluster[id].clock_offset_ms = follower_offset_ms);
+                cluster.advance_time(Duration::from_millis(300));
+            }
+            assert_eq!(has_fired(&mut cluster, timer), should_fire, "{timer:?}");
+        }
+    }
+}

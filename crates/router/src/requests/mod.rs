@@ -1,6 +1,7 @@
 //! The table of unfinished requests: admission, attempts and results.
 
 mod credits;
+mod delays;
 mod fair_queue;
 mod peers;
 mod results;
@@ -24,6 +25,7 @@ use tailwater_types::{
 
 pub use self::credits::ClientClass;
 use self::credits::Credits;
+use self::delays::DelayedStreams;
 use self::peers::Peers;
 pub(crate) use self::results::RequestOutput;
 use self::results::Results;
@@ -91,6 +93,7 @@ struct Entry {
     owner: Owner,
     state: State,
     reserved_bytes: usize,
+    submission_time: Millis,
     deadline: Millis,
     attempt_timeout: Millis,
     /// Whether an earlier attempt of this write may have been, or may yet be, executed.
@@ -133,6 +136,7 @@ pub(crate) struct Requests {
     /// Unfinished writes.
     write_count: usize,
     credits: Credits,
+    delayed_streams: DelayedStreams,
     session_id: u64,
     last_sequence: u64,
     /// Starts at a random value, so that replies to an earlier process run match no attempt.
@@ -174,6 +178,7 @@ impl Requests {
             read_bytes: 0,
             write_count: 0,
             credits: Credits::default(),
+            delayed_streams: DelayedStreams::default(),
             session_id: random.random(),
             last_sequence: 0,
             last_attempt_number: random.random::<u64>() >> SLOT_BITS,
@@ -257,7 +262,7 @@ impl Requests {
     ) -> Result<usize, RouteError> {
         let group = self.get_group(&name)?;
         let byte_count = REQUEST_OVERHEAD_BYTES + operation.get_byte_count();
-        self.check_admission(byte_count)?;
+        self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name))?;
         let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
         // A producer tuple deduplicates attempts only within one incarnation.
         let has_implicit_condition = session.is_none() && condition.is_none();
@@ -281,10 +286,13 @@ impl Requests {
         read.max_bytes = read.max_bytes.min(page_bytes as u32);
         let byte_count = REQUEST_OVERHEAD_BYTES + read.max_bytes as usize;
         // The last eighth is kept for writes, so that a mass resume cannot get them refused.
-        if self.read_bytes > self.config.get_request_budget_bytes() / 8 * 7 {
+        let is_full = self.read_bytes > self.config.get_request_budget_bytes() / 8 * 7;
+        if is_full || self.check_admission(byte_count).is_err() {
+            if read.renews_ttl {
+                self.record_refusal(&read.name);
+            }
             return Err(RouteError::Unavailable(UnavailableCause::Overloaded));
         }
-        self.check_admission(byte_count)?;
         let slot = self.insert_entry(group, Request::Read(read), owner, byte_count);
         self.dispatch_request(slot);
         Ok(slot)
@@ -337,6 +345,7 @@ impl Requests {
             owner,
             state: State::Waiting,
             reserved_bytes: byte_count,
+            submission_time: self.now,
             deadline: self.now + REQUEST_TIMEOUT,
             attempt_timeout: FIRST_ATTEMPT_TIMEOUT,
             is_ambiguous: false,

@@ -91,6 +91,7 @@ pub struct Harness {
     pub responsive_nodes: Vec<NodeId>,
     pub run_id: RunId,
     pub ping_counts: [usize; 4],
+    pub delay_reports: Vec<(NodeId, Vec<StreamName>)>,
     messages: Vec<(NodeId, Message)>,
 }
 
@@ -109,6 +110,7 @@ impl Harness {
             responsive_nodes: NODES.to_vec(),
             run_id: RunId(1),
             ping_counts: [0; 4],
+            delay_reports: Vec::new(),
             messages: Vec::new(),
         }
     }
@@ -122,6 +124,8 @@ impl Harness {
                 if self.responsive_nodes.contains(&node) {
                     self.deliver_message(node, Message::Pong { worker, run_id: self.run_id });
                 }
+            } else if let Message::DelayedRequests { names, .. } = message {
+                self.delay_reports.push((node, names));
             } else {
                 self.messages.push((node, message));
             }
@@ -137,7 +141,7 @@ impl Harness {
         }
     }
 
-    /// Returns everything but pings.
+    /// Returns everything but pings and reports of delays.
     pub fn take_messages(&mut self) -> Vec<(NodeId, Message)> {
         self.flush_router();
         std::mem::take(&mut self.messages)
