@@ -28,6 +28,8 @@ export type TailwaterChatTransportOptions<M extends UIMessage> = HttpChatTranspo
 interface ChatState {
   /** The last response that a route has named. */
   response?: ChatResponse;
+  /** By stream name, the responses that may still run, but that a later request of this chat has superseded. */
+  readonly supersededResponses: Map<string, ChatResponse>;
   /** The last request that starts a response. */
   sendRequest?: Promise<ChatResponse>;
   /** Whether `sendRequest` is unanswered or has failed. */
@@ -80,6 +82,10 @@ function loadContinuedMessage(chatId: string, streamName: string): UIMessage | u
   }
 }
 
+function isSuperseded(chat: ChatState, response: ChatResponse): boolean {
+  return chat.supersededResponses.get(response.stream.name) === response;
+}
+
 /** Whether the route has used the name of `response` again for a later one. */
 async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortSignal): Promise<boolean> {
   const metadata = incarnation === undefined ? undefined : await stream.getMetadata(signal && { signal });
@@ -122,8 +128,15 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   override async reconnectToStream(
     options: ReconnectOptions<M>,
   ): Promise<ReadableStream<UIMessageChunk> | null> {
-    const response = await this.#findResponse(this.#getChat(options.chatId), options);
-    return response ? this.#createRead(response, options, true).createStream() : null;
+    const chat = this.#getChat(options.chatId);
+    for (;;) {
+      const { sendRequest } = chat;
+      const response = await this.#findResponse(chat, options);
+      // After a send during the lookup, `response` can be one that the chat has already received.
+      if (chat.sendRequest !== sendRequest) continue;
+      if (!response || isSuperseded(chat, response)) return null;
+      return this.#createRead(response, options, true).createStream();
+    }
   }
 
   /**
@@ -156,7 +169,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
   }
 
   #getChat(chatId: string): ChatState {
-    const chat = this.#chats.get(chatId) ?? {};
+    const chat = this.#chats.get(chatId) ?? { supersededResponses: new Map() };
     this.#chats.set(chatId, chat);
     return chat;
   }
@@ -188,6 +201,9 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     // After `stop`, a later message can have its answer first.
     if (chat.sendOptions !== options) return response;
     saveContinuedMessage(options.chatId, response);
+    if (chat.response?.isClosed === false)
+      chat.supersededResponses.set(chat.response.stream.name, chat.response);
+    chat.supersededResponses.delete(response.stream.name);
     Object.assign(chat, { response, isSendUnanswered: false, isResponseUnknown: false });
     return response;
   }
@@ -203,15 +219,16 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
     const { sendRequest } = chat;
     const body = await super.reconnectToStream(options);
     let response = body ? await this.#parseAnswer(body) : undefined;
-    const lastResponse = chat.response;
-    if (response && response.stream.name === lastResponse?.stream.name) {
-      if (!(await isReplaced(lastResponse, options.abortSignal))) response = lastResponse;
-    } else if (response) {
-      response.continuedMessage = loadContinuedMessage(options.chatId, response.stream.name);
+    if (response) {
+      const { name } = response.stream;
+      const known = name === chat.response?.stream.name ? chat.response : chat.supersededResponses.get(name);
+      if (!known) response.continuedMessage = loadContinuedMessage(options.chatId, name);
+      else if (!(await isReplaced(known, options.abortSignal))) response = known;
     }
     // The response to a message that was sent meanwhile is newer.
-    if (chat.sendRequest === sendRequest)
-      Object.assign(chat, { isResponseUnknown: false }, response && { response });
+    if (chat.sendRequest !== sendRequest) return response;
+    chat.isResponseUnknown = false;
+    if (response && !isSuperseded(chat, response)) chat.response = response;
     return response;
   }
 

@@ -29,7 +29,10 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
   const backendClient = new Client({ endpoints });
 
   /** Sends a message, and appends `chunks` to its response. Without `laterRouteGate`, later responses fail. */
-  async function startChat(chunks, { nodeFetch, chatSdk = sdk, laterRouteGate, ...options } = {}) {
+  async function startChat(
+    chunks,
+    { nodeFetch, chatSdk = sdk, laterRouteGate, resumptionGate, ...options } = {},
+  ) {
     const streams = [];
     const answerRoute = async (_, { method }) => {
       if (method === "POST") {
@@ -37,7 +40,9 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
         await stream.create({ contentType: "application/json" });
         if (streams.push(stream) > 1) await (laterRouteGate ?? stream.close("failed"));
       }
-      return Response.json({ stream: streams.at(-1).name });
+      const answer = Response.json({ stream: streams.at(-1).name });
+      if (method !== "POST" && resumptionGate) await Object.assign(resumptionGate, { isAwaited: true });
+      return answer;
     };
     const client = new Client({ endpoints, fetch: nodeFetch });
     const createChat = () =>
@@ -77,6 +82,32 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
       },
     );
   }
+
+  await context.test("a resumption that overlaps a send repeats no tool call", async () => {
+    const [resumptionGate, laterRouteGate] = [createGate(), createGate()];
+    let callCount = 0;
+    const { chat, producer, streams } = await startChat([...START_CHUNKS, buildCall("a")], {
+      laterRouteGate,
+      resumptionGate,
+      onToolCall: () => void callCount++,
+    });
+    await waitUntil("the call is delivered", () => callCount === 1);
+    await chat.stop();
+    await producer.close();
+    const resumption = chat.resumeStream();
+    await waitUntil("the route has named the first response", () => resumptionGate.isAwaited);
+    const completion = chat.sendMessage({ text: "Next" });
+    await waitUntil("the second response exists", () => streams.length === 2);
+    await streams[1].createMessageProducer().pipeFrom(buildText("Second."));
+    laterRouteGate.resolve();
+    await completion;
+    resumptionGate.resolve();
+    await resumption;
+    // A route can also name the first response because that ends last.
+    streams.reverse();
+    await chat.resumeStream();
+    assert.deepEqual([callCount, chat.messages.length, chat.getResponseText()], [1, 4, "Second."]);
+  });
 
   await context.test("cancelResponse closes a resumed response that reuses a stream name", async () => {
     const { chat, completion, producer, streams } = await startChat(buildText("First."));
