@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { request } from "node:http";
+import { connect } from "node:http2";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -111,7 +112,17 @@ test("answer other clients while a reader does not read its socket", TEST_OPTION
     for (const response of responses) assert.equal(response.resume().statusCode, 200);
     await sleep(200);
   }
-  assert.ok(Buffer.concat(await stalledResponse.toArray()).equals(Buffer.concat(chunks)));
+  // The same holds for the requests of one HTTP/2 client, whose connection window exceeds that of a stream.
+  const session = connect(proxyUrl);
+  context.after(() => session.destroy());
+  await once(session, "connect");
+  session.setLocalWindowSize(16 * 1024 * 1024);
+  const path = `${url.slice(proxyUrl.length)}&offset=-1`;
+  const stalledStream = session.request({ ":path": path });
+  await once(stalledStream, "response");
+  const responses = [session.request({ ":path": path }), stalledStream, stalledResponse];
+  for (const response of responses)
+    assert.ok(Buffer.concat(await response.toArray()).equals(Buffer.concat(chunks)));
 });
 
 test("let an EventSource reconnect while no node is reachable", TEST_OPTIONS, async (context) => {
