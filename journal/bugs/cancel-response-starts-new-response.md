@@ -1,0 +1,12 @@
+# `cancelResponse` started a new response, which ran the stopped tool
+
+**Found by** an independent tester (a model).
+
+**How it showed.** Stop was pressed between a client tool's output and the next token. With `sendAutomaticallyWhen`, 5 of 5 chats sent a new request.
+
+**Cause.** The transport ended the read normally, and the AI SDK takes only an `AbortError` for a stop.
+
+**Fix** (e819f92). The read of a cancelled response ends with that error, on every device. It also does if the response completed before this device's
+closure arrived.
+
+**Tests.** "cancelResponse starts no further response" in `clients/typescript/test/ai-sdk-races.test.js` fails without it.
