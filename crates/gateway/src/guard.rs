@@ -88,6 +88,7 @@ impl<'a> Credentials<'a> {
 
 /// One thread's checks of origins and tokens.
 pub struct AccessGuard {
+    keys: Option<Arc<SharedKeys>>,
     verifier: Option<RefCell<TokenVerifier>>,
     unrestricted_grant: Rc<Grant>,
     allowed_origins: AllowedOrigins,
@@ -99,6 +100,7 @@ impl AccessGuard {
     pub fn new(config: &AccessConfig) -> Self {
         let create_verifier = |keys| RefCell::new(TokenVerifier::new(keys, config.token_cache_bytes));
         Self {
+            keys: config.keys.clone(),
             verifier: config.keys.clone().map(create_verifier),
             unrestricted_grant: Rc::new(Grant::build_unrestricted()),
             allowed_origins: config.allowed_origins.clone(),
@@ -112,15 +114,18 @@ impl AccessGuard {
         path: &str,
         credentials: &Credentials<'_>,
     ) -> Result<(), Problem> {
-        let path = path.trim_end_matches('/');
-        if matches!(path, "/healthz" | "/readyz") {
+        if is_health_path(path) {
             return Ok(());
         }
         let grant = self.authenticate_request(credentials)?;
-        if path == "/metrics" && grant.authorize_prefix("", Action::Metrics).is_ok() {
+        if path.trim_end_matches('/') == "/metrics" && grant.authorize_prefix("", Action::Metrics).is_ok() {
             return Ok(());
         }
         Ok(grant.authorize_prefix("", Action::Admin)?)
+    }
+
+    pub(crate) fn get_key_version(&self) -> u64 {
+        self.keys.as_ref().map_or(0, |keys| keys.get_version())
     }
 
     /// Returns what the sender of a request may do.
@@ -156,6 +161,11 @@ impl AccessGuard {
     pub(crate) fn get_origin(&self, index: usize) -> ByteString {
         self.allowed_origins.get_origins()[index].as_str().into()
     }
+}
+
+/// Returns whether `path` is a health check, which needs no token.
+pub(crate) fn is_health_path(path: &str) -> bool {
+    matches!(path.trim_end_matches('/'), "/healthz" | "/readyz")
 }
 
 /// Returns when a tail that `grant` authorized must end.

@@ -101,6 +101,8 @@ pub struct ReadQuery {
     pub conditions: ConditionalHeaders,
     /// When the token expires, which ends a live read.
     pub token_deadline: Option<Instant>,
+    /// The version of the token keys from before the token was verified.
+    pub key_version: u64,
 }
 
 impl StreamRequest {
@@ -337,6 +339,7 @@ impl ReadQuery {
             conditions: head.headers.conditions.clone(),
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             token_deadline: None,
+            key_version: 0,
         })
     }
 }

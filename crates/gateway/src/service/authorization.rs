@@ -21,6 +21,9 @@ pub(super) fn authorize_route(
     match route {
         Route::Stream(StreamRequest::Preflight) => Ok(false),
         Route::Stream(request) => {
+            if let StreamRequest::Read(query) = request {
+                query.key_version = guard.get_key_version();
+            }
             let grant = guard.authenticate_request(credentials)?;
             authorize_stream_request(&grant, request)?;
             Ok(grant.authorize_routes().is_ok())

@@ -16,6 +16,7 @@ use super::timing::TraceOptions;
 use super::write::CompleteAppend;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
 use crate::client::Client;
+use crate::guard::is_health_path;
 use crate::protocol::batch::{BATCH_PATH, parse_batch};
 use crate::protocol::entity_tag::ConditionalHeaders;
 use crate::protocol::event_source::{convert_retryable_error, is_event_source};
@@ -76,7 +77,8 @@ impl ParsedRequest {
             Route::Stream(request) => request.uses_body().then_some(MAX_APPEND_BYTES),
             Route::Batch(_) => Some(MAX_APPEND_BYTES),
             Route::Routes(_) => None,
-            Route::Admin(_) => Some(MAX_ADMIN_BODY_BYTES),
+            // A request without a token must hold no upload memory.
+            Route::Admin(request) => (!is_health_path(&request.path)).then_some(MAX_ADMIN_BODY_BYTES),
         }
     }
 }

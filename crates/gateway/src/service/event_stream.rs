@@ -52,7 +52,7 @@ pub struct EventStream {
     heartbeat_interval: Duration,
     earliest_end: Instant,
     rotation_time: Option<Instant>,
-    /// The token keys, and their version when the response began.
+    /// The token keys, and their version when the token was verified.
     token_keys: Option<(Arc<SharedKeys>, u64)>,
     _reservation: Reservation,
 }
@@ -70,6 +70,9 @@ impl EventStream {
         let add_jitter =
             |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
         let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
+        let token_keys = config.access.keys.clone().map(|keys| (keys, query.key_version));
+        let is_token_outdated = token_keys.as_ref().is_some_and(|(keys, version)| keys.get_version() != *version);
+        let token_deadline = if is_token_outdated { Some(now) } else { query.token_deadline };
         let mut stream = Self {
             phase: if first_chunk.is_some() { Phase::Streaming } else { Phase::Starting },
             reader: TailReader::new(tail, client, first_chunk),
@@ -80,8 +83,8 @@ impl EventStream {
                 .heartbeat_seconds
                 .map_or(config.sse_heartbeat_interval, |seconds| Duration::from_secs(seconds.into())),
             earliest_end: now + MIN_RESPONSE_DURATION,
-            rotation_time: rotation_time.into_iter().chain(query.token_deadline).min(),
-            token_keys: config.access.keys.as_ref().map(|keys| (keys.clone(), keys.get_version())),
+            rotation_time: rotation_time.into_iter().chain(token_deadline).min(),
+            token_keys,
             _reservation: reservation,
         };
         stream.schedule_timer(now);
