@@ -30,6 +30,9 @@ impl RouterHandle {
         let offset = match end {
             ReadStart::Beginning => info.start_offset,
             ReadStart::Tail => info.tail_offset,
+            ReadStart::At(token) | ReadStart::Pinned(token) if !info.accepts_token(token) => {
+                return Err(StreamError::IncarnationMismatch.into());
+            }
             ReadStart::At(token) | ReadStart::Pinned(token) => resolve_token(info, token)?,
         };
         if offset > info.start_offset {
@@ -106,9 +109,10 @@ impl RouterHandle {
     }
 }
 
-/// Returns the offset of `token`. The official suite expects "beyond the tail" for any incarnation.
+/// Returns the offset of `token`. The official suite expects "beyond the tail" also for the highest stream ID.
 pub(super) fn resolve_token(info: &StreamInfo, token: OffsetToken) -> Result<StreamOffset> {
-    if token.offset > info.tail_offset {
+    let is_earlier_incarnation = token.stream_id < info.stream_id && !info.accepts_token(token);
+    if token.offset > info.tail_offset && !is_earlier_incarnation {
         Err(StreamError::OffsetBeyondTail(info.build_token(info.tail_offset)).into())
     } else if info.accepts_token(token) {
         Ok(token.offset)
