@@ -135,3 +135,18 @@ fn match_entity_tag_after_trim_but_send_changed_body() {
         assert_eq!(client.send("GET", "s", &[("if-none-match", tag)], "").await.read_body().await, "cd");
     });
 }
+
+#[test]
+fn report_recreation_for_old_token_beyond_the_new_tail() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        let old_stream = client.send("PUT", "s", &[TEXT], "first incarnation").await;
+        let token = old_stream.get_header("stream-next-offset").unwrap();
+        client.send("DELETE", "s", &[], "").await;
+        client.create_stream("s", &[TEXT], "x").await;
+        let trim = client.send("POST", &format!("/v1/trim/s?offset={token}"), &[], "").await;
+        trim.assert_problem(410, "stream_recreated").await;
+        let fork_headers = [("stream-forked-from", "/v1/stream/s"), ("stream-fork-offset", token)];
+        client.send("PUT", "fork", &fork_headers, "").await.assert_problem(410, "stream_recreated").await;
+    });
+}
