@@ -25,7 +25,8 @@ pub enum TailPolicy {
     EndNow,
 }
 
-/// A reader's cursor in one incarnation of a stream. It stays open across leader changes.
+/// A reader's cursor in one incarnation of a stream. It stays open across leader changes, and fails
+/// after 20 s without a leader.
 pub struct Tail {
     handle: RouterHandle,
     slot: usize,
@@ -81,8 +82,8 @@ impl Tail {
     /// Returns whether the reader should reconnect, so that a load balancer can choose another node.
     pub fn should_reconnect(&self) -> bool {
         self.handle.inspect_router(|router| {
-            router.tail_policy != TailPolicy::Keep
-                && router.requests.now >= self.opened_at + MIN_TAIL_DURATION
+            let is_old = router.requests.now >= self.opened_at + MIN_TAIL_DURATION;
+            router.tails.is_draining() || (router.tail_policy != TailPolicy::Keep && is_old)
         })
     }
 

@@ -28,6 +28,8 @@ const ROTATION_JITTER: f64 = 0.2;
 const HEARTBEAT_BATCH_COUNT: u32 = 16;
 /// After the token keys change, responses end at random times within this many heartbeat intervals.
 const KEY_CHANGE_HEARTBEAT_COUNT: f64 = 3.0;
+/// A response that is to end is aborted if the next part of its open event takes longer than this to read.
+const LAST_EVENT_READ_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy)]
 enum Phase {
@@ -35,7 +37,10 @@ enum Phase {
     Starting,
     Streaming,
     /// The response ends after the data event that is open.
-    FinishingEvent,
+    FinishingEvent {
+        /// Whether the timer limits the wait for the event's next part.
+        is_waiting: bool,
+    },
     /// Waiting for `earliest_end`. The client is expected to reconnect.
     Ending,
     Ended,
@@ -71,7 +76,8 @@ impl EventStream {
             |interval: Duration| interval.mul_f64(1.0 + rand::random_range(0.0..ROTATION_JITTER));
         let rotation_time = config.sse_rotation_interval.map(|interval| now + add_jitter(interval));
         let token_keys = config.access.keys.clone().map(|keys| (keys, query.key_version));
-        let is_token_outdated = token_keys.as_ref().is_some_and(|(keys, version)| keys.get_version() != *version);
+        let is_token_outdated =
+            token_keys.as_ref().is_some_and(|(keys, version)| keys.get_version() != *version);
         let token_deadline = if is_token_outdated { Some(now) } else { query.token_deadline };
         let mut stream = Self {
             phase: if first_chunk.is_some() { Phase::Streaming } else { Phase::Starting },
@@ -113,20 +119,33 @@ impl EventStream {
                         ))
                     }
                     Phase::Streaming if self.timer.is_elapsed() => self.handle_timer(),
-                    Phase::FinishingEvent if !is_inside_event => self.handle_item(TailItem::Draining),
-                    Phase::Streaming | Phase::FinishingEvent => {
-                        match self.reader.poll_item(max_bytes, is_inside_event, context) {
-                            Poll::Ready(item) => self.handle_item(item),
-                            Poll::Pending if is_inside_event => return Poll::Pending,
-                            Poll::Pending if self.reader.get_tail().should_reconnect() => {
-                                self.handle_item(TailItem::Draining)
-                            }
-                            Poll::Pending => {
-                                ready!(self.timer.as_mut().poll(context));
-                                self.handle_timer()
-                            }
-                        }
+                    // In a JSON replay, nearly every part ends one event and opens the next.
+                    Phase::Streaming if is_inside_event && self.reader.get_tail().should_reconnect() => {
+                        self.finish_event();
+                        None
                     }
+                    Phase::FinishingEvent { .. } if !is_inside_event => self.handle_item(TailItem::Draining),
+                    Phase::FinishingEvent { is_waiting } => {
+                        let poll = self.reader.poll_item(max_bytes, true, context);
+                        self.phase = Phase::FinishingEvent { is_waiting: poll.is_pending() };
+                        let Poll::Ready(item) = poll else {
+                            if !is_waiting {
+                                self.timer.as_mut().reset(Instant::now() + LAST_EVENT_READ_TIMEOUT);
+                            }
+                            return self.timer.as_mut().poll(context).map(|()| Some(Err(BodyAborted)));
+                        };
+                        self.handle_item(item)
+                    }
+                    Phase::Streaming => match self.reader.poll_item(max_bytes, is_inside_event, context) {
+                        Poll::Ready(item) => self.handle_item(item),
+                        Poll::Pending if self.reader.get_tail().should_reconnect() => {
+                            self.handle_item(TailItem::Draining)
+                        }
+                        Poll::Pending => {
+                            ready!(self.timer.as_mut().poll(context));
+                            self.handle_timer()
+                        }
+                    },
                     // Some clients would take the incomplete event of a cleanly ended response for data.
                     Phase::Ending | Phase::Ended if is_inside_event => {
                         return Poll::Ready(Some(Err(BodyAborted)));
@@ -177,8 +196,7 @@ impl EventStream {
             self.rotation_time = self.rotation_time.into_iter().chain([now + delay]).min();
         }
         if self.rotation_time.is_some_and(|time| now >= time) {
-            self.encoder.end_after_event();
-            self.phase = Phase::FinishingEvent;
+            self.finish_event();
             return None;
         }
         self.schedule_timer(now);
@@ -189,6 +207,11 @@ impl EventStream {
         let period = self.heartbeat_interval / HEARTBEAT_BATCH_COUNT;
         let heartbeat_time = self.reader.get_client().align_time(now + self.heartbeat_interval, period);
         self.timer.as_mut().reset(self.rotation_time.map_or(heartbeat_time, |time| time.min(heartbeat_time)));
+    }
+
+    fn finish_event(&mut self) {
+        self.encoder.end_after_event();
+        self.phase = Phase::FinishingEvent { is_waiting: false };
     }
 
     fn begin_ending(&mut self) {

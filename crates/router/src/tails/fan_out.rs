@@ -69,6 +69,10 @@ impl Tails {
         self.wake_all_readers();
     }
 
+    pub fn is_draining(&self) -> bool {
+        self.is_draining
+    }
+
     pub fn wake_all_readers(&mut self) {
         for slot in self.subscriptions.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
             self.schedule_wake_pass(slot);

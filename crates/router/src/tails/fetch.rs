@@ -79,9 +79,7 @@ impl Tails {
         offset: StreamOffset,
         result: Result<ReadResult, RouteError>,
     ) {
-        if let Err(RouteError::Unavailable(UnavailableCause::NoLeader | UnavailableCause::Overloaded)) =
-            result
-        {
+        if let Err(RouteError::Unavailable(UnavailableCause::Overloaded)) = result {
             return self.delay_fetch(stream, offset);
         }
         let Some((subscription_slot, reader_slots)) = self.take_fetch(stream, offset) else { return };

@@ -7,9 +7,9 @@ use tailwater_types::{Expiry, OffsetToken, ReadRequest, ReadResult, ReadStart, S
 use super::refresh_queue::Priority;
 use super::subscription::Failure;
 use super::{StreamKey, TailRead, Tails};
-use crate::RouteError;
 use crate::config::Millis;
 use crate::requests::{Attempt, Requests};
+use crate::{RouteError, UnavailableCause};
 
 /// A stream that has changed within this time is refreshed first.
 const RECENT_ACTIVITY_TIME: Millis = 10_000;
@@ -62,6 +62,14 @@ impl Tails {
         result: Result<(ReadResult, Attempt), RouteError>,
     ) {
         self.refresh_queue.finish_refresh(stream.group);
+        if matches!(result, Err(RouteError::Unavailable(UnavailableCause::NoLeader))) {
+            // The group's other refreshes would fail a few at a time, each after the same timeout.
+            for stream in self.refresh_queue.list_waiting_streams(stream.group).into_iter().chain([stream]) {
+                if let Some(slot) = self.find_subscription(stream) {
+                    self.fail_subscription(slot, Failure::NoLeader);
+                }
+            }
+        }
         let Some(slot) = self.find_subscription(stream) else {
             if let Ok((Ok(_), attempt)) = result {
                 self.send_unsubscribe(requests, attempt.node, stream);

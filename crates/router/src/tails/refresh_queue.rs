@@ -72,6 +72,13 @@ impl RefreshQueue {
         None
     }
 
+    /// Returns the streams of `group` whose refreshes have not started.
+    pub fn list_waiting_streams(&self, group: GroupId) -> Vec<StreamKey> {
+        let stream_ids =
+            self.groups.get(&group).into_iter().flat_map(|queue| queue.stream_ids.iter().flatten());
+        stream_ids.map(|&stream_id| StreamKey { group, stream_id }).collect()
+    }
+
     pub fn finish_refresh(&mut self, group: GroupId) {
         let queue = self.groups.get_mut(&group).expect("a group with a refresh has a queue");
         queue.unfinished_count -= 1;

@@ -8,9 +8,9 @@ use tailwater_types::{
 use super::attachment::Attachment;
 use super::window::{BASE_WINDOW_BYTES, MAX_WINDOW_BYTES, Window};
 use super::{StreamKey, Tails};
-use crate::TailItem;
 use crate::config::Millis;
 use crate::requests::Requests;
+use crate::{RouteError, TailItem, UnavailableCause};
 
 /// A subscription outlives its last reader by this long, so that the next long-poll reuses it.
 const LINGER_TIME: Millis = 2_000;
@@ -27,12 +27,15 @@ pub(super) const NEVER: Millis = Millis::MAX;
 pub(super) enum Failure {
     /// The leader contradicts the known end of the stream.
     RolledBack,
+    /// A refresh in its group has found no leader, which another node may reach.
+    NoLeader,
 }
 
 impl From<Failure> for TailItem {
     fn from(failure: Failure) -> Self {
         match failure {
             Failure::RolledBack => Self::RolledBack,
+            Failure::NoLeader => Self::Failed(RouteError::Unavailable(UnavailableCause::NoLeader)),
         }
     }
 }

@@ -347,3 +347,30 @@ fn fail_readers_and_replace_subscription_when_recovery_shortens_stream() {
         assert_eq!(harness.router.get_stats(), RouterStats::default());
     }
 }
+
+#[test]
+fn fail_all_tails_of_group_whose_leader_stays_unreachable() {
+    let mut harness = Harness::with_config(1024, 64 << 20, 1);
+    // More streams than one group refreshes at once.
+    let names =
+        (0..).map(|index| format!("s{index}")).filter(|name| build_name(name).get_group(1024) == GROUP);
+    let mut tails: Vec<_> = (1..=10)
+        .zip(names)
+        .flat_map(|(id, name)| open_tails(&mut harness, &name, &build_info(id, StreamOffset::ZERO), 1))
+        .collect();
+    harness.responsive_nodes.clear();
+    harness.advance_time(15_000);
+    assert!(tails.iter_mut().all(|tail| tail.poll_item().is_none()));
+    harness.advance_time(15_000);
+    assert!(tails.iter_mut().all(|tail| matches!(tail.poll_item(), Some(TailItem::Failed(_)))));
+}
+
+#[test]
+fn fail_tail_whose_fetch_gets_no_answer() {
+    let mut harness = Harness::new();
+    let mut tail = open_tail(&mut harness);
+    push_bytes(&harness, StreamOffset(3), "de");
+    assert!(tail.poll_item().is_none());
+    harness.advance_time(21_000);
+    assert!(matches!(tail.poll_item(), Some(TailItem::Failed(_))));
+}
