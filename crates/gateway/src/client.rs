@@ -28,6 +28,7 @@ pub struct Client {
     pub worker: Rc<WorkerResources>,
     start_time: Instant,
     page_budget: OnceCell<Budget>,
+    cold_page_budget: OnceCell<Budget>,
     first_read_budget: OnceCell<Budget>,
     upload_token: OnceCell<Rc<()>>,
 }
@@ -38,6 +39,7 @@ impl Client {
             worker,
             start_time: Instant::now(),
             page_budget: OnceCell::new(),
+            cold_page_budget: OnceCell::new(),
             first_read_budget: OnceCell::new(),
             upload_token: OnceCell::new(),
         }
@@ -54,9 +56,11 @@ impl Client {
     }
 
     /// Returns the limit on the pages that this connection has requested but not sent. It bounds the connection's
-    /// part of the worker's queues, and keeps its responses from evicting each other's pages.
-    pub fn get_page_budget(&self) -> &Budget {
-        self.page_budget.get_or_init(|| Budget::new(4 * MAX_READ_PAGE_BYTES))
+    /// part of the worker's queues, and keeps its responses from evicting each other's pages. Cold pages have a
+    /// limit of their own, so that local ones do not wait for the object store.
+    pub fn get_page_budget(&self, is_cold: bool) -> &Budget {
+        let budget = if is_cold { &self.cold_page_budget } else { &self.page_budget };
+        budget.get_or_init(|| Budget::new(4 * MAX_READ_PAGE_BYTES))
     }
 
     /// Notes that the connection has several requests at once. Any other needs no limit on its first reads.

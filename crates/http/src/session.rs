@@ -135,6 +135,12 @@ impl ServerSession {
         matches!(&self.0, Version::Http2(session) if session.is_stream_blocked(key))
     }
 
+    /// Returns whether a response has a window of its own, and other responses have used the connection's in the
+    /// interval before the latest [`Self::run_maintenance`]. Its client has then not stalled.
+    pub fn is_waiting_for_turn(&self, key: RequestKey) -> bool {
+        matches!(&self.0, Version::Http2(session) if session.is_waiting_for_turn(key))
+    }
+
     /// Lets the client send a request's body up to `total_bytes`. The first 128 KiB need no such call.
     pub fn allow_body_bytes(&mut self, key: RequestKey, total_bytes: u32, output: &mut Vec<u8>) {
         if let Version::Http2(session) = &mut self.0 {

@@ -3,6 +3,7 @@
 //! A page is requested only when the client can take bytes, and waits for the client in the worker's page cache.
 //! An evicted page is read again, so any number of slow clients neither exceed the budget nor get aborted.
 
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -12,6 +13,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, OptionFuture};
 use tailwater_budget::{Budget, Reservation};
+use tailwater_router::{RouteError, UnavailableCause};
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
 use tailwater_types::{StreamName, StreamOffset};
 use tokio::time::{Instant, timeout};
@@ -31,6 +33,8 @@ const SLOW_PAGE_TIME: Duration = Duration::from_secs(1);
 /// A read that takes longer waits for the object store or an election. It stops delaying other reads, and only
 /// the router's budget bounds it.
 const READ_RESERVATION_TIME: Duration = Duration::from_millis(100);
+/// A page that is read ahead gets one of the router's timeouts of 20 s, and a short retry.
+const READ_AHEAD_TIMEOUT: Duration = Duration::from_secs(22);
 
 /// Runs the first read of a response, whose size is unknown.
 pub async fn start_read<T, Reply: Future<Output = Result<T, Problem>>>(
@@ -38,15 +42,17 @@ pub async fn start_read<T, Reply: Future<Output = Result<T, Problem>>>(
     submit_read: impl Fn() -> Reply,
 ) -> Result<T, Problem> {
     let budget = &client.get_budgets().small_reads;
-    read_within_budget(client.get_first_read_budget(), budget, FIRST_READ_BYTES, submit_read).await
+    read_within_budget(client.get_first_read_budget(), budget, FIRST_READ_BYTES, submit_read, || ()).await
 }
 
 /// Calls `submit_read` once both budgets have `byte_count` bytes, and again while the leader is short of memory.
+/// Calls `handle_delay` if a read takes longer than [`READ_RESERVATION_TIME`].
 async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
     client_budget: Option<&Budget>,
     budget: &Budget,
     byte_count: usize,
     submit_read: impl Fn() -> Reply,
+    handle_delay: impl Fn(),
 ) -> Result<T, Problem> {
     retry_after_overload(async || {
         let client_share =
@@ -57,7 +63,10 @@ async fn read_within_budget<T, Reply: Future<Output = Result<T, Problem>>>(
         drop((reservation, client_share));
         match prompt_result {
             Ok(result) => result,
-            Err(_) => reply.await,
+            Err(_) => {
+                handle_delay();
+                reply.await
+            }
         }
     })
     .await
@@ -71,7 +80,8 @@ enum PageOrigin {
     ReadAhead(Box<ReadAhead>),
 }
 
-type LoadedPage = Result<(Page, PageOrigin), Problem>;
+/// Also holds whether the read was slow.
+type LoadedPage = Result<(Page, PageOrigin, bool), Problem>;
 
 enum State {
     Empty,
@@ -87,11 +97,20 @@ pub struct PageReader {
     state: State,
     origin: Option<PageOrigin>,
     page_bytes: usize,
+    /// Whether the latest single read was slow, so that the next page is probably in the object store.
+    is_cold: bool,
 }
 
 impl PageReader {
     pub fn new(source: PageSource, client: Rc<Client>) -> Self {
-        Self { source, client, state: State::Empty, origin: None, page_bytes: MAX_READ_PAGE_BYTES }
+        Self {
+            source,
+            client,
+            state: State::Empty,
+            origin: None,
+            page_bytes: MAX_READ_PAGE_BYTES,
+            is_cold: false,
+        }
     }
 
     pub fn get_client(&self) -> &Client {
@@ -137,6 +156,7 @@ impl PageReader {
                 unread,
                 self.page_bytes,
                 self.origin.take(),
+                self.is_cold,
             );
             self.state = State::Loading(load.boxed_local());
         }
@@ -169,9 +189,9 @@ impl PageReader {
     fn poll_load(&mut self, context: &mut Context<'_>) -> Poll<()> {
         let State::Loading(load) = &mut self.state else { return Poll::Ready(()) };
         match ready!(load.poll_unpin(context)) {
-            Ok((page, origin)) => {
+            Ok((page, origin, is_cold)) => {
                 self.hold_page(page, context);
-                self.origin = Some(origin);
+                (self.origin, self.is_cold) = (Some(origin), is_cold);
             }
             Err(problem) => {
                 tracing::debug!(stream_id = %self.source.stream_id, ?problem, "cannot read a page");
@@ -202,6 +222,7 @@ async fn load_page(
     unread: Range<StreamOffset>,
     page_bytes: usize,
     previous_origin: Option<PageOrigin>,
+    is_cold: bool,
 ) -> LoadedPage {
     let budgets = client.get_budgets();
     let byte_count = (unread.end - unread.start).min(page_bytes as u64) as usize;
@@ -214,17 +235,27 @@ async fn load_page(
     };
     // After a failure, the single read below retries or reports the cause.
     if let Some(mut read_ahead) = read_ahead
-        && let Ok(page) = read_ahead.take_next_page().await
+        && let Ok(page) = timeout(READ_AHEAD_TIMEOUT, read_ahead.take_next_page())
+            .await
+            .map_err(|_| RouteError::Unavailable(UnavailableCause::NoLeader))?
     {
-        return Ok((page, PageOrigin::ReadAhead(read_ahead)));
+        return Ok((page, PageOrigin::ReadAhead(read_ahead), is_cold));
     }
-    let share = client.get_page_budget().reserve_bytes(byte_count).await;
+    let share = RefCell::new(client.get_page_budget(is_cold).reserve_bytes(byte_count).await);
+    let is_slow = Cell::new(false);
+    let handle_delay = || {
+        is_slow.set(true);
+        if !is_cold {
+            share.borrow_mut().shrink_to(0);
+        }
+    };
     let budget = if byte_count <= SMALL_BODY_BYTES && byte_count < page_bytes {
         &budgets.small_reads
     } else {
         &budgets.bulk_reads
     };
     let range = unread.start..unread.start + byte_count as u64;
-    let data = read_within_budget(None, budget, byte_count, || source.read_page(range.clone())).await?;
-    Ok((Page { offset: range.start, data }, PageOrigin::Single(share)))
+    let data = read_within_budget(None, budget, byte_count, || source.read_page(range.clone()), handle_delay)
+        .await?;
+    Ok((Page { offset: range.start, data }, PageOrigin::Single(share.into_inner()), is_slow.get()))
 }

@@ -192,7 +192,10 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             self.session.begin_shutdown(&mut buffers.output);
         }
         let SharedBuffers { output, date, backlog, downloads, .. } = buffers;
-        let (unsent_bytes, output_limit_bytes) = (self.unsent_bytes, self.compute_output_limit(backlog));
+        // Each response keeps less unsent output as the backlog fills, so that thousands of slow ones fit into it.
+        let part_limit_bytes = OUTPUT_LIMIT_BYTES >> (backlog.get_used_percent() / 10).min(5);
+        let (unsent_bytes, output_limit_bytes) =
+            (self.unsent_bytes, self.compute_output_limit(part_limit_bytes));
         let session = &mut self.session;
         let mut responder = Responder {
             session,
@@ -202,6 +205,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
             downloads,
             unsent_bytes,
             output_limit_bytes,
+            part_limit_bytes,
             allows_bulk: false,
             excluded_bytes: 0,
         };
@@ -253,10 +257,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         }
     }
 
-    /// Each connection keeps less unsent output as the backlog fills, so that thousands of slow ones fit into it.
-    fn compute_output_limit(&self, backlog: &Backlog) -> usize {
-        let limit_bytes = OUTPUT_LIMIT_BYTES >> (backlog.get_used_percent() / 10).min(5);
-        (limit_bytes * self.exchanges.get_request_count().max(1)).min(OUTPUT_LIMIT_BYTES)
+    fn compute_output_limit(&self, part_limit_bytes: usize) -> usize {
+        (part_limit_bytes * self.exchanges.get_request_count().max(1)).min(OUTPUT_LIMIT_BYTES)
     }
 
     /// Returns whether the socket may have more input, in which case no wake-up is registered.

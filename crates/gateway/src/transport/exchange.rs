@@ -32,6 +32,8 @@ pub struct Responder<'a> {
     pub unsent_bytes: usize,
     /// At most [`OUTPUT_LIMIT_BYTES`].
     pub output_limit_bytes: usize,
+    /// The limit on one part of a body. At most `output_limit_bytes`.
+    pub part_limit_bytes: usize,
     /// Whether the scheduler has granted this turn to bulk work.
     pub allows_bulk: bool,
     /// The length of the prefix of `output` that does not count against the limit.
@@ -218,7 +220,10 @@ impl Exchange {
                 }
                 false
             }
-            Self::Sending(outgoing) => outgoing.stall.count_tick(outgoing.is_blocked, TICKS_PER_TIMEOUT),
+            Self::Sending(outgoing) => {
+                let is_stalled = outgoing.is_blocked && !session.is_waiting_for_turn(key);
+                outgoing.stall.count_tick(is_stalled, TICKS_PER_TIMEOUT)
+            }
             Self::Vacant | Self::Executing(_) => false,
         }
     }
@@ -311,7 +316,10 @@ impl OutgoingBody {
                         _ if !responder.has_capacity() => break Progress::NeedsCapacity,
                         _ => {}
                     }
-                    match self.body.poll_next(window_bytes.min(responder.output_limit_bytes), context) {
+                    // What the framing of events adds beyond the window would wait in the backlog.
+                    let is_framed = matches!(self.body, ResponseBody::Events(_));
+                    let max_bytes = if is_framed { window_bytes / 3 * 2 } else { window_bytes };
+                    match self.body.poll_next(max_bytes.min(responder.part_limit_bytes), context) {
                         Poll::Pending => return Ok(Progress::Pending),
                         Poll::Ready(Some(part)) => part.map_err(|_| Aborted)?,
                         Poll::Ready(None) => {
@@ -354,7 +362,15 @@ impl OutgoingBody {
         }
         match &mut self.remainder {
             Some(remainder) => remainder.consume_prefix(sent_length),
-            None => self.remainder = Some(responder.backlog.hold_bytes(part, sent_length, context.waker())),
+            None => {
+                // A short remainder must not retain its whole buffer, unless other responses share that.
+                let (bytes, sent_length) = if 2 * sent_length > part.len() && part.is_unique() {
+                    (Bytes::copy_from_slice(&part[sent_length..]), 0)
+                } else {
+                    (part, sent_length)
+                };
+                self.remainder = Some(responder.backlog.hold_bytes(bytes, sent_length, context.waker()));
+            }
         }
         Some(if sent_length < offered_length { Progress::Pending } else { Progress::NeedsCapacity })
     }

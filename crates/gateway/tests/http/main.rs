@@ -1,9 +1,11 @@
 //! The gateway over loopback sockets, with the real router and state machine and no replication.
 
+mod access;
 mod backpressure;
 mod batch;
 mod client;
 mod conditions;
+mod flow_control;
 mod limits;
 mod live;
 mod positions;

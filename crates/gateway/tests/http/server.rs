@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tailwater_gateway::{AdminRequest, AdminResponse, Gateway, GatewayConfig};
 use tailwater_router::{RouterConfig, RouterHandle, TICK_INTERVAL};
-use tailwater_streams::{MachineConfig, ReadPlan, RowMiss, StateMachines, WriteResult};
+use tailwater_streams::{MachineConfig, QueryPlan, ReadPlan, RowMiss, RowSource, StateMachines, WriteResult};
 use tailwater_types::*;
 use tailwater_types::{LogIndex, Term};
 use tokio::net::TcpListener;
@@ -28,15 +28,29 @@ pub struct TestServer {
     /// While set, the leader refuses every request.
     pub refusal: Rc<Cell<Option<Unavailability>>>,
     pub read_limits: Rc<Cell<ReadLimits>>,
-    read_filter: ReadFilter,
+    hooks: Rc<RefCell<Hooks>>,
 }
 
-type ReadFilter = Rc<RefCell<Box<dyn FnMut(ReadResult) -> ReadResult>>>;
+struct Hooks {
+    filter_read: Box<dyn FnMut(ReadResult) -> ReadResult>,
+    get_reply_delay: Box<dyn FnMut(&Request) -> Duration>,
+    has_leader: bool,
+}
 
 impl TestServer {
     /// Passes the result of each later read through `filter`.
     pub fn set_read_filter(&self, filter: impl FnMut(ReadResult) -> ReadResult + 'static) {
-        *self.read_filter.borrow_mut() = Box::new(filter);
+        self.hooks.borrow_mut().filter_read = Box::new(filter);
+    }
+
+    /// Holds back the reply to each later request for the result of `get_delay`.
+    pub fn set_reply_delay(&self, get_delay: impl FnMut(&Request) -> Duration + 'static) {
+        self.hooks.borrow_mut().get_reply_delay = Box::new(get_delay);
+    }
+
+    /// Leaves the group without a leader.
+    pub fn depose_leader(&self) {
+        self.hooks.borrow_mut().has_leader = false;
     }
 }
 
@@ -77,8 +91,12 @@ async fn start_server(config: GatewayConfig) -> TestServer {
     router.set_replicas(GROUP, &[NODE]);
     let refusal = Rc::<Cell<_>>::default();
     let read_limits = Rc::<Cell<_>>::default();
-    let read_filter: ReadFilter = Rc::new(RefCell::new(Box::new(|result| result)));
-    spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone(), read_filter.clone()));
+    let hooks = Rc::new(RefCell::new(Hooks {
+        filter_read: Box::new(|result| result),
+        get_reply_delay: Box::new(|_| Duration::ZERO),
+        has_leader: true,
+    }));
+    spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone(), hooks.clone()));
     let echo_body = |request: AdminRequest| {
         (request.path == "/echo").then(|| AdminResponse {
             status: 200,
@@ -98,7 +116,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
         router,
         refusal,
         read_limits,
-        read_filter,
+        hooks,
     };
     spawn_local(async move {
         while let Ok((socket, _)) = listener.accept().await {
@@ -112,12 +130,13 @@ async fn run_leader(
     router: RouterHandle,
     refusal: Rc<Cell<Option<Unavailability>>>,
     read_limits: Rc<Cell<ReadLimits>>,
-    read_filter: ReadFilter,
+    hooks: Rc<RefCell<Hooks>>,
 ) {
     let mut machines = StateMachines::new(MachineConfig { cache_budget_bytes: 64 << 20 });
     machines.open_group(GROUP, None);
+    let (output, delayed_output) = Default::default();
     let mut leader =
-        Leader { machines, index: LogIndex::ZERO, refusal, read_limits, read_filter, output: Vec::new() };
+        Leader { machines, index: LogIndex::ZERO, refusal, read_limits, hooks, output, delayed_output };
     let (start, mut ticks) = (Instant::now(), tokio::time::interval(TICK_INTERVAL));
     poll_fn(|context| {
         router.set_waker(context.waker().clone());
@@ -130,6 +149,8 @@ async fn run_leader(
             context.waker().wake_by_ref();
         }
         messages.into_iter().for_each(|(_, message)| leader.handle_message(message));
+        let due_replies = leader.delayed_output.extract_if(.., |(time, _)| *time <= Instant::now());
+        leader.output.extend(due_replies.map(|(_, message)| message));
         leader.output.drain(..).for_each(|message| router.receive_message(NODE, message, start.elapsed()));
         Poll::Pending
     })
@@ -141,21 +162,44 @@ struct Leader {
     index: LogIndex,
     refusal: Rc<Cell<Option<Unavailability>>>,
     read_limits: Rc<Cell<ReadLimits>>,
-    read_filter: ReadFilter,
+    hooks: Rc<RefCell<Hooks>>,
     output: Vec<Message>,
+    delayed_output: Vec<(Instant, Message)>,
+}
+
+/// The leader writes no checkpoint.
+struct EmptyCheckpoint;
+
+impl RowSource for EmptyCheckpoint {
+    fn get(&self, _: &[u8]) -> std::io::Result<Option<Bytes>> {
+        Ok(None)
+    }
+
+    fn scan(&self, _: std::ops::Range<&[u8]>, _: usize) -> std::io::Result<Vec<(Bytes, Bytes)>> {
+        Ok(Vec::new())
+    }
 }
 
 impl Leader {
     fn handle_message(&mut self, message: Message) {
         match message {
             Message::Request { worker, request_id, request, .. } => {
+                let delay = (self.hooks.borrow_mut().get_reply_delay)(&request);
+                let has_leader = self.hooks.borrow().has_leader;
                 let reply = match (self.refusal.get(), *request) {
+                    _ if !has_leader => {
+                        Reply::NotLeader { leader: None, term: Term(1), voters: Default::default() }
+                    }
                     (Some(refusal), _) => Reply::Refused(refusal),
                     (None, Request::Read(request)) => self.answer_read(request),
-                    (None, Request::Query(query)) => unreachable!("the tests sent {query:?}"),
+                    (None, Request::Query(query)) => self.answer_query(&query),
                     (None, Request::Write(command)) => self.apply_command(command),
                 };
-                self.output.push(Message::Reply { worker, request_id, reply: Box::new(reply) });
+                let message = Message::Reply { worker, request_id, reply: Box::new(reply) };
+                match delay {
+                    Duration::ZERO => self.output.push(message),
+                    _ => self.delayed_output.push((Instant::now() + delay, message)),
+                }
             }
             Message::Ping { worker } => self.output.push(Message::Pong { worker, run_id: RunId(1) }),
             _ => {}
@@ -169,7 +213,16 @@ impl Leader {
         }
         request.max_bytes = request.max_bytes.min(max_page_bytes.unwrap_or(u32::MAX));
         let result = self.read_page(&request);
-        Reply::Read(self.read_filter.borrow_mut()(result))
+        Reply::Read((self.hooks.borrow_mut().filter_read)(result))
+    }
+
+    fn answer_query(&mut self, query: &Query) -> Reply {
+        let plan =
+            self.retry_row_misses(|machines| machines.plan_query(GROUP, query, QuorumTime::default().into()));
+        Reply::Answer(Box::new(match plan {
+            QueryPlan::Ready(answer) => answer,
+            QueryPlan::Stored(query) => query.execute(&EmptyCheckpoint, |_| true).unwrap(),
+        }))
     }
 
     fn read_page(&mut self, request: &ReadRequest) -> ReadResult {

@@ -136,11 +136,12 @@ impl Http2Session {
         }
         self.send_window_bytes += i64::from(increment);
         check_window(self.send_window_bytes)?;
-        for stream_id in std::mem::take(&mut self.blocked_ids) {
-            if let Some(key) = self.find_key(stream_id) {
-                resume_stream(key, &mut self.streams[key], sink);
-            }
-        }
+        let blocked_ids = std::mem::take(&mut self.blocked_ids);
+        let mut keys: Vec<_> =
+            blocked_ids.into_iter().filter_map(|stream_id| self.find_key(stream_id)).collect();
+        // The first response can use the whole increment, so the one that has waited longest goes first.
+        keys.sort_by_key(|&key| self.streams[key].send_number);
+        keys.into_iter().for_each(|key| resume_stream(key, &mut self.streams[key], sink));
         Ok(())
     }
 

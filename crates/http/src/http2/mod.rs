@@ -71,6 +71,8 @@ struct Stream {
     is_body_abandoned: bool,
     /// Whether the response waits for its own window, or in `blocked_ids` for the connection's.
     is_blocked: bool,
+    /// The session's `send_count` after the latest data of this response.
+    send_number: u64,
 }
 
 /// Graceful shutdown (RFC 9113, section 6.8).
@@ -95,6 +97,11 @@ pub struct Http2Session {
     last_stream_id: u32,
     last_accepted_id: u32,
     send_window_bytes: i64,
+    /// The number of times that a response has sent data: now, and at the latest maintenance.
+    send_count: u64,
+    checked_send_count: u64,
+    /// Whether any response has sent data between the two latest maintenances.
+    was_sending: bool,
     initial_stream_window_bytes: i64,
     receive_window: ReceiveWindow,
     credit: usize,
@@ -126,6 +133,9 @@ impl Http2Session {
             last_stream_id: 0,
             last_accepted_id: 0,
             send_window_bytes: frame::DEFAULT_WINDOW_BYTES.into(),
+            send_count: 0,
+            checked_send_count: 0,
+            was_sending: false,
             initial_stream_window_bytes: frame::DEFAULT_WINDOW_BYTES.into(),
             receive_window: ReceiveWindow::default(),
             credit: MAX_CREDIT,
@@ -176,6 +186,10 @@ impl Http2Session {
         let length = stream.send_window_bytes.min(self.send_window_bytes).clamp(0, bytes.len() as i64);
         stream.send_window_bytes -= length;
         self.send_window_bytes -= length;
+        if length > 0 {
+            self.send_count += 1;
+            stream.send_number = self.send_count;
+        }
         let length = length as usize;
         frame::write_data(output, stream.id, &bytes[..length], is_last && length == bytes.len());
         if length < bytes.len() {
@@ -204,6 +218,10 @@ impl Http2Session {
 
     pub fn is_stream_blocked(&self, key: RequestKey) -> bool {
         self.streams[key].send_window_bytes <= 0
+    }
+
+    pub fn is_waiting_for_turn(&self, key: RequestKey) -> bool {
+        self.was_sending && !self.is_stream_blocked(key)
     }
 
     fn block_response(&mut self, key: RequestKey) {
@@ -240,6 +258,7 @@ impl Http2Session {
 
     pub fn run_maintenance(&mut self, output: &mut Vec<u8>) {
         self.credit = MAX_CREDIT;
+        self.was_sending = std::mem::replace(&mut self.checked_send_count, self.send_count) < self.send_count;
         let answered = self.streams.iter().filter(|(_, stream)| stream.response == ResponseState::Ended);
         for key in answered.map(|(key, _)| key).collect::<Vec<_>>() {
             self.reset_stream(key, frame::NO_ERROR, output);

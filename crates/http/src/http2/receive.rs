@@ -166,6 +166,7 @@ impl Http2Session {
             is_head_request: head.is_some_and(|head| head.method == "HEAD"),
             is_body_abandoned: head.is_some_and(|head| head.expects_continue),
             is_blocked: false,
+            send_number: 0,
         });
         self.keys.insert(block.stream_id, key as u32);
         self.last_accepted_id = block.stream_id;

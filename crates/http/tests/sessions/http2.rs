@@ -181,3 +181,21 @@ fn close_connection_on_floods() {
         assert!(is_closed && peer.take_frames().pop().unwrap().ends_with("code=11"));
     }
 }
+
+#[test]
+fn give_connection_window_to_blocked_responses_in_turn() {
+    let mut peer = Peer::connect_http2(&[(SETTINGS_INITIAL_WINDOW_SIZE, 1 << 20)]);
+    for key in 0..3 {
+        peer.send_headers(2 * key as u32 + 1, true, POST);
+        peer.send_response_head(key, 200, None);
+        peer.send_response_data(key, &vec![0; 100_000], false);
+    }
+    peer.take_events();
+    let mut served_keys = Vec::new();
+    for _ in 0..4 {
+        peer.send_frame(WINDOW_UPDATE, 0, 0, &1u32.to_be_bytes());
+        let keys = peer.take_events().into_iter().map(|event| event["resume ".len()..].parse().unwrap());
+        served_keys.extend(keys.filter(|&key| peer.send_response_data(key, b"ab", false) > 0));
+    }
+    assert_eq!(served_keys, [1, 2, 0, 1]);
+}
