@@ -364,7 +364,13 @@ impl Group {
         self.is_header_changed |= self.header.start_removal_history(self.entry_index);
         let (row, _) = cache.get_stream_rows(slots.stream, None);
         let stream = row.as_ref().filter(|stream| !stream.is_expired(time, None));
-        let rejection = self.header.check_condition(condition, name, stream).err()?;
+        let rejection = match condition {
+            // The history lacks the expired stream, which an earlier attempt may have created.
+            IncarnationCondition::CreationToken(_) if stream.is_none() && row.is_some() => {
+                StreamError::StaleCreationToken
+            }
+            _ => self.header.check_condition(condition, name, stream).err()?,
+        };
         let applied = self
             .change_stream(cache, slots, name, time, |change, row, _| change.remove_if_expired(row, None));
         Some(applied.map_result(|_| Err(rejection).into()))

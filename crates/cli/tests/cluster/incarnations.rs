@@ -161,3 +161,13 @@ fn answer_closing_request_with_the_final_offset() {
     assert_problem(&response, 409, "stream_closed");
     assert_eq!(get_next_offset(&response).offset.0, 6);
 }
+
+#[test]
+fn refuse_the_token_of_an_expired_stream_that_is_not_yet_removed() {
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let url = cluster.get_stream_url(0, "s");
+    let token = look_up_header(&url, CREATION_TOKEN).unwrap();
+    let headers = [(CREATION_TOKEN, &token[..]), ("stream-expires-at", "2020-01-01T00:00:00Z")];
+    create_stream(&url, &headers, b"expired");
+    assert_problem(&send_with_retries("PUT", &url, &headers, b"expired"), 412, "stale_creation_token");
+}

@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn refuse_unknown_protocol_version() {
-        let error = SnapshotMessage::decode(&[3; PREFIX_BYTES]).unwrap_err();
-        assert_eq!(error.to_string(), "snapshot protocol version 3 is not supported; expected 2");
+        let error = SnapshotMessage::decode(&[4; PREFIX_BYTES]).unwrap_err();
+        assert_eq!(error.to_string(), "snapshot protocol version 4 is not supported; expected 3");
     }
 }
