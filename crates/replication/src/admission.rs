@@ -123,7 +123,8 @@ impl Shard {
         if !self.context.memory.is_overloaded() && admission.waiting_writes.is_empty() {
             return self.execute_write(group, requester, command);
         }
-        admission.waiting_bytes += WRITE_OVERHEAD_BYTES + command.operation.get_byte_count();
+        admission.waiting_bytes +=
+            WRITE_OVERHEAD_BYTES + command.operation.count_variable_bytes(&command.name);
         let deadline = self.context.now + MAX_BUDGET_WAIT;
         admission.waiting_writes.push_back(WaitingWrite { group, requester, command, deadline });
     }
@@ -157,7 +158,7 @@ impl Shard {
 
     fn release_write(&mut self, write: WaitingWrite) {
         self.context.admission.waiting_bytes -=
-            WRITE_OVERHEAD_BYTES + write.command.operation.get_byte_count();
+            WRITE_OVERHEAD_BYTES + write.command.operation.count_variable_bytes(&write.command.name);
         self.execute_write(write.group, write.requester, write.command);
     }
 

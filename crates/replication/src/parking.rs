@@ -27,7 +27,7 @@ const BUSY_PARK_TIMEOUT: Duration = Duration::from_millis(2_500);
 const MAX_PARKED_COUNT: usize = 16_384;
 /// Separate from the budget of proposals, so that parked appends cannot lock out their predecessor.
 const MAX_PARKED_BYTES: usize = 3 * MAX_APPEND_BYTES;
-/// Charged for each parked append in addition to its data.
+/// Charged for each parked append in addition to its parts with a variable length.
 const OVERHEAD_BYTES: usize = 1024;
 /// A shard parks up to its unsaved budget divided by this. That is half of what a gateway holds in request
 /// bodies, so parked appends cannot lock their predecessors out of the gateways either.
@@ -57,7 +57,7 @@ impl ParkingBudget {
 }
 
 fn count_bytes(command: &StreamCommand) -> usize {
-    OVERHEAD_BYTES + command.operation.get_byte_count()
+    OVERHEAD_BYTES + command.operation.count_variable_bytes(&command.name)
 }
 
 #[derive(Debug)]
@@ -193,12 +193,15 @@ impl Group {
     }
 
     /// Proposes the parked appends whose sequence numbers directly follow `predecessor`.
+    ///
+    /// All proposals of a turn share one WAL batch, so this stops at the limit of pending bytes. Applying the
+    /// last proposed append continues it.
     pub(crate) fn propose_successors(&mut self, predecessor: &StreamCommand, context: &mut Context) {
         let Some(mut sequence) = predecessor.operation.get_producer().map(|tuple| tuple.sequence) else {
             return;
         };
         let hash = hash_producer(predecessor);
-        while self.replica.accepts_proposals() {
+        while self.replica.accepts_proposals() && !self.leader.proposals.is_full() {
             sequence = sequence.wrapping_add(1);
             let keys = (hash, sequence, 0)..=(hash, sequence, u64::MAX);
             let successors =
@@ -209,7 +212,12 @@ impl Group {
                 return;
             }
             for ParkedWrite { command, requester, .. } in successors {
-                self.propose_write(ProposedWrite { command, requester, may_park: true }, context);
+                if self.leader.proposals.is_full() {
+                    // This is another attempt of the append that has reached the limit.
+                    context.send_reply(requester, Reply::Refused(Unavailability::GroupOverloaded));
+                } else {
+                    self.propose_write(ProposedWrite { command, requester, may_park: true }, context);
+                }
             }
         }
     }

@@ -344,7 +344,7 @@ impl Group {
         }
         let applied = apply(self, cache);
         if let (Some((tag, slot)), WriteResult::Outcome(outcome)) = (session, &applied.result) {
-            cache.get_sessions(slot).record_outcome(tag, outcome.clone());
+            cache.get_sessions(slot).record_outcome(tag, outcome.clone(), self.header.uses_version_3_rules());
         }
         applied
     }

@@ -7,17 +7,53 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-use tailwater_types::{LogIndex, Outcome, SessionTag, StreamError, UnixMillis};
+use serde::{Deserialize, Serialize, Serializer};
+use tailwater_types::{ForkOutcome, LogIndex, Outcome, SessionTag, StreamError, UnixMillis};
 
 const MAX_SESSIONS_PER_BUCKET: usize = 16;
 const MAX_OUTCOMES_PER_SESSION: usize = 4096;
+/// Limits the sum of [`count_outcome_bytes`] in a session.
+const MAX_OUTCOME_BYTES_PER_SESSION: usize = 1 << 20;
 /// A new session evicts the sessions in its bucket that have been idle this long.
 const IDLE_TIMEOUT_MS: u64 = 3_600_000;
 
 /// Returns which of a group's 256 buckets holds `session_id`.
 pub(crate) fn get_bucket_index(session_id: u64) -> u8 {
     (session_id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+}
+
+/// Returns the size of the parts of `outcome` that have a variable length. Equal on every replica.
+fn count_outcome_bytes(outcome: &Outcome) -> usize {
+    match outcome {
+        Outcome::Created(info) | Outcome::Exists(info) | Outcome::Trimmed(info) => {
+            info.content_type.len() + size_of_val(info.lineage.get_ancestors())
+        }
+        Outcome::Fork(ForkOutcome::Removed(release)) => {
+            release.source.name.as_str().len() + release.fork.name.as_str().len()
+        }
+        _ => 0,
+    }
+}
+
+/// Outcomes in ascending order of sequence number. Encoded as `entries` alone.
+#[derive(Debug, Deserialize)]
+#[serde(from = "VecDeque<(u64, Outcome)>")]
+struct OutcomeQueue {
+    entries: VecDeque<(u64, Outcome)>,
+    /// The sum of [`count_outcome_bytes`].
+    byte_count: usize,
+}
+
+impl From<VecDeque<(u64, Outcome)>> for OutcomeQueue {
+    fn from(entries: VecDeque<(u64, Outcome)>) -> Self {
+        Self { byte_count: entries.iter().map(|(_, outcome)| count_outcome_bytes(outcome)).sum(), entries }
+    }
+}
+
+impl Serialize for OutcomeQueue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.entries.serialize(serializer)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -29,20 +65,20 @@ struct Session {
     last_time: UnixMillis,
     /// Requests below this sequence number are refused.
     low_water: u64,
-    /// In ascending order of sequence number, all at or above `low_water`.
-    outcomes: VecDeque<(u64, Outcome)>,
+    /// All at or above `low_water`.
+    outcomes: OutcomeQueue,
 }
 
 impl Session {
     fn raise_low_water(&mut self, low_water: u64) {
         self.low_water = self.low_water.max(low_water);
-        while self.outcomes.front().is_some_and(|&(sequence, _)| sequence < self.low_water) {
-            self.outcomes.pop_front();
+        while let Some((_, outcome)) = self.outcomes.entries.pop_front_if(|entry| entry.0 < self.low_water) {
+            self.outcomes.byte_count -= count_outcome_bytes(&outcome);
         }
     }
 
     fn find_outcome_index(&self, sequence: u64) -> Result<usize, usize> {
-        self.outcomes.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
+        self.outcomes.entries.binary_search_by_key(&sequence, |&(sequence, _)| sequence)
     }
 }
 
@@ -68,27 +104,33 @@ impl SessionBucket {
         session.last_time = time;
         session.raise_low_water(tag.low_water);
         match session.find_outcome_index(tag.sequence) {
-            Ok(outcome_index) => Some(session.outcomes[outcome_index].1.clone()),
+            Ok(outcome_index) => Some(session.outcomes.entries[outcome_index].1.clone()),
             Err(_) if tag.sequence < session.low_water => EXPIRED,
             Err(_) if tag.known_index < session.minimum_known_index => EXPIRED,
             Err(_) => None,
         }
     }
 
-    pub fn record_outcome(&mut self, tag: &SessionTag, outcome: Outcome) {
+    /// `limits_bytes` is false for the log entries of releases that limited only the number of outcomes.
+    pub fn record_outcome(&mut self, tag: &SessionTag, outcome: Outcome, limits_bytes: bool) {
         let session_index = self.find_session_index(tag).expect("an admitted request has a session");
         let session = &mut self.sessions[session_index];
         let outcome_index =
             session.find_outcome_index(tag.sequence).expect_err("an admitted request has no outcome");
-        session.outcomes.insert(outcome_index, (tag.sequence, outcome));
-        if session.outcomes.len() > MAX_OUTCOMES_PER_SESSION {
-            session.raise_low_water(session.outcomes[0].0 + 1);
+        session.outcomes.byte_count += count_outcome_bytes(&outcome);
+        session.outcomes.entries.insert(outcome_index, (tag.sequence, outcome));
+        while session.outcomes.entries.len() > MAX_OUTCOMES_PER_SESSION
+            || (limits_bytes && session.outcomes.byte_count > MAX_OUTCOME_BYTES_PER_SESSION)
+        {
+            session.raise_low_water(session.outcomes.entries[0].0 + 1);
         }
     }
 
     pub fn get_heap_bytes(&self) -> usize {
-        let outcome_count: usize = self.sessions.iter().map(|session| session.outcomes.capacity()).sum();
-        self.sessions.capacity() * size_of::<Session>() + outcome_count * size_of::<(u64, Outcome)>()
+        let count_bytes = |Session { outcomes, .. }: &Session| {
+            outcomes.entries.capacity() * size_of::<(u64, Outcome)>() + outcomes.byte_count
+        };
+        self.sessions.capacity() * size_of::<Session>() + self.sessions.iter().map(count_bytes).sum::<usize>()
     }
 
     fn find_session_index(&self, tag: &SessionTag) -> Option<usize> {
@@ -115,7 +157,7 @@ impl SessionBucket {
             last_index: LogIndex::ZERO,
             last_time: time,
             low_water: 0,
-            outcomes: VecDeque::with_capacity(1),
+            outcomes: VecDeque::with_capacity(1).into(),
         });
         self.sessions.len() - 1
     }

@@ -111,6 +111,44 @@ impl Operation {
         }
     }
 
+    /// Returns the size of all parts with a variable length, including the stream's `name`, for memory budgets.
+    pub fn count_variable_bytes(&self, name: &StreamName) -> usize {
+        let count_append_bytes = |append: &Append| {
+            let type_bytes = match &append.media_type {
+                Some(MediaType::Other(text)) => text.len(),
+                _ => 0,
+            };
+            let id_bytes = append.producer.as_ref().map_or(0, |tuple| tuple.id.len());
+            type_bytes + id_bytes + append.stream_sequence.as_ref().map_or(0, Bytes::len)
+        };
+        let metadata_bytes = match self {
+            Self::Create(create) => create.content_type.len(),
+            Self::Append(append) => count_append_bytes(append),
+            Self::Conditional(precondition, mutation) => {
+                precondition.count_listed_bytes()
+                    + match &**mutation {
+                        Mutation::Create(create) => create.content_type.len(),
+                        Mutation::Append(append) => count_append_bytes(append),
+                        Mutation::Delete => 0,
+                    }
+            }
+            Self::Fork(step) => match &**step {
+                ForkStep::Begin(begin) => {
+                    let lineage_bytes = size_of_val(begin.lineage.get_ancestors());
+                    begin.source.name.as_str().len() + begin.content_type.len() + lineage_bytes
+                }
+                ForkStep::Pin { fork, .. } => fork.name.as_str().len(),
+                ForkStep::Unpin(release) => {
+                    release.source.name.as_str().len() + release.fork.name.as_str().len()
+                }
+                _ => 0,
+            },
+            Self::FenceProducer(fence) => fence.id.len(),
+            Self::Delete | Self::Trim(_) | Self::CheckTimer => 0,
+        };
+        name.as_str().len() + metadata_bytes + self.get_byte_count()
+    }
+
     /// Returns whether the operation stores bytes or creates a stream.
     pub fn adds_data(&self) -> bool {
         match self {

@@ -34,6 +34,15 @@ pub struct Precondition {
 }
 
 impl Precondition {
+    /// Returns the memory of the listed versions, which exceeds their encoded size.
+    pub(crate) fn count_listed_bytes(&self) -> usize {
+        let count_bytes = |set: &Option<VersionSet>| match set {
+            Some(VersionSet::Listed(versions)) => size_of_val(&versions[..]),
+            _ => 0,
+        };
+        count_bytes(&self.required) + count_bytes(&self.excluded)
+    }
+
     /// Evaluates the condition. `version` is `None` if the stream does not exist.
     pub fn accepts_version(&self, version: Option<StreamVersion>) -> bool {
         let contains_version = |set: &VersionSet| match set {

@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytestring::ByteString;
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_HEADER_VALUE_BYTES;
 use crate::{
     GroupId, Incarnation, NameState, NodeId, NodeList, PinRelease, ProducerTuple, StreamId, StreamInfo,
     StreamName, StreamOffset, UnixMillis,
@@ -55,7 +56,10 @@ impl Query {
     pub fn estimate_answer_bytes(&self) -> usize {
         match self {
             Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
-            Self::DescribeSource(_) | Self::Inspect(_) | Self::ListPendingTasks { .. } => 4096,
+            Self::Inspect(_) => {
+                4096 + MAX_QUERY_ENTRY_COUNT * (size_of::<ProducerTuple>() + MAX_HEADER_VALUE_BYTES)
+            }
+            Self::DescribeSource(_) | Self::ListPendingTasks { .. } => 4096,
             Self::DescribeName(_) => size_of::<Answer>(),
         }
     }
@@ -142,4 +146,42 @@ pub struct StreamReport {
     pub voters: NodeList,
     /// The nodes that have live readers, each with its number of subscribed workers.
     pub subscribers: Vec<(NodeId, u32)>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Expiry, Lineage, codec};
+
+    #[test]
+    fn cover_the_largest_report_in_the_estimate() {
+        let name = StreamName::parse(&"n".repeat(crate::limits::MAX_NAME_BYTES)).unwrap();
+        let text = "t".repeat(MAX_HEADER_VALUE_BYTES);
+        let producer = ProducerTuple { id: text[..].into(), epoch: u64::MAX, sequence: u64::MAX };
+        let info = StreamInfo {
+            stream_id: StreamId(1),
+            content_type: text.into(),
+            start_offset: StreamOffset::ZERO,
+            tail_offset: StreamOffset::ZERO,
+            close_reason: None,
+            expiry: Expiry::Retention,
+            writer_timeout_seconds: None,
+            lineage: Lineage::EMPTY,
+        };
+        let report = StreamReport {
+            info,
+            visibility: Visibility::Visible,
+            last_append_time: UnixMillis::ZERO,
+            origin: Some((name.clone(), StreamOffset::ZERO)),
+            fork_count: 0,
+            hot_range: Range::default(),
+            cold_range: Range::default(),
+            producers: vec![producer; MAX_QUERY_ENTRY_COUNT],
+            group: GroupId(0),
+            leader: NodeId(1),
+            voters: NodeList::new(),
+            subscribers: Vec::new(),
+        };
+        assert!(codec::encode(&report).len() <= Query::Inspect(name).estimate_answer_bytes());
+    }
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tailwater_router::{AppendResult, ClientClass, FromOutcome, RouteError, UnavailableCause};
 use tailwater_types::{ByteString, IncarnationCondition, NameState, Operation};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use super::write::respond_to_creation;
 use super::{Response, ResponseBody, StreamService};
@@ -15,7 +16,9 @@ use crate::protocol::response::{CachePolicy, ResponseHead};
 
 /// Listings that one worker executes at a time. Each queries every group.
 pub const MAX_CONCURRENT_LISTING_COUNT: usize = 2;
-/// A listing that waits this long for its turn is refused.
+/// Inspections that one worker executes at a time, so that their answers leave the router's budget to writes.
+pub const MAX_CONCURRENT_INSPECTION_COUNT: usize = 4;
+/// A listing or inspection that waits this long for its turn is refused.
 const LISTING_QUEUE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 impl StreamService {
@@ -59,12 +62,11 @@ impl StreamService {
                 Ok(ResponseHead { stream_id, creation_token, cache_policy, ..ResponseHead::new(204) }.into())
             }
             ExtendedRequest::Inspect(name) => {
+                let _permit = acquire_permit(&self.inspection_permits).await?;
                 Ok(respond_with_json(&describe_report(&name, &self.router.inspect_stream(&name).await?)))
             }
             ExtendedRequest::List { prefix, after, limit, includes_deleted } => {
-                let _permit = tokio::time::timeout(LISTING_QUEUE_TIMEOUT, self.listing_permits.acquire())
-                    .await
-                    .map_err(|_| RouteError::Unavailable(UnavailableCause::Overloaded))?;
+                let _permit = acquire_permit(&self.listing_permits).await?;
                 Ok(respond_with_json(&describe_listing(
                     &self.router.list_streams(prefix, after, limit, includes_deleted).await?,
                     includes_deleted,
@@ -72,6 +74,11 @@ impl StreamService {
             }
         }
     }
+}
+
+async fn acquire_permit(permits: &Semaphore) -> Result<SemaphorePermit<'_>, RouteError> {
+    let permit = tokio::time::timeout(LISTING_QUEUE_TIMEOUT, permits.acquire()).await;
+    permit.ok().and_then(Result::ok).ok_or(RouteError::Unavailable(UnavailableCause::Overloaded))
 }
 
 fn respond_with_json(value: &serde_json::Value) -> Response {

@@ -52,6 +52,10 @@ fn open_shard(config: &ShardConfig, initial_state: Option<&Bytes>, wal: &MemoryW
 }
 
 impl TestNode {
+    pub fn get_max_batch_bytes(&self) -> usize {
+        self.wal.batches.iter().map(Vec::len).max().unwrap_or(0)
+    }
+
     pub fn get_status(&self) -> GroupStatus {
         self.shard.iter_group_statuses().next().expect("the node has a replica")
     }

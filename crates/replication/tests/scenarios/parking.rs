@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tailwater_types::{Message, Outcome, Reply, StreamError};
+use tailwater_types::*;
 
-use crate::cluster::{GROUP, TestCluster, build_append, is_appended};
+use crate::cluster::{GROUP, TestCluster, build_append, build_write, is_appended};
 
 #[test]
 fn keep_a_busy_clients_append_while_its_predecessor_waits_for_credit() {
@@ -27,4 +27,32 @@ fn keep_a_busy_clients_append_while_its_predecessor_waits_for_credit() {
     cluster.append_bytes(1, 1, 1);
     cluster.advance_time(Duration::from_millis(100));
     assert!(is_appended(cluster.find_reply(busy_request_id)));
+}
+
+#[test]
+fn charge_preconditions_to_the_parking_budget() {
+    let mut cluster = TestCluster::create();
+    let version = StreamVersion { stream_id: StreamId(99), tail_offset: StreamOffset(0), is_closed: false };
+    let precondition =
+        Precondition { required: None, excluded: Some(VersionSet::Listed(vec![version; 2000])) };
+    let mut request_id = 0;
+    // The requests hold 24 MB, and the shard may park 11 MB.
+    for sequence in 1..=500 {
+        let Request::Write(command) = build_append(sequence, 1) else { unreachable!() };
+        let Operation::Append(append) = command.operation else { unreachable!() };
+        let operation = Mutation::Append(append).into_operation(Some(Box::new(precondition.clone())));
+        request_id = cluster.send_request(1, 1, build_write(operation));
+    }
+    assert_eq!(cluster.find_reply(request_id), Some(&Reply::Refused(Unavailability::GroupOverloaded)));
+}
+
+#[test]
+fn release_parked_appends_within_the_limit_of_pending_bytes() {
+    let mut cluster = TestCluster::create_with(&[1, 2, 3], |config| {
+        (config.unsaved_budget_bytes, config.log_cache_bytes) = (1 << 30, 1 << 30);
+    });
+    let request_ids =
+        [1, 2, 3, 4, 0].map(|sequence| cluster.send_request(1, 1, build_append(sequence, 7 << 20)));
+    cluster.wait_until(|cluster| request_ids.iter().all(|&id| is_appended(cluster.find_reply(id))));
+    assert!(cluster[1].get_max_batch_bytes() < 32 << 20, "{} bytes", cluster[1].get_max_batch_bytes());
 }

@@ -261,7 +261,7 @@ impl Requests {
         class: ClientClass,
     ) -> Result<usize, RouteError> {
         let group = self.get_group(&name)?;
-        let byte_count = REQUEST_OVERHEAD_BYTES + operation.get_byte_count();
+        let byte_count = REQUEST_OVERHEAD_BYTES + operation.count_variable_bytes(&name);
         self.check_admission(byte_count).inspect_err(|_| self.record_refusal(&name))?;
         let session = operation.get_producer().is_none().then(|| self.begin_session_request(group));
         // A producer tuple deduplicates attempts only within one incarnation.

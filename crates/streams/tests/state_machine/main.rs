@@ -7,3 +7,4 @@ mod properties;
 mod replica;
 mod scenarios;
 mod segment_size;
+mod sessions;
