@@ -172,3 +172,12 @@ async def test_use_token_of_each_stream_over_tls(tmp_path):
         async with AsyncClient(get_urls(nodes), policy=RetryPolicy(retry_timeout=0)) as client:
             with pytest.raises(RetryTimeoutError, match="CERTIFICATE_VERIFY_FAILED"):
                 await client.get_stream("untrusted").create()
+
+
+async def test_send_stored_names_in_a_batch(endpoints):
+    async with HttpProxy(endpoints[0]) as proxy, AsyncClient([proxy.url]) as client:
+        streams = [client.get_stream(f"slashes/{index}{'/' * (1 + index % 2)}") for index in range(20)]
+        await asyncio.gather(*(stream.create() for stream in streams))
+        await append_names(streams)
+        assert len(proxy.get_requests("POST")) < len(streams)
+    assert await read_streams(endpoints, streams) == [stream.name for stream in streams]

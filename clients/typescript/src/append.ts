@@ -138,7 +138,8 @@ export class AppendSource extends Abortable implements RoutedStream {
     const entries = Object.entries(this.headers);
     if (entries.every(([, value]) => /^[!-~]([ -~]*[!-~])?$/.test(value))) {
       const fields = entries.map(([name, value]) => `"${name.toLowerCase()}":${JSON.stringify(value)}`);
-      this.linePrefix = [`{"stream":${JSON.stringify(this.name)}`, ...fields, '"producer-seq":'].join();
+      const nameField = `{"stream":${JSON.stringify(getStoredName(this.name))}`;
+      this.linePrefix = [nameField, ...fields, '"producer-seq":'].join();
     }
     this.linePrefixBytes = countBytes(this.linePrefix ?? "");
   }

@@ -4,7 +4,7 @@ import type { Append } from "./append.js";
 import { type Content, encodeContents } from "./encoding.js";
 import { buildResponseError, type Problem, type ResponseError } from "./errors.js";
 import { buildCondition } from "./incarnation.js";
-import { formatOffset, OFFSET_DIGIT_COUNT, type ResultHeaders } from "./protocol.js";
+import { formatOffset, getStoredName, OFFSET_DIGIT_COUNT, type ResultHeaders } from "./protocol.js";
 import type { HttpRequest } from "./transport.js";
 
 /** The server's limit. */
@@ -38,9 +38,8 @@ export class Batch {
     const parts = this.#textParts;
     if (sequence === undefined) {
       const condition = buildCondition("stream-incarnation", source.incarnation);
-      parts.push(
-        JSON.stringify({ stream: source.name, "stream-keep-alive": true, ...condition }).slice(0, -1),
-      );
+      const stream = getStoredName(source.name);
+      parts.push(JSON.stringify({ stream, "stream-keep-alive": true, ...condition }).slice(0, -1));
     } else {
       parts.push(source.linePrefix ?? "", sequence);
     }

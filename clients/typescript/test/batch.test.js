@@ -56,7 +56,7 @@ test(
       if (method === "HEAD") return new Response(null, { headers: LOOKUP_HEADERS });
       const bytes = Buffer.from(body);
       if (pathname !== "/v1/batch") {
-        const offset = storeContent(decodeURIComponent(pathname.split("/").at(-1)), bytes);
+        const offset = storeContent(decodeURIComponent(pathname.split("/")[3]), bytes);
         return new Response(null, { headers: { "Stream-Next-Offset": offset } });
       }
       batchCount++;
@@ -78,7 +78,11 @@ test(
       return ["a", "\n", "é", "€", "😀"][drawInteger(5)].repeat(length);
     });
     const offsets = await Promise.all(
-      values.map((value, index) => client.getStream(`é${index}`).createProducer().append(value)),
+      values.map((value, index) => {
+        // A batch item must have the stored name.
+        const name = `é${index}${index % 2 ? "/" : ""}`;
+        return client.getStream(name).createProducer().append(value);
+      }),
     );
     assert.ok(batchCount > 1, `the values needed ${batchCount} batches`);
     for (const [index, value] of values.entries()) {

@@ -111,7 +111,7 @@ fn parse_result(line: &[u8]) -> Option<(usize, Response)> {
         Some((HeaderName::from_bytes(name.as_bytes()).ok()?, HeaderValue::from_str(value.as_str()?).ok()?))
     };
     let headers: HeaderMap = fields.iter().filter_map(parse_header).collect();
-    Some((index, Response { status, headers, body, follows_unknown_outcome: false }))
+    Some((index, Response { status, headers, body }))
 }
 
 impl ClientState {

@@ -76,6 +76,7 @@ pub(crate) struct ClientState {
     pub routes: Routes,
     pub has_connected: AtomicBool,
     pub config: ClientConfig,
+    pub background_fence_lock: tokio::sync::Mutex<()>,
 }
 
 pub(crate) fn parse_endpoint(url: &str) -> Result<String, ClientError> {
@@ -128,9 +129,16 @@ impl Client {
             .pool_timer(TokioTimer::new())
             .http2_only(config.uses_http2)
             .build(connector);
-        let (authorization, has_connected) = Default::default();
+        let (authorization, has_connected, background_fence_lock) = Default::default();
         let routes = Routes::new(endpoints);
-        let client = Self(Arc::new(ClientState { pool, authorization, routes, has_connected, config }));
+        let client = Self(Arc::new(ClientState {
+            pool,
+            authorization,
+            routes,
+            has_connected,
+            config,
+            background_fence_lock,
+        }));
         credentials.token.iter().try_for_each(|token| client.set_token(token))?;
         Ok(client)
     }
@@ -146,7 +154,7 @@ impl Client {
         Ok(())
     }
 
-    /// Returns a handle for the stream `name`, which need not exist.
+    /// Returns a handle for the stream `name`, which need not exist. One trailing slash of `name` is ignored.
     pub fn get_stream(&self, name: &StreamName) -> Stream {
         Stream::new(self.clone(), name)
     }
@@ -206,7 +214,7 @@ impl ClientState {
         let (head, body) = response.into_parts();
         let body =
             self.receive_body(body).await.map_err(|error| AttemptFailure::from_error(&*error, true))?;
-        Ok(Response { status: head.status, headers: head.headers, body, follows_unknown_outcome: false })
+        Ok(Response { status: head.status, headers: head.headers, body })
     }
 
     async fn receive_body(&self, body: Incoming) -> Result<Bytes, Box<dyn Error + Send + Sync>> {

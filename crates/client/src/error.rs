@@ -12,7 +12,7 @@ pub enum ClientError {
     Rejected {
         /// The HTTP status.
         status: u16,
-        /// The stable error code, such as `stream_closed`. Empty if the response had no problem body.
+        /// The stable error code, such as `stream_closed`. Empty if the response had none.
         code: String,
         /// The explanation.
         detail: String,
@@ -34,4 +34,15 @@ pub enum ClientError {
     /// The producer's previous append has not been acknowledged. See [`crate::Producer::retry_append`].
     #[error("the producer's previous append has not been acknowledged")]
     AppendPending,
+}
+
+impl ClientError {
+    pub(crate) fn has_code(&self, expected_code: &str) -> bool {
+        matches!(self, Self::Rejected { code, .. } if code == expected_code)
+    }
+
+    /// Returns whether the addressed incarnation is missing, deleted or replaced.
+    pub(crate) fn is_stream_absent(&self) -> bool {
+        matches!(self, Self::Rejected { status: 404 | 410, .. })
+    }
 }

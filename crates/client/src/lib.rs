@@ -27,12 +27,14 @@ mod batch;
 mod client;
 mod endpoint;
 mod error;
+mod incarnation;
 mod listing;
 mod message;
 mod producer;
 mod reader;
 mod retry;
 mod routes;
+mod settlement;
 mod stream;
 
 pub use client::{Client, ClientConfig, Credentials};

@@ -12,7 +12,7 @@ use crate::{Client, ClientError};
 /// One stream of a [`Listing`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedStream {
-    /// The name.
+    /// The argument of [`Client::get_stream`], which ignores one trailing slash: the stored name `a/` is `a//`.
     pub name: StreamName,
     /// The `Content-Type` given at creation.
     pub content_type: String,
@@ -33,6 +33,22 @@ pub struct Listing {
     pub next_after: Option<StreamName>,
 }
 
+fn convert_to_addressable_name(stored_name: &mut StreamName) {
+    if stored_name.as_str().ends_with('/') {
+        // `StreamName::parse` would refuse the additional byte of a name with the maximum length.
+        *stored_name =
+            serde_json::from_value(format!("{stored_name}/").into()).expect("any string is decoded");
+    }
+}
+
+impl Listing {
+    fn convert_to_addressable_names(mut self) -> Self {
+        let names = self.streams.iter_mut().map(|stream| &mut stream.name);
+        names.chain(&mut self.next_after).for_each(convert_to_addressable_name);
+        self
+    }
+}
+
 impl Client {
     /// Returns a page of the streams whose names start with `prefix` and are above `after`.
     pub async fn list_streams(
@@ -40,7 +56,7 @@ impl Client {
         prefix: &str,
         after: Option<&StreamName>,
     ) -> Result<Listing, ClientError> {
-        self.fetch_listing(prefix, after, "").await
+        self.fetch_listing(prefix, after, "").await.map(Listing::convert_to_addressable_names)
     }
 
     /// Like [`Self::list_streams`], with the deleted and expired streams whose forks may still hold their bytes.
@@ -57,7 +73,9 @@ impl Client {
             #[serde(flatten)]
             listing: Listing,
         }
-        Ok(self.fetch_listing::<ConfirmedListing>(prefix, after, "&include_deleted=true").await?.listing)
+        let ConfirmedListing { listing, .. } =
+            self.fetch_listing(prefix, after, "&include_deleted=true").await?;
+        Ok(listing.convert_to_addressable_names())
     }
 
     async fn fetch_listing<T: DeserializeOwned>(
@@ -66,8 +84,9 @@ impl Client {
         after: Option<&StreamName>,
         query_suffix: &str,
     ) -> Result<T, ClientError> {
-        let [prefix, after] = [prefix, after.map_or("", StreamName::as_str)]
-            .map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
+        let after = after.map_or("", StreamName::as_str);
+        let stored_after = after.strip_suffix('/').filter(|name| name.ends_with('/')).unwrap_or(after);
+        let [prefix, after] = [prefix, stored_after].map(|text| utf8_percent_encode(text, NON_ALPHANUMERIC));
         let request =
             Request::new(Method::GET, &format!("/v1/streams?prefix={prefix}&after={after}{query_suffix}"));
         self.send_request(&request).await?.require_success()?.parse_json()

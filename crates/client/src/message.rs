@@ -1,6 +1,8 @@
 //! Requests and responses of the stream protocol.
 
 use std::fmt::Display;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,7 +19,7 @@ const CLOSE_REASONS: [(CloseReason, &str); 3] = [
 ];
 
 /// A request that is safe to send more than once.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct Request {
     pub method: Method,
     /// The path and the query.
@@ -28,6 +30,10 @@ pub(crate) struct Request {
     pub stream: Option<StreamName>,
     /// Whether it is a producer's append, which may be sent in a batch.
     pub is_append: bool,
+    /// Whether it names an incarnation or has a creation token, so that a late attempt is harmless.
+    pub is_conditional: bool,
+    /// The attempts, also those of clones, that are not known to be without effect.
+    pub effective_attempt_count: Arc<AtomicUsize>,
 }
 
 impl Request {
@@ -39,7 +45,23 @@ impl Request {
             body: Bytes::new(),
             stream: None,
             is_append: false,
+            is_conditional: false,
+            effective_attempt_count: Arc::default(),
         }
+    }
+
+    /// Returns a clone with the header `name`, if `value` is present.
+    pub fn add_condition(&self, name: &'static str, value: &Option<HeaderValue>) -> Self {
+        let mut request = Self { is_conditional: value.is_some(), ..self.clone() };
+        if let Some(value) = value {
+            request.headers.insert(name, value.clone());
+        }
+        request
+    }
+
+    /// Returns whether the request is a write that some attempt has executed, or may yet execute.
+    pub fn may_have_executed(&self) -> bool {
+        !self.method.is_safe() && self.effective_attempt_count.load(Ordering::SeqCst) > 0
     }
 
     pub fn set_header(&mut self, name: &'static str, value: impl Display) -> Result<(), ClientError> {
@@ -70,13 +92,16 @@ pub(crate) struct Response {
     pub status: StatusCode,
     pub headers: HeaderMap,
     pub body: Bytes,
-    /// Whether an earlier attempt of the request may have been executed.
-    pub follows_unknown_outcome: bool,
 }
 
 impl Response {
     pub fn get_header(&self, name: &str) -> Option<&str> {
         str::from_utf8(self.headers.get(name)?.as_bytes()).ok()
+    }
+
+    /// The copy does not keep the connection's read buffer allocated.
+    pub fn copy_header(&self, name: &str) -> Option<HeaderValue> {
+        HeaderValue::from_bytes(self.headers.get(name)?.as_bytes()).ok()
     }
 
     pub fn has_flag(&self, name: &str) -> bool {
@@ -111,7 +136,7 @@ impl Response {
 
     pub fn build_rejection(&self) -> ClientError {
         let Problem { code, detail } = serde_json::from_slice(&self.body).unwrap_or_else(|_| Problem {
-            code: String::new(),
+            code: self.get_header("stream-error-code").unwrap_or_default().to_owned(),
             detail: self.status.canonical_reason().unwrap_or("unknown status").to_lowercase(),
         });
         ClientError::Rejected { status: self.status.as_u16(), code, detail }

@@ -2,55 +2,178 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use http::Method;
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{CloseReason, OffsetToken};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 
 use crate::error::ClientError;
+use crate::incarnation::{INCARNATION_HEADER, Incarnation};
 use crate::message::Request;
+use crate::settlement::Settlement;
 use crate::stream::Stream;
 
 /// [`Producer::submit_bytes`] waits while this many appends or bytes are unacknowledged.
 const MAX_PENDING_COUNT: usize = 64;
 const MAX_PENDING_BYTES: usize = 4 << 20;
 
-/// Appends to one stream in order, storing each append at most once however often it is retried.
+/// Appends to one incarnation of a stream in order, storing each append at most once however often it is retried.
 ///
 /// An append that fails after it was sent, or whose future is dropped, stays pending: a delayed attempt
 /// could still be stored, and the server would then take other bytes with its sequence number for a
-/// duplicate. Call [`Self::retry_append`], or continue with a new producer.
+/// duplicate. Call [`Self::retry_append`], or read the stream and continue with a new producer.
+///
+/// No such attempt is stored after a read in this process: a new reader and [`Stream::get_metadata`] first send
+/// the appends with an unknown outcome again, or fence the producer if it has been dropped. The reader's client
+/// must share an endpoint with the producer's, unless the producer is from [`Stream::open_producer`].
 #[derive(Debug)]
 pub struct Producer {
-    stream: Stream,
+    sender: Arc<AppendSender>,
     content_type: String,
     id: String,
+    has_random_id: bool,
     epoch: u64,
     next_sequence: u64,
     /// Unacknowledged appends, in the order of their sequence numbers.
     pending: VecDeque<PendingAppend>,
     last_end: Option<OffsetToken>,
+    /// Present after a failure that has left an append with an unknown outcome.
+    settlement: Option<Arc<Settlement>>,
 }
 
 #[derive(Debug)]
 struct PendingAppend {
+    sequence: u64,
     request: Arc<Request>,
     /// Sends the append in the background. Without it, the append is sent when it is awaited.
     task: Option<JoinHandle<Result<OffsetToken, ClientError>>>,
 }
 
-impl Drop for PendingAppend {
+impl PendingAppend {
+    fn abort_task(&mut self) {
+        if let Some(task) = self.task.take().filter(|task| !task.is_finished()) {
+            task.abort();
+            // On another thread, the task can still start an attempt.
+            self.request.effective_attempt_count.fetch_add(1, Ordering::SeqCst);
+        }
+    }
+
+    fn has_finished_task(&self) -> bool {
+        self.task.as_ref().is_some_and(JoinHandle::is_finished)
+    }
+}
+
+/// What a producer shares with its background tasks.
+#[derive(Debug)]
+struct AppendSender {
+    stream: Stream,
+    progress: watch::Sender<Progress>,
+}
+
+#[derive(Debug, Clone)]
+struct Progress {
+    /// Never changes once it is present.
+    incarnation: Option<Incarnation>,
+    /// Every lower sequence number is stored.
+    stored_count: u64,
+}
+
+impl AppendSender {
+    async fn wait_for_progress(&self, is_reached: impl Fn(&Progress) -> bool) -> Progress {
+        self.progress.subscribe().wait_for(is_reached).await.expect("self has the sender").clone()
+    }
+
+    /// Never returns if a predecessor has failed.
+    async fn send_append(&self, sequence: u64, request: &Request) -> Result<OffsetToken, ClientError> {
+        if sequence == 0 {
+            if self.progress.borrow().incarnation.is_none() {
+                let incarnation = self.stream.fetch_incarnation().await?;
+                self.progress.send_modify(|progress| progress.incarnation = Some(incarnation));
+            }
+            self.stream.fence_dropped_producers().await?;
+        }
+        let mut progress = self.wait_for_progress(|progress| progress.incarnation.is_some()).await;
+        loop {
+            let incarnation = progress.incarnation.as_ref().expect("the producer is bound");
+            match self.stream.send_to_incarnation(request, incarnation).await {
+                // The append may be rejected only because it has overtaken a predecessor.
+                Err(ClientError::Rejected { .. }) if progress.stored_count < sequence => {
+                    progress =
+                        self.wait_for_progress(|later| later.stored_count > progress.stored_count).await;
+                }
+                result => {
+                    let response = result?;
+                    let end = response.get_next_offset()?;
+                    self.progress.send_modify(|progress| {
+                        progress.stored_count = progress.stored_count.max(sequence + 1);
+                    });
+                    if request.headers.contains_key("stream-closed") && !response.has_flag("stream-closed") {
+                        let detail =
+                            "the closure duplicates an earlier producer's append; use a higher epoch";
+                        let (code, detail) = ("epoch_in_use".to_owned(), detail.to_owned());
+                        return Err(ClientError::Rejected { status: 409, code, detail });
+                    }
+                    return Ok(end);
+                }
+            }
+        }
+    }
+}
+
+/// Registers the producer's settlement if a wait for acknowledgements fails or is cancelled.
+struct SettlementGuard<'a> {
+    producer: &'a mut Producer,
+    has_succeeded: bool,
+}
+
+impl Drop for SettlementGuard<'_> {
     fn drop(&mut self) {
-        self.task.iter().for_each(JoinHandle::abort);
+        let settlement = if self.has_succeeded { None } else { self.producer.build_settlement() };
+        self.producer.replace_settlement(settlement);
+    }
+}
+
+impl Drop for Producer {
+    fn drop(&mut self) {
+        self.pending.iter_mut().for_each(PendingAppend::abort_task);
+        let fence =
+            self.build_settlement().map(|settlement| Settlement { appends: Vec::new(), ..settlement });
+        self.replace_settlement(fence);
+        if let (Some(fence), Ok(runtime)) = (self.settlement.take(), tokio::runtime::Handle::try_current()) {
+            runtime.spawn(fence.complete_in_background());
+        }
     }
 }
 
 impl Producer {
     /// Creates a producer that starts at sequence number zero. `epoch` must be higher than any that `id`
     /// has used on `stream`; its first append fences those. See also [`Stream::open_producer`].
+    ///
+    /// It appends to the incarnation that the handle `stream` has last seen, or else to that of its first append.
     pub fn new(stream: Stream, content_type: String, id: String, epoch: u64) -> Self {
-        Self { stream, content_type, id, epoch, next_sequence: 0, pending: VecDeque::new(), last_end: None }
+        let progress = Progress { incarnation: stream.get_cached_incarnation(), stored_count: 0 };
+        Self {
+            sender: Arc::new(AppendSender { stream, progress: watch::Sender::new(progress) }),
+            content_type,
+            id,
+            has_random_id: false,
+            epoch,
+            next_sequence: 0,
+            pending: VecDeque::new(),
+            last_end: None,
+            settlement: None,
+        }
+    }
+
+    pub(crate) fn with_random_id(stream: Stream, content_type: String, incarnation: Incarnation) -> Self {
+        let mut producer = Self::new(stream, content_type, format!("{:032x}", rand::random::<u128>()), 0);
+        producer.has_random_id = true;
+        producer.sender.progress.send_modify(|progress| progress.incarnation = Some(incarnation));
+        producer
     }
 
     /// Returns the content type of the appends.
@@ -81,30 +204,29 @@ impl Producer {
         self.retry_append().await
     }
 
-    /// Starts to append `data`, and waits only if 64 appends or 4 MiB are unacknowledged. After an error,
-    /// which may be that of an earlier append, `data` has not been submitted.
+    /// Starts to append `data`, and waits only if 64 appends or 4 MiB are unacknowledged, or an earlier one has
+    /// failed and is sent again. After an error, which may be that of an earlier append, `data` has not been
+    /// submitted.
     ///
     /// Nothing is known to be durable before [`Self::flush_appends`] or a later append has returned.
     pub async fn submit_bytes(&mut self, data: impl Into<Bytes>) -> Result<(), ClientError> {
         self.check_pending_appends()?;
-        while self.pending.len() >= MAX_PENDING_COUNT
-            || self.pending.iter().map(|append| append.request.body.len()).sum::<usize>() >= MAX_PENDING_BYTES
-        {
-            self.acknowledge_oldest().await?;
-        }
-        let stream = self.stream.clone();
+        self.acknowledge_while(|pending| {
+            pending[0].has_finished_task()
+                || pending.len() >= MAX_PENDING_COUNT
+                || pending.iter().map(|append| append.request.body.len()).sum::<usize>() >= MAX_PENDING_BYTES
+        })
+        .await?;
+        let sender = self.sender.clone();
         let append = self.push_append(data.into(), None)?;
-        let request = append.request.clone();
-        append.task =
-            Some(tokio::spawn(async move { stream.send_request(&request).await?.get_next_offset() }));
+        let (sequence, request) = (append.sequence, append.request.clone());
+        append.task = Some(tokio::spawn(async move { sender.send_append(sequence, &request).await }));
         Ok(())
     }
 
     /// Waits until all appends are durable, and returns the position after the last, if there was one.
     pub async fn flush_appends(&mut self) -> Result<Option<OffsetToken>, ClientError> {
-        while !self.pending.is_empty() {
-            self.acknowledge_oldest().await?;
-        }
+        self.acknowledge_while(|_| true).await?;
         Ok(self.last_end)
     }
 
@@ -116,22 +238,70 @@ impl Producer {
         Ok(self.flush_appends().await?.expect("an append was pending"))
     }
 
+    /// Calls `needs_acknowledgement` only with a non-empty queue.
+    async fn acknowledge_while(
+        &mut self,
+        needs_acknowledgement: fn(&VecDeque<PendingAppend>) -> bool,
+    ) -> Result<(), ClientError> {
+        let mut guard = SettlementGuard { producer: self, has_succeeded: false };
+        let producer = &mut *guard.producer;
+        while !producer.pending.is_empty() && needs_acknowledgement(&producer.pending) {
+            if let Err(error) = producer.acknowledge_oldest().await {
+                producer.pending.iter_mut().for_each(PendingAppend::abort_task);
+                return Err(error);
+            }
+        }
+        guard.has_succeeded = true;
+        Ok(())
+    }
+
     async fn acknowledge_oldest(&mut self) -> Result<(), ClientError> {
         let append = &mut self.pending[0];
+        // The cause of a failure before this call may be gone, for example after `Client::set_token`.
+        let is_outdated = append.has_finished_task();
         let result = match &mut append.task {
-            Some(task) => task.await.ok(),
+            Some(task) => task.await.ok().filter(|result| result.is_ok() || !is_outdated),
             None => None,
         };
         append.task = None;
         self.last_end = Some(match result {
-            // A background append may be rejected only because it has overtaken its predecessor.
             None | Some(Err(ClientError::Rejected { .. })) => {
-                self.stream.send_request(&append.request).await?.get_next_offset()?
+                self.sender.send_append(append.sequence, &append.request).await?
             }
             Some(result) => result?,
         });
         self.pending.pop_front();
         Ok(())
+    }
+
+    /// Returns `None` unless an append has an unknown outcome. No append is stored before its predecessors.
+    fn build_settlement(&self) -> Option<Settlement> {
+        let Progress { incarnation, stored_count } = self.sender.progress.borrow().clone();
+        let Incarnation(condition) = incarnation?;
+        let appends: Vec<_> = (self.pending.iter())
+            .skip_while(|append| append.sequence < stored_count)
+            .take_while(|append| append.task.is_some() || append.request.may_have_executed())
+            .map(|append| append.request.add_condition(INCARNATION_HEADER, &condition))
+            .collect();
+        if appends.is_empty() {
+            return None;
+        }
+        let stream = self.sender.stream.clone();
+        let mut fence = stream.build_request(Method::POST).add_condition(INCARNATION_HEADER, &condition);
+        self.set_identity(&mut fence).and(fence.set_header("producer-fence", true)).ok()?;
+        Some(Settlement { stream, fence, appends, has_random_id: self.has_random_id })
+    }
+
+    fn replace_settlement(&mut self, settlement: Option<Settlement>) {
+        let settlement = settlement.map(Settlement::register_pending);
+        if let Some(previous) = std::mem::replace(&mut self.settlement, settlement) {
+            previous.remove_pending();
+        }
+    }
+
+    fn set_identity(&self, request: &mut Request) -> Result<(), ClientError> {
+        request.set_header("producer-id", &self.id)?;
+        request.set_header("producer-epoch", self.epoch)
     }
 
     fn check_pending_appends(&self) -> Result<(), ClientError> {
@@ -151,16 +321,16 @@ impl Producer {
             let cause = format!("append has {} bytes; expected 1 to {MAX_APPEND_BYTES}", data.len());
             return Err(ClientError::InvalidArgument(cause));
         }
-        let mut request = self.stream.build_append(data);
+        let mut request = self.sender.stream.build_append(data);
         request.set_header("content-type", &self.content_type)?;
-        request.set_header("producer-id", &self.id)?;
-        request.set_header("producer-epoch", self.epoch)?;
+        self.set_identity(&mut request)?;
         request.set_header("producer-seq", self.next_sequence)?;
         if let Some(reason) = close {
             request.set_close_reason(reason);
         }
+        let (sequence, request) = (self.next_sequence, Arc::new(request));
         self.next_sequence += 1;
-        self.pending.push_back(PendingAppend { request: Arc::new(request), task: None });
+        self.pending.push_back(PendingAppend { sequence, request, task: None });
         Ok(self.pending.back_mut().expect("an append was pushed"))
     }
 }

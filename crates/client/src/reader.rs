@@ -30,13 +30,22 @@ pub struct Reader {
     position: ReadStart,
     is_live: bool,
     is_up_to_date: bool,
+    has_settled_producers: bool,
     close_reason: Option<CloseReason>,
     cursor: Option<String>,
 }
 
 impl Reader {
     pub(crate) fn new(stream: Stream, position: ReadStart, is_live: bool) -> Self {
-        Self { stream, position, is_live, is_up_to_date: false, close_reason: None, cursor: None }
+        Self {
+            stream,
+            position,
+            is_live,
+            is_up_to_date: false,
+            has_settled_producers: false,
+            close_reason: None,
+            cursor: None,
+        }
     }
 
     /// Returns the position of the next page.
@@ -51,6 +60,10 @@ impl Reader {
 
     /// Returns the next page, or `None` at the end. After an error or a cancellation, call it again.
     pub async fn read_page(&mut self) -> Result<Option<Page>, ClientError> {
+        if !self.has_settled_producers {
+            self.stream.settle_producers().await?;
+            self.has_settled_producers = true;
+        }
         while self.close_reason.is_none() && (self.is_live || !self.is_up_to_date) {
             let response = self.stream.send_request(&self.build_request()).await?;
             let end = response.get_next_offset()?;

@@ -67,29 +67,39 @@ impl Client {
     pub(crate) async fn send_request(&self, request: &Request) -> Result<Response, ClientError> {
         let (state, routes) = (&self.0, &self.0.routes);
         let (mut round_failure_count, mut failover_count, mut backoff) = (0, 0, INITIAL_BACKOFF);
-        let (mut first_failure_time, mut is_outcome_unknown) = (None, false);
+        let mut first_failure_time = None;
         loop {
             let name = request.stream.as_ref().filter(|_| round_failure_count == 0);
             let leader = name.and_then(|name| routes.find_leader_endpoint(name));
             let endpoint = leader.unwrap_or_else(|| routes.choose_default_endpoint());
-            let failure = match self.send_monitored(&endpoint, request, failover_count).await? {
+            // The attempt stays counted if this future is dropped.
+            request.effective_attempt_count.fetch_add(1, Ordering::SeqCst);
+            let result = self.send_monitored(&endpoint, request, failover_count).await;
+            let may_have_executed = result.as_ref().is_ok_and(|result| match result {
+                Ok(response) => response.status.is_success(),
+                Err(failure) => failure.may_have_executed,
+            });
+            request.effective_attempt_count.fetch_sub(usize::from(!may_have_executed), Ordering::SeqCst);
+            let failure = match result? {
                 Ok(response) => {
                     routes.record_response(&response);
-                    return Ok(Response { follows_unknown_outcome: is_outcome_unknown, ..response });
+                    return Ok(response);
                 }
                 Err(failure) => failure,
             };
             routes.record_failure(&endpoint);
             round_failure_count += 1;
             failover_count += usize::from(failure.kind == FailureKind::Failover);
-            is_outcome_unknown |= failure.may_have_executed && !request.method.is_safe();
 
             let elapsed = first_failure_time.get_or_insert_with(Instant::now).elapsed();
             let remaining = state.config.retry_timeout.saturating_sub(elapsed);
             let have_all_failed = round_failure_count == routes.configured_endpoints.len();
             if remaining.is_zero() || (have_all_failed && !state.has_connected.load(Ordering::Relaxed)) {
                 let cause = format!("{}: {}", endpoint.url, failure.cause);
-                return Err(ClientError::Unavailable { cause, is_outcome_unknown });
+                return Err(ClientError::Unavailable {
+                    cause,
+                    is_outcome_unknown: request.may_have_executed(),
+                });
             }
             if have_all_failed || failure.kind == FailureKind::Overload {
                 sleep(failure.draw_delay(backoff, remaining)).await;
@@ -110,8 +120,8 @@ impl Client {
         }
         self.0.refresh_routes();
         let mut failover = endpoint.watch_failover(&self.0);
-        // A cancelled attempt may still be executed later, when a create or a delete could undo a newer request.
-        let can_fail_over = (request.method.is_safe() || request.is_append)
+        // A cancelled attempt may still be executed later, when one without a condition could undo a newer request.
+        let can_fail_over = (request.method.is_safe() || request.is_append || request.is_conditional)
             && failover_count < MAX_FAILOVER_COUNT
             && !self.0.config.retry_timeout.is_zero();
         let result = tokio::select! {

@@ -1,14 +1,17 @@
 //! Operations on one stream.
 
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
-use http::{Method, StatusCode};
+use http::{HeaderValue, Method};
+use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use tailwater_types::{CloseReason, Expiry, OffsetToken, ReadStart, StreamName};
 
 use crate::client::Client;
 use crate::error::ClientError;
+use crate::incarnation::Incarnation;
 use crate::message::{Request, Response};
 use crate::producer::Producer;
 use crate::reader::Reader;
@@ -62,20 +65,28 @@ pub struct StreamMetadata {
 }
 
 /// A stream name on a cluster.
+///
+/// A write changes only a stream that has this name during the call, however late one of its attempts arrives.
+/// For that, each creation and the handle's first other write look up the name, which takes a round trip.
 #[derive(Debug, Clone)]
 pub struct Stream {
-    client: Client,
-    name: StreamName,
+    pub(crate) client: Client,
+    /// The stored name.
+    pub(crate) name: StreamName,
     encoded_name: String,
+    pub(crate) cached_incarnation: Arc<Mutex<Option<HeaderValue>>>,
 }
 
 impl Stream {
     pub(crate) fn new(client: Client, name: &StreamName) -> Self {
-        Self {
-            client,
-            name: name.clone(),
-            encoded_name: utf8_percent_encode(name.as_str(), ESCAPED_PATH_BYTES).to_string(),
+        let mut encoded_name = utf8_percent_encode(name.as_str(), ESCAPED_PATH_BYTES).to_string();
+        // A proxy may merge adjacent slashes.
+        if let Some(prefix) = encoded_name.strip_suffix("//") {
+            encoded_name = format!("{prefix}%2F");
         }
+        let stored_name = name.as_str().strip_suffix('/').and_then(|name| StreamName::parse(name).ok());
+        let name = stored_name.unwrap_or_else(|| name.clone());
+        Self { client, name, encoded_name, cached_incarnation: Arc::default() }
     }
 
     /// Creates the stream, or confirms that it is open and has `options`. Returns its tail.
@@ -83,7 +94,8 @@ impl Stream {
         let mut request = self.build_request(Method::PUT);
         request.set_header("content-type", &options.content_type)?;
         set_lifetime(&mut request, options.expiry, options.writer_timeout_seconds)?;
-        self.send_request(&request).await?.get_next_offset()
+        self.settle_producers().await?;
+        self.send_creation(&request, self.fetch_name_state().await?).await?.get_next_offset()
     }
 
     /// Creates the stream as a fork of `source`, or confirms that it is one. Returns its tail.
@@ -93,22 +105,24 @@ impl Stream {
         options: &ForkOptions,
     ) -> Result<OffsetToken, ClientError> {
         let mut request = self.build_request(Method::PUT);
-        request.set_header(
-            "stream-forked-from",
-            self.client.get_stream(source).build_request(Method::GET).target,
-        )?;
+        let source = self.client.get_stream(source);
+        request.set_header("stream-forked-from", source.build_request(Method::GET).target)?;
         if let Some(offset) = options.offset {
             request.set_header("stream-fork-offset", offset)?;
         }
         set_lifetime(&mut request, options.expiry, options.writer_timeout_seconds)?;
-        self.send_request(&request).await?.get_next_offset()
+        tokio::try_join!(source.settle_producers(), self.settle_producers())?;
+        let (Incarnation(source_id), name_state) =
+            tokio::try_join!(source.fetch_incarnation(), self.fetch_name_state())?;
+        let request = request.add_condition("stream-source-incarnation", &source_id);
+        self.send_creation(&request, name_state).await?.get_next_offset()
     }
 
     /// Discards the bytes before `offset`. Returns the position of the first retained byte.
     pub async fn trim(&self, offset: OffsetToken) -> Result<OffsetToken, ClientError> {
         let request = Request::new(Method::POST, &format!("/v1/trim/{}?offset={offset}", self.encoded_name));
-        let start =
-            self.send_request(&request).await?.get_header("stream-start-offset").and_then(OffsetToken::parse);
+        let response = self.send_to_current_incarnation(&request).await?;
+        let start = response.get_header("stream-start-offset").and_then(OffsetToken::parse);
         start.ok_or(ClientError::InvalidResponse("Stream-Start-Offset"))
     }
 
@@ -120,7 +134,8 @@ impl Stream {
 
     /// Returns the stream's current state, without renewing its `Stream-TTL`.
     pub async fn get_metadata(&self) -> Result<StreamMetadata, ClientError> {
-        let response = self.send_request(&self.build_request(Method::HEAD)).await?;
+        self.settle_producers().await?;
+        let (response, _) = self.send_head().await?;
         Ok(StreamMetadata {
             content_type: response.get_content_type()?.to_owned(),
             tail: response.get_next_offset()?,
@@ -128,14 +143,23 @@ impl Stream {
         })
     }
 
+    async fn send_head(&self) -> Result<(Response, Incarnation), ClientError> {
+        let response = self.send_request(&self.build_request(Method::HEAD)).await?;
+        let incarnation = self.record_incarnation(&response);
+        Ok((response, incarnation))
+    }
+
     /// Closes the stream, unless it is closed. Returns its final position.
     pub async fn close(&self, reason: CloseReason) -> Result<OffsetToken, ClientError> {
         let mut request = self.build_request(Method::POST);
         request.set_close_reason(reason);
-        self.send_request(&request).await?.get_next_offset()
+        self.send_to_current_incarnation(&request).await?.get_next_offset()
     }
 
     /// Deletes the stream. A 404 or 410 counts as success if an earlier attempt may have deleted it.
+    ///
+    /// If the name has a later stream by then, and this handle cannot tell whether that is older than the call,
+    /// the call keeps it and fails with `stream_recreated`.
     pub async fn delete(&self) -> Result<(), ClientError> {
         self.send_deletion(&self.build_request(Method::DELETE)).await
     }
@@ -148,19 +172,22 @@ impl Stream {
     }
 
     async fn send_deletion(&self, request: &Request) -> Result<(), ClientError> {
-        let response = self.client.send_request(request).await?;
-        if matches!(response.status, StatusCode::NOT_FOUND | StatusCode::GONE)
-            && response.follows_unknown_outcome
-        {
-            return Ok(());
+        let (result, is_current) = match self.send_to_cached_incarnation(request).await {
+            Some(result) => (result, false),
+            None => (self.send_to_incarnation(request, &self.fetch_incarnation().await?).await, true),
+        };
+        self.clear_cached_incarnation();
+        match result {
+            Err(error) if error.has_code("stream_recreated") => is_current.then_some(()).ok_or(error),
+            Err(error) if error.is_stream_absent() && request.may_have_executed() => Ok(()),
+            result => result.map(drop),
         }
-        response.require_success().map(drop)
     }
 
-    /// Returns a producer with a random ID, after reading the stream's content type.
+    /// Returns a producer with a random ID for the current incarnation, after reading its content type.
     pub async fn open_producer(&self) -> Result<Producer, ClientError> {
-        let content_type = self.get_metadata().await?.content_type;
-        Ok(Producer::new(self.clone(), content_type, format!("{:032x}", rand::random::<u128>()), 0))
+        let (response, incarnation) = self.send_head().await?;
+        Ok(Producer::with_random_id(self.clone(), response.get_content_type()?.to_owned(), incarnation))
     }
 
     /// Returns a reader that ends at the tail.

@@ -7,6 +7,8 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinHandle;
 
+/// Only detects a hang.
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// A scripted response that closes the connection without sending anything.
 const DISCONNECT: String = String::new();
 /// A scripted response that keeps the connection open without sending anything.
@@ -24,7 +26,7 @@ fn build_response(status: u16, offset: u64, headers: &str, body: &str) -> String
     )
 }
 
-/// Returns the next request that is not a probe.
+/// Returns the next request that is neither a probe nor a lookup.
 async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String) {
     loop {
         let mut connection = BufReader::new(listener.accept().await.unwrap().0);
@@ -32,10 +34,13 @@ async fn accept_request(listener: &TcpListener) -> (BufReader<TcpStream>, String
         while connection.read_line(&mut request).await.unwrap() > 2 {}
         let length = request.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
         (&mut connection).take(length.unwrap_or(0)).read_to_string(&mut request).await.unwrap();
-        if !request.is_empty() && !request.starts_with("GET /readyz ") {
+        if !request.is_empty()
+            && !request.starts_with("GET /readyz ")
+            && !request.contains("?incarnation=true ")
+        {
             return (connection, request);
         }
-        _ = connection.write_all(build_response(200, 0, "", "").as_bytes()).await;
+        _ = connection.write_all(build_response(200, 0, "stream-incarnation: 7\r\n", "").as_bytes()).await;
     }
 }
 
@@ -79,9 +84,8 @@ fn create_producer(urls: &[&str], config: ClientConfig) -> Producer {
 async fn retry_an_append_with_the_same_tuple() {
     let (_socket, refusing_url) = bind_refusing_socket();
     let mut responses = vec![DISCONNECT];
-    responses.extend(
-        [(503, 0), (504, 0), (204, 3), (200, 5)].map(|(status, end)| build_response(status, end, "", "")),
-    );
+    responses.extend([(503, 0), (504, 0), (204, 3)].map(|(status, end)| build_response(status, end, "", "")));
+    responses.push(build_response(200, 5, "stream-closed: true\r\n", ""));
     let (url, server) = start_server(responses).await;
     let mut producer = create_producer(&[&refusing_url, &url], ClientConfig::default());
     assert_eq!(producer.append_bytes("abc").await, Ok(build_token(3)));
@@ -178,17 +182,20 @@ async fn batch_concurrent_appends_and_retry_them_separately() {
     let rejection = r#"{"index":2,"status":409,"problem":{"code":"stream_closed","detail":"closed"}}"#;
     // The response ends without a result for item 1.
     let results = format!("{rejection}\n{}", build_line(0, 200, 1));
+    let head = build_response(200, 0, "stream-incarnation: 7\r\n", "");
     let (url, server) =
-        start_server(vec![build_response(200, 0, "", &results), build_response(204, 2, "", "")]).await;
+        start_server(vec![head, build_response(200, 0, "", &results), build_response(204, 2, "", "")]).await;
     let stream = get_stream(&[&url], ClientConfig::default());
+    stream.get_metadata().await.unwrap();
     let [mut first, mut second, mut third] =
         ["p", "q", "r"].map(|id| Producer::new(stream.clone(), "text/plain".into(), id.into(), 0));
     let results = tokio::join!(first.append_bytes("a"), second.append_bytes("b"), third.append_bytes("c"));
     assert_eq!((results.0, results.1), (Ok(build_token(1)), Ok(build_token(2))));
     assert!(matches!(results.2, Err(ClientError::Rejected { code, .. }) if code == "stream_closed"));
-    let requests = server.await.unwrap();
+    let requests = &server.await.unwrap()[1..];
     assert!(
-        requests[0].starts_with("POST /v1/batch ") && requests[0].contains("\"a/b ?é\",\"length\":1}\nb{")
+        requests[0].starts_with("POST /v1/batch ")
+            && requests[0].contains("\"a/b ?é\",\"stream-incarnation\":\"7\",\"length\":1}\nb{")
     );
     assert!(requests[1].starts_with("POST /v1/stream/") && requests[1].contains("producer-id: q\r\n"));
 }
@@ -205,6 +212,36 @@ async fn pipeline_appends_without_batch_endpoint_and_resend_after_gap() {
     let requests = server.await.unwrap();
     assert!(requests[0].starts_with("POST /v1/batch "));
     assert!(requests[3] == requests[2] && requests[3].contains("producer-seq: 1\r\n"));
+}
+
+#[tokio::test]
+async fn resend_an_append_after_a_gap_without_a_flush() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let mut producer = create_producer(&[&url], ClientConfig::default());
+    producer.submit_bytes("a").await.unwrap();
+    let (mut first_connection, _) = accept_request(&listener).await;
+    producer.submit_bytes("b").await.unwrap();
+    let (mut second_connection, second_request) = accept_request(&listener).await;
+    second_connection.write_all(build_response(409, 0, "", "").as_bytes()).await.unwrap();
+    second_connection.read_to_end(&mut Vec::new()).await.unwrap();
+    first_connection.write_all(build_response(200, 1, "", "").as_bytes()).await.unwrap();
+    let (_, request) = tokio::time::timeout(TEST_TIMEOUT, accept_request(&listener)).await.unwrap();
+    assert_eq!(request, second_request);
+}
+
+#[tokio::test]
+async fn resend_every_submitted_append_in_one_retry() {
+    let mut responses = vec![DISCONNECT];
+    responses.extend([1, 2, 3].map(|end| build_response(200, end, "", "")));
+    let (url, _server) = start_server(responses).await;
+    let config = ClientConfig { retry_timeout: Duration::ZERO, ..ClientConfig::default() };
+    let mut producer = create_producer(&[&url], config);
+    for data in ["a", "b", "c"] {
+        producer.submit_bytes(data).await.unwrap();
+    }
+    assert!(matches!(producer.flush_appends().await, Err(ClientError::Unavailable { .. })));
+    assert_eq!(producer.retry_append().await, Ok(build_token(3)));
 }
 
 #[tokio::test]

@@ -15,7 +15,7 @@ from typing import Any
 from ._cluster import POOL_SIZE, Cluster
 from ._connection import Connection
 from ._errors import ResponseError, TailwaterError, build_response_error
-from ._protocol import InvalidResponseError, build_stream_path, parse_offset
+from ._protocol import InvalidResponseError, build_stream_path, get_stored_name, parse_offset
 from ._retry import (
     FIRST_ATTEMPT_TIMEOUT_SECONDS,
     MIN_UPLOAD_BYTES_PER_SECOND,
@@ -46,7 +46,8 @@ class AppendHead:
 
     def set_headers(self, headers: dict[str, str]) -> None:
         self.headers = headers
-        self.line_prefix = json.dumps({"stream": self.connection.name, **headers}).encode()[:-1]
+        stored_name = get_stored_name(self.connection.name)
+        self.line_prefix = json.dumps({"stream": stored_name, **headers}).encode()[:-1]
 
 
 class Append:

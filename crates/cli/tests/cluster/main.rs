@@ -16,6 +16,7 @@ mod forks;
 mod http2;
 mod identity;
 mod incarnations;
+mod late_attempts;
 mod lifecycle;
 mod main_job;
 mod monitoring;

@@ -124,3 +124,40 @@ fn purge_prefix_of_several_pages() {
     expect_success(run_command(&cluster, &["purge", "--prefix", "a/"], b""));
     assert_eq!(expect_success(run_command(&cluster, &["list"], b"")), b"");
 }
+
+#[test]
+fn close_only_the_stream_that_append_has_opened() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let try_run = |line: &str| run_command(&cluster, &line.split(' ').collect::<Vec<_>>(), b"");
+    let run = |line: &str| expect_success(try_run(line));
+    run("create chat");
+    let mut append = spawn_command(&cluster, &["append", "chat", "--close"]);
+    append.stdin.as_mut().unwrap().write_all(b"first").unwrap();
+    wait_until("the input is stored", || run("read chat") == b"first");
+    run("delete chat");
+    run("create chat");
+    expect_failure(append.wait_with_output().unwrap(), "another incarnation");
+    run("close chat --reason failed");
+    expect_failure(try_run("append chat --close"), "closed");
+    run("create completed");
+    assert_eq!(run("append completed --close"), run("append completed --close"));
+}
+
+#[test]
+fn address_listed_names_that_end_with_a_slash() {
+    let cluster = TestCluster::start(PROGRAM, ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    let run = |arguments: &[&str]| {
+        String::from_utf8(expect_success(run_command(&cluster, arguments, b""))).unwrap()
+    };
+    let longest_name = format!("user/7/x{:01015}%2F", 0);
+    for name in ["user/7", "user/7%2F", "user/7/!", &longest_name] {
+        assert_eq!(send_with_retries("PUT", &cluster.get_stream_url(0, name), &[], b"").status, 201);
+    }
+    let item = b"{\"stream\":\"user/7/\",\"length\":1,\"content-type\":\"application/octet-stream\"}\nx";
+    send_with_retries("POST", &format!("{}/v1/batch", cluster.get_node_url(0)), &[], item);
+    assert_eq!(run(&["list", "user/7/", "--limit", "1"]), "user/7//\n");
+    assert_eq!(run(&["list", "--after", "user/7//", "--limit", "1"]), "user/7/!\n");
+    assert_eq!([run(&["read", "user/7//"]), run(&["read", "user/7/"])], ["x", ""]);
+    assert_eq!(run(&["purge", "--prefix", "user/7/"]).lines().count(), 3);
+    assert_eq!(run(&["list"]), "user/7\n");
+}

@@ -99,8 +99,7 @@ impl ItemLine<'_> {
             }
             headers.add_header(name, value.as_bytes())?;
         }
-        let name = &*self.stream.0;
-        AppendHead::from_headers(&headers, || validate_name(name.strip_suffix('/').unwrap_or(name)))
+        AppendHead::from_headers(&headers, || validate_name(&self.stream.0))
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::executor::block_on;
 use serde_json::value::RawValue;
-use tailwater_client::{CloseReason, MediaType, OffsetToken, Producer};
+use tailwater_client::{ClientError, CloseReason, MediaType, OffsetToken, Producer, Stream};
 use tailwater_types::limits::MAX_APPEND_BYTES;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -48,11 +48,28 @@ pub fn append_input(args: &Args) -> anyhow::Result<()> {
             None => "cannot read standard input".to_owned(),
         })?;
         print_offset(match end {
-            _ if args.close => stream.close(CloseReason::Completed).await?,
+            _ if args.close => close_stream(&stream, &mut producer).await.with_context(|| match end {
+                Some(end) => format!("cannot close after offset {end}"),
+                None => "cannot close".to_owned(),
+            })?,
             Some(end) => end,
             None => stream.get_metadata().await?.tail,
         })
     })
+}
+
+/// Closes the incarnation of `producer` as completed, or confirms that it is. Returns the final position.
+async fn close_stream(stream: &Stream, producer: &mut Producer) -> Result<OffsetToken, ClientError> {
+    let result = producer.append_and_close("", CloseReason::Completed).await;
+    if matches!(&result, Err(ClientError::Rejected { code, .. }) if code == "stream_closed") {
+        let metadata = stream.get_metadata().await?;
+        let is_same_incarnation =
+            producer.get_acknowledged_end().is_none_or(|end| end.stream_id == metadata.tail.stream_id);
+        if is_same_incarnation && metadata.close_reason == Some(CloseReason::Completed) {
+            return Ok(metadata.tail);
+        }
+    }
+    result
 }
 
 /// Returns the position after the last append, if there was any input.

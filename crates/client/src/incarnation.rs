@@ -1,0 +1,149 @@
+//! The conditions of writes.
+//!
+//! A node can execute an abandoned attempt arbitrarily late, so each write names the incarnation that it is
+//! meant for, and each creation has a token that a deletion of the name invalidates.
+
+use http::{HeaderValue, Method};
+use tokio::time::Instant;
+
+use crate::error::ClientError;
+use crate::message::{Request, Response};
+use crate::stream::Stream;
+
+pub(crate) const INCARNATION_HEADER: &str = "stream-incarnation";
+pub(crate) const CREATION_TOKEN_HEADER: &str = "stream-creation-token";
+/// A creation tries this many tokens even after `retry_timeout`, because an expired stream invalidates the first.
+const MIN_TOKEN_COUNT: usize = 3;
+
+/// A value of `Stream-Incarnation`. Absent if the node does not support conditions.
+#[derive(Debug, Clone)]
+pub(crate) struct Incarnation(pub Option<HeaderValue>);
+
+/// The result of a lookup.
+#[derive(Debug, Default)]
+pub(crate) struct NameState {
+    /// Absent if the name is free.
+    incarnation: Option<Incarnation>,
+    creation_token: Option<HeaderValue>,
+}
+
+impl Stream {
+    /// Returns the incarnation that this handle has last seen.
+    pub(crate) fn get_cached_incarnation(&self) -> Option<Incarnation> {
+        self.cached_incarnation.lock().clone().map(|value| Incarnation(Some(value)))
+    }
+
+    pub(crate) fn record_incarnation(&self, response: &Response) -> Incarnation {
+        let value = response.copy_header(INCARNATION_HEADER);
+        self.cached_incarnation.lock().clone_from(&value);
+        Incarnation(value)
+    }
+
+    pub(crate) fn clear_cached_incarnation(&self) {
+        *self.cached_incarnation.lock() = None;
+    }
+
+    pub(crate) async fn fetch_name_state(&self) -> Result<NameState, ClientError> {
+        let mut request = self.build_request(Method::HEAD);
+        request.target += "?incarnation=true";
+        let response = match self.send_request(&request).await {
+            Ok(response) => response,
+            // A node without conditions answers as for a plain `HEAD`.
+            Err(error) if error.is_stream_absent() => return Ok(NameState::default()),
+            Err(error) => return Err(self.fetch_error_detail(error).await),
+        };
+        let (incarnation, creation_token) =
+            (self.record_incarnation(&response), response.copy_header(CREATION_TOKEN_HEADER));
+        if creation_token.is_none() {
+            response.get_next_offset()?;
+        }
+        let exists = incarnation.0.is_some() || creation_token.is_none();
+        Ok(NameState { incarnation: exists.then_some(incarnation), creation_token })
+    }
+
+    /// The refusal of a `HEAD` has no body, so this repeats it as an empty read.
+    async fn fetch_error_detail(&self, error: ClientError) -> ClientError {
+        let ClientError::Rejected { code, .. } = &error else { return error };
+        let mut request = self.build_request(Method::GET);
+        request.target += "?offset=now";
+        self.send_request(&request)
+            .await
+            .err()
+            .filter(|read_error| read_error.has_code(code))
+            .unwrap_or(error)
+    }
+
+    /// Fails with `stream_not_found` if the name is free.
+    pub(crate) async fn fetch_incarnation(&self) -> Result<Incarnation, ClientError> {
+        self.fetch_name_state().await?.incarnation.ok_or_else(|| ClientError::Rejected {
+            status: 404,
+            code: "stream_not_found".to_owned(),
+            detail: "the stream does not exist".to_owned(),
+        })
+    }
+
+    pub(crate) async fn send_to_incarnation(
+        &self,
+        request: &Request,
+        incarnation: &Incarnation,
+    ) -> Result<Response, ClientError> {
+        let result = self.send_request(&request.add_condition(INCARNATION_HEADER, &incarnation.0)).await;
+        if result.as_ref().is_err_and(ClientError::is_stream_absent) {
+            self.cached_incarnation.lock().take_if(|value| Some(&*value) == incarnation.0.as_ref());
+        }
+        result
+    }
+
+    /// Returns `None` if no incarnation is cached, or it was replaced before any attempt took effect.
+    pub(crate) async fn send_to_cached_incarnation(
+        &self,
+        request: &Request,
+    ) -> Option<Result<Response, ClientError>> {
+        match self.send_to_incarnation(request, &self.get_cached_incarnation()?).await {
+            Err(error) if error.has_code("stream_recreated") && !request.may_have_executed() => None,
+            result => Some(result),
+        }
+    }
+
+    /// Sends `request` to an incarnation that is current during this call.
+    pub(crate) async fn send_to_current_incarnation(
+        &self,
+        request: &Request,
+    ) -> Result<Response, ClientError> {
+        match self.send_to_cached_incarnation(request).await {
+            Some(result) => result,
+            None => self.send_to_incarnation(request, &self.fetch_incarnation().await?).await,
+        }
+    }
+
+    /// Sends a `PUT`, of which at most one attempt creates a stream.
+    pub(crate) async fn send_creation(
+        &self,
+        request: &Request,
+        mut name_state: NameState,
+    ) -> Result<Response, ClientError> {
+        let (start_time, mut token_count) = (Instant::now(), 1);
+        loop {
+            let conditional_request =
+                request.add_condition(CREATION_TOKEN_HEADER, &name_state.creation_token);
+            let refusal = match self.send_request(&conditional_request).await {
+                Err(error) if error.has_code("stale_creation_token") => error,
+                result => return result.inspect(|response| _ = self.record_incarnation(response)),
+            };
+            if token_count >= MIN_TOKEN_COUNT && start_time.elapsed() >= self.client.0.config.retry_timeout {
+                return Err(refusal);
+            }
+            token_count += 1;
+            name_state = self.fetch_name_state().await.map_err(|mut error| {
+                if let ClientError::Unavailable { is_outcome_unknown, .. } = &mut error {
+                    *is_outcome_unknown = request.may_have_executed();
+                }
+                error
+            })?;
+            // An earlier attempt may have created the stream that has been deleted since.
+            if name_state.incarnation.is_none() && request.may_have_executed() {
+                return Err(refusal);
+            }
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Settles the unanswered appends of failed and dropped producers before their stream is read.
+//!
+//! A node may store such an append at any later time, so that a caller who continues from a read would store
+//! it twice. A dropped producer is fenced. One that still exists may call `retry_append`, which a fence would
+//! refuse, so its appends are sent again instead. All clients of the process share the pending settlements,
+//! because an application may replace its client after a failure.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tailwater_types::StreamName;
+
+use crate::client::Client;
+use crate::error::ClientError;
+use crate::message::Request;
+use crate::stream::Stream;
+
+const BACKGROUND_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+static PENDING_SETTLEMENTS: Mutex<BTreeMap<StreamName, Vec<Arc<Settlement>>>> = Mutex::new(BTreeMap::new());
+
+/// The requests after which no earlier attempt of one producer can change its stream.
+#[derive(Debug)]
+pub(crate) struct Settlement {
+    pub stream: Stream,
+    pub fence: Request,
+    /// The appends with an unknown outcome, in order. Empty if the producer has been dropped.
+    pub appends: Vec<Request>,
+    /// Whether no producer of another cluster can have the same ID.
+    pub has_random_id: bool,
+}
+
+fn list_settlements(name: &StreamName) -> Vec<Arc<Settlement>> {
+    PENDING_SETTLEMENTS.lock().get(name).cloned().unwrap_or_default()
+}
+
+impl Settlement {
+    pub fn register_pending(self) -> Arc<Self> {
+        let settlement = Arc::new(self);
+        PENDING_SETTLEMENTS
+            .lock()
+            .entry(settlement.stream.name.clone())
+            .or_default()
+            .push(settlement.clone());
+        settlement
+    }
+
+    pub fn remove_pending(self: &Arc<Self>) {
+        let mut settlements_by_name = PENDING_SETTLEMENTS.lock();
+        if let Some(settlements) = settlements_by_name.get_mut(&self.stream.name) {
+            settlements.retain(|other| !Arc::ptr_eq(other, self));
+            if settlements.is_empty() {
+                settlements_by_name.remove(&self.stream.name);
+            }
+        }
+    }
+
+    /// Retries until the cluster answers. The fences of one client wait for each other, which bounds their load.
+    pub async fn complete_in_background(self: Arc<Self>) {
+        let client = &self.stream.client;
+        let _guard = client.0.background_fence_lock.lock().await;
+        while list_settlements(&self.stream.name).iter().any(|other| Arc::ptr_eq(other, &self))
+            && self.send_requests(client).await.is_err()
+        {
+            tokio::time::sleep(BACKGROUND_RETRY_INTERVAL).await;
+        }
+    }
+
+    /// Returns false if the token of `client` does not allow the requests.
+    async fn send_requests(self: &Arc<Self>, client: &Client) -> Result<bool, ClientError> {
+        let requests =
+            if self.appends.is_empty() { std::slice::from_ref(&self.fence) } else { &self.appends };
+        for request in requests {
+            match client.send_request(request).await?.require_success() {
+                Ok(_) => {}
+                Err(ClientError::Rejected { status: 401, .. }) => return Ok(false),
+                // Every other attempt is refused too, and so are those of the later appends.
+                Err(ClientError::Rejected { status: ..500, .. }) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        self.remove_pending();
+        Ok(true)
+    }
+
+    async fn complete_with_client(self: &Arc<Self>, client: &Client) -> Result<(), ClientError> {
+        let producer_client = &self.stream.client;
+        let list_urls = |client: &Client| -> Vec<_> {
+            client.0.routes.configured_endpoints.iter().map(|endpoint| endpoint.url.clone()).collect()
+        };
+        let producer_urls = list_urls(producer_client);
+        if list_urls(client).iter().any(|url| producer_urls.contains(url)) {
+            // If neither token allows writing, neither can continue the stream.
+            if !self.send_requests(client).await? {
+                self.send_requests(producer_client).await?;
+            }
+        } else if self.has_random_id {
+            // `client` may belong to another cluster, where only this fence is harmless. It stays pending.
+            client.send_request(&self.fence).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Stream {
+    /// Returns when no failed or dropped producer of this process can change what a read has shown.
+    pub(crate) async fn settle_producers(&self) -> Result<(), ClientError> {
+        self.complete_settlements(|_| true).await
+    }
+
+    /// Like [`Self::settle_producers`], but stores nothing.
+    pub(crate) async fn fence_dropped_producers(&self) -> Result<(), ClientError> {
+        self.complete_settlements(|settlement| settlement.appends.is_empty()).await
+    }
+
+    async fn complete_settlements(&self, is_selected: fn(&Settlement) -> bool) -> Result<(), ClientError> {
+        for settlement in list_settlements(&self.name) {
+            if is_selected(&settlement) {
+                settlement.complete_with_client(&self.client).await.map_err(|error| match error {
+                    // The caller's own request has not been sent.
+                    ClientError::Unavailable { cause, .. } => {
+                        ClientError::Unavailable { cause, is_outcome_unknown: false }
+                    }
+                    error => error,
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
