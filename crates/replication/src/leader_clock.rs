@@ -31,6 +31,8 @@ const WALL_CREDIT_RANGE_MS: RangeInclusive<i64> = -1000..=250;
 /// An idle group saves its service time whenever a third of its idle time is unsaved, within these bounds.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_mins(10);
+/// A listing can show a stream for this long after its TTL has ended.
+const MAX_LISTING_LAG: Duration = Duration::from_millis(100);
 /// Without a TTL or a timeout, saving more often than this is not worth the writes.
 const SAVES_PER_RETENTION: u64 = 16;
 
@@ -247,6 +249,22 @@ impl Group {
         {
             clock.stop_until(context.now + DELAY_REPORT_PAUSE);
         }
+    }
+
+    /// Returns the index at which the saved service time is recent enough to omit expired streams from a listing.
+    pub(crate) fn save_time_for_listing(&mut self, context: &mut Context) -> LogIndex {
+        let header = context.machines.get_header(self.id);
+        let saved_time = header.service_time.unwrap_or(UnixMillis::ZERO);
+        let Some(clock) =
+            self.leader.clock.service.as_mut().filter(|_| header.last_idle_deadline > saved_time)
+        else {
+            return LogIndex::ZERO;
+        };
+        clock.read_time(context.now);
+        if clock.used_time >= clock.saved_time + MAX_LISTING_LAG {
+            self.save_service_time(context);
+        }
+        self.replica.get_log().get_last().index
     }
 
     pub(crate) fn save_service_time(&mut self, context: &mut Context) {

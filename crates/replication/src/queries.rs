@@ -41,7 +41,10 @@ impl Group {
             return context.send_reply(requester, Reply::Refused(Unavailability::Overloaded));
         }
         match self.replica.request_read() {
-            Some((round, index)) => {
+            Some((round, mut index)) => {
+                if matches!(*query, Query::ListStreams { .. }) {
+                    index = index.max(self.save_time_for_listing(context));
+                }
                 self.leader.queries.0.push(PendingQuery { requester, query, round, index })
             }
             None => context.send_reply(requester, self.build_not_leader_reply()),
@@ -68,11 +71,13 @@ impl Group {
             context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
             return Ok(());
         }
-        match context.machines.plan_query(
-            self.id,
-            &pending.query,
-            self.leader.clock.read_time(context.now),
-        )? {
+        let mut time = self.leader.clock.read_time(context.now);
+        if matches!(*pending.query, Query::ListStreams { .. }) {
+            // The next leader continues from the saved time, so only that proves that a TTL has ended.
+            let saved_time = context.machines.get_header(self.id).service_time;
+            time.service = time.service.map(|_| saved_time.unwrap_or_default());
+        }
+        match context.machines.plan_query(self.id, &pending.query, time)? {
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
             QueryPlan::Stored(query) if context.reserve_read_bytes(reserved_bytes) => {
                 let ticket =

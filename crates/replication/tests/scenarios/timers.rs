@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tailwater_replication::NodeCondition;
-use tailwater_streams::Command;
+use tailwater_replication::{Job, NodeCondition};
+use tailwater_streams::{Command, RowSource};
 use tailwater_types::{
-    Append, Bytes, Create, Expiry, ForkStep, Incarnation, OffsetToken, Operation, Reply, StreamError,
-    StreamId, StreamOffset,
+    Answer, Append, Bytes, Create, Expiry, ForkStep, Incarnation, OffsetToken, Operation, Query, Reply,
+    Request, StreamError, StreamId, StreamOffset,
 };
 
 use crate::cluster::{GROUP, NODES, TestCluster, build_append, build_name, build_read, build_write};
@@ -249,5 +249,37 @@ fn count_no_more_time_than_the_quorum_when_the_clock_of_the_leader_runs_fast() {
             }
             assert_eq!(has_fired(&mut cluster, timer), should_fire, "{timer:?}");
         }
+    }
+}
+
+/// The rows of a replica without a checkpoint.
+struct EmptyRows;
+
+impl RowSource for EmptyRows {
+    fn get(&self, _: &[u8]) -> std::io::Result<Option<Bytes>> {
+        Ok(None)
+    }
+
+    fn scan(&self, _: std::ops::Range<&[u8]>, _: usize) -> std::io::Result<Vec<(Bytes, Bytes)>> {
+        Ok(Vec::new())
+    }
+}
+
+#[test]
+fn keep_stream_expired_after_a_listing_omits_it_and_the_leader_fails() {
+    for (idle_time, is_listed) in [(TIMEOUT / 2, true), (TIMEOUT * 11 / 10 + Duration::from_secs(1), false)] {
+        let mut cluster = start_timer(Timer::Ttl);
+        cluster.advance_time(idle_time);
+        let query = Query::ListStreams { prefix: "".into(), after: None, includes_deleted: false, limit: 10 };
+        cluster.send_request(1, 1, Request::Query(Box::new(query)));
+        let Some(Job::RunQuery { query, .. }) = cluster[1].jobs.pop() else {
+            panic!("expected a stored query")
+        };
+        let answer = query.execute(&EmptyRows, |_| true).unwrap();
+        assert!(matches!(answer, Answer::Streams { streams, .. } if streams.len() == usize::from(is_listed)));
+        cluster.isolate_node(1);
+        let leader = cluster.wait_for_leader(&[2, 3]);
+        let reply = cluster.call_node(leader, build_read("stream", false));
+        assert_eq!(matches!(reply, Reply::Read(Ok(_))), is_listed, "{reply:?}");
     }
 }
