@@ -34,5 +34,6 @@ and all have expired 15 s after the pause.
   at the default retention.
 - Availability is checked every 500 ms, and entries between checks assume it, so up to 1 s of an outage counts. Counting only confirmed
   time would make every timer up to a second late, which is too coarse for a TTL of 1 s.
-- The leader does not see writes that a router sheds, or clients that cannot reach the cluster.
+- The leader does not see writes that a router sheds, or clients that cannot reach the cluster. This and the previous limit
+  [fired timers early](bugs/timer-fires-while-appends-wait.md).
 - Segments carry wall times, so the time between a cluster's loss and its restore counts toward retention.
