@@ -82,6 +82,25 @@ async def test_fetch_writer_timeout_once_and_renew_only_when_due(endpoints):
         assert sum("incarnation" not in request.query for request in proxy.get_requests("HEAD")) == 1
 
 
+async def test_renew_during_slow_first_append(endpoints):
+    has_renewed = asyncio.Event()
+
+    async def delay_append(request, forward_request):
+        if "Stream-Keep-Alive" in request.headers:
+            has_renewed.set()
+        elif "Producer-Id" in request.headers:
+            await has_renewed.wait()
+        return await forward_request()
+
+    async with HttpProxy(endpoints[0], delay_append) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream("slow-append")
+        await stream.create(writer_timeout_seconds=8)
+        # Only the first producer after a creation starts with a final incarnation.
+        stream.create_producer()
+        async with stream.create_producer() as producer:
+            await producer.submit("slow")
+
+
 @pytest.mark.parametrize("is_confirmation", [False, True])
 async def test_renew_at_once_if_with_block_starts_late(endpoints, monkeypatch, is_confirmation):
     has_renewed = asyncio.Event()

@@ -79,12 +79,19 @@ export class AppendSource extends Abortable implements RoutedStream {
     const { pendingBindings } = this.connection.transport;
     const storedName = getStoredName(this.name);
     const binding = this.#selectIncarnation().finally(() => {
-      pendingBindings.deleteValue(storedName, binding);
+      pendingBindings.deleteValue(storedName, this);
       this.#binding = undefined;
     });
-    pendingBindings.addValue(storedName, binding);
+    pendingBindings.addValue(storedName, this);
     this.#binding = binding;
     return binding;
+  }
+
+  /** Keeps a cached incarnation, so that the binding does not wait for the result of an append. */
+  async bindBeforeDeletion(): Promise<void> {
+    this.isProvisional = false;
+    this.#onFirstResult?.();
+    await this.#binding?.catch(() => {});
   }
 
   async #selectIncarnation(): Promise<void> {

@@ -9,6 +9,8 @@ import { Abortable, startBackgroundTimer } from "./signals.js";
 
 const MAX_PROBE_INTERVAL_MS = 1000;
 const MIN_PROBES_PER_WRITER_TIMEOUT = 4;
+/** Applies to the renewals during a slow append, if the handle has not created the stream. */
+const ASSUMED_WRITER_TIMEOUT_SECONDS = 10;
 /** Without renewals, probes end after this many in a row, so that an abandoned producer is freed. */
 const MAX_PROBE_COUNT = 600;
 /** The resolution of the checks' times, which are rounded down. */
@@ -52,7 +54,8 @@ function rejectClosure(headers: ResultHeaders): void {
 
 /** A probe is a renewal or a `HEAD` request. Both reveal the stream's closure, which aborts `source`. */
 export class IdleMonitor {
-  #lastProbeTime = Math.floor(performance.now());
+  readonly #startTime = Math.floor(performance.now());
+  #lastProbeTime = this.#startTime;
   /** The time of the last append or probe when the next check was scheduled. */
   #knownActivityTime = 0;
   #probeCount = 0;
@@ -90,12 +93,20 @@ export class IdleMonitor {
   checkActivity(): void {
     if (this.source.activityTime <= this.#knownActivityTime) {
       this.#lastProbeTime = Math.floor(performance.now());
-      if (this.#needsProbes() && this.source.pendingCount === 0) {
+      if (this.#needsProbes() && (this.source.pendingCount === 0 || this.#isAppendSlow())) {
         void this.#sendProbe().then(() => this.#scheduleNextProbe());
         return;
       }
     }
     this.#scheduleNextProbe();
+  }
+
+  /** Whether the writer timeout needs a renewal before the pending appends, such as a large upload, end. */
+  #isAppendSlow(): boolean {
+    const { activityTime, connection } = this.source;
+    const writerTimeoutMs = 1000 * (connection.writerTimeoutSeconds ?? ASSUMED_WRITER_TIMEOUT_SECONDS);
+    const idleTimeMs = performance.now() - Math.max(activityTime, this.#startTime);
+    return this.#renewerCount > 0 && idleTimeMs >= writerTimeoutMs / MIN_PROBES_PER_WRITER_TIMEOUT;
   }
 
   #scheduleNextProbe(): void {

@@ -116,7 +116,8 @@ export class Producer<T> {
    */
   async pipeFrom(source: AsyncIterable<T> | Iterable<T>): Promise<Closure> {
     try {
-      await this.keepAlive(submitValues(source, this.#sequence));
+      const submission = submitValues(source, this.#sequence);
+      await this.keepAlive(submission.then(() => this.#sequence.waitForAcknowledgements()));
     } catch (error) {
       this.#sequence.throwIfAborted();
       // The source's error is the cause, so it takes precedence over an error of `close`.

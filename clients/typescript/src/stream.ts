@@ -116,7 +116,8 @@ export class Stream {
   async delete(): Promise<void> {
     const { connection } = this;
     // An earlier producer must not bind itself to the incarnation that the caller creates next.
-    await Promise.allSettled(connection.transport.pendingBindings.getValues(getStoredName(this.name)));
+    const producers = connection.transport.pendingBindings.getValues(getStoredName(this.name));
+    await Promise.all([...producers].map((producer) => producer.bindBeforeDeletion()));
     const request = { method: "DELETE", path: this.#path, expectedStatus: 204 };
     const clearIncarnation = () => {
       connection.incarnation = undefined;

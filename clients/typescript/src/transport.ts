@@ -1,5 +1,6 @@
 /** Single HTTP exchanges, and the state that all requests of a client share. */
 
+import type { AppendSource } from "./append.js";
 import { Attempt } from "./attempt.js";
 import { type Endpoint, EndpointList, type Semaphore } from "./endpoints.js";
 import { buildResponseError, ResponseError, TailwaterError } from "./errors.js";
@@ -34,8 +35,8 @@ function isEndpointFailure(error: unknown): boolean {
 export class Transport {
   readonly endpoints: EndpointList;
   readonly routes: RouteTable = new RouteTable(this);
-  /** The unanswered requests of producers for their incarnation, by stored name. */
-  readonly pendingBindings = new SetMap<string, Promise<void>>();
+  /** The producers that wait for their incarnation, by stored name. */
+  readonly pendingBindings = new SetMap<string, AppendSource>();
   readonly maxIdleTimeoutMs: number;
   connectionState: ConnectionState = "connecting";
   /** Set by the first batch or burst of requests. Until then, the cost of `fetch` does not matter. */

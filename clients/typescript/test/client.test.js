@@ -243,6 +243,18 @@ test("client", TEST_OPTIONS, async (context) => {
     await completion;
   });
 
+  await context.test("renews the writer timeout during a slow append", async () => {
+    const renewalGate = createGate();
+    const delayAppend = async (url, request) => {
+      if (request.headers["Stream-Keep-Alive"]) renewalGate.resolve();
+      else if (request.headers["Producer-Id"]) await renewalGate;
+      return fetch(url, request);
+    };
+    const stream = new Client({ endpoints, fetch: delayAppend }).getStream("slow append");
+    await stream.create({ writerTimeoutSeconds: 8 });
+    assert.equal((await stream.createProducer().pipeFrom(["slow"])).closeReason, "completed");
+  });
+
   await context.test("forks, trims, and returns equal metadata from HEAD and from a listing", async () => {
     const source = await createStream("tree/ü %", { ttlSeconds: 600, writerTimeoutSeconds: 500 });
     await source.createProducer().pipeFrom(["Hello world"]);

@@ -185,6 +185,23 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     assert.equal(await readState(stream), "new text!: open");
   });
 
+  await testStream("a deletion does not wait for a producer's first append", async ({ stream }) => {
+    const appendGate = createGate();
+    const delayAppend = async (url, request) => {
+      if (request.method === "POST") await appendGate;
+      return fetch(url, request);
+    };
+    const slowStream = new Client({ endpoints, fetch: delayAppend }).getStream(stream.name);
+    await slowStream.getMetadata();
+    const refusal = assert.rejects(slowStream.createProducer().append("old"), { code: "stream_recreated" });
+    const deletion = slowStream.delete();
+    await waitUntil("the stream is deleted", async () => !(await stream.getMetadata()));
+    await deletion;
+    await replaceStream(stream);
+    appendGate.resolve();
+    await refusal;
+  });
+
   await testStream("flush fences the earlier epochs", async ({ network, stream, otherStream }) => {
     const producer = stream.createProducer({ identity: { id: "job", epoch: 0 } });
     await producer.append(" one");

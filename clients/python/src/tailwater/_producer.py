@@ -147,9 +147,11 @@ class AsyncProducer(Generic[T]):
         """Flushes, and then closes the stream."""
         if not self._is_closing:
             self._is_closing = True
-            self._stop_renewals()
             self._enqueue_bytes(self._encoder.get_remainder())
-        await self._wait_for_count(self._acknowledged_count + len(self._appends))
+        try:
+            await self._wait_for_count(self._acknowledged_count + len(self._appends))
+        finally:
+            self._stop_renewals()
         return await self._send_closure(reason)
 
     async def _send_closure(self, reason: CloseReason) -> Closure:
@@ -170,7 +172,7 @@ class AsyncProducer(Generic[T]):
         if not (self._renewer or self._error or self._is_closing):
             self._renewer = Renewer(
                 self._head.connection,
-                self._complete_binding,
+                self._get_incarnation,
                 lambda: self.acknowledged_offset,
             )
             self._renewer.start_checks(self._creation)
@@ -273,8 +275,13 @@ class AsyncProducer(Generic[T]):
     def _can_send(self) -> bool:
         return (self._is_bound or self._is_provisional) and not self._needs_epoch_check
 
-    async def _complete_binding(self) -> str | None:
-        """Returns the incarnation, or `None` if the nodes do not support conditions."""
+    async def _get_incarnation(self) -> str | None:
+        """Does not wait for a first append, which may be slow. Older nodes have no incarnations."""
+        if not (self._is_provisional and self._appends):
+            await self._complete_binding()
+        return self._head.headers.get("stream-incarnation")
+
+    async def _complete_binding(self) -> None:
         # The stream may have been created after an earlier request was answered, so a 404 is checked again.
         for is_last_attempt in (False, True):
             try:
@@ -283,7 +290,6 @@ class AsyncProducer(Generic[T]):
             except ResponseError as error:
                 if is_last_attempt or error.code != "stream_not_found":
                     raise
-        return self._head.headers.get("stream-incarnation")
 
     async def _prepare_first_append(self) -> None:
         try:
