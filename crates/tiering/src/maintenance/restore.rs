@@ -88,10 +88,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 source.cluster_id
             )));
         }
+        let stored_objects: Vec<_> =
+            plan.objects.iter().map(|object| *plan.substitutes.get(&object.key).unwrap_or(object)).collect();
         let mut restored_ranges = Vec::new();
         for (index, &object) in plan.objects.iter().enumerate() {
             let substitute =
-                plan.substitutes.get(&object.key).map(|&stored| (stored, &plan.objects[index + 1..]));
+                plan.substitutes.get(&object.key).map(|&stored| (stored, &stored_objects[index + 1..]));
             if self.restore_object(bucket, object, substitute, std::mem::take(&mut next_run_index)).await? {
                 restored_ranges.push(get_segments(&object));
             }

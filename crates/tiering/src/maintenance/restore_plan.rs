@@ -2,7 +2,8 @@
 //!
 //! Besides the last manifest's objects, the prefix has replaced and uncommitted ones. Any of them holds
 //! all live bytes of its segments, because only committed segments are uploaded. So any choice without
-//! overlap is correct if it omits no live segment.
+//! overlap is correct if it omits no live segment. The exception is an epoch that a forced recovery has ended: its
+//! lost voters may have erased bytes that the survivor kept.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,8 @@ pub(super) struct RestorePlan {
     pub missing_segments: Vec<Range<SegmentId>>,
     /// Objects of unknown origin with segments that `objects` lack.
     pub unattributed_keys: Vec<ObjectKey>,
+    /// An object that lost voters may have rewritten from those of an earlier epoch or branch.
+    pub ambiguous_key: Option<ObjectKey>,
     /// The descriptors in the bucket of those `objects` that [`Self::add_substitutes`] has added.
     pub substitutes: BTreeMap<ObjectKey, ObjectDescriptor>,
     /// The earlier segments are known to have been in committed objects.
@@ -63,11 +66,14 @@ impl RestorePlan {
         remove_discarded_objects(&mut objects, starts);
         let unattributed: Vec<_> =
             objects.extract_if(.., |object| get_origin(object) == Origin::Unknown).collect();
-        remove_overruled_objects(&mut objects, attribution);
-        let mut objects = choose_objects(objects);
+        let is_from_later_branch = |key, other_key| attribution.is_from_later_branch(key, other_key);
+        let chosen = choose_across_branches(objects.clone(), is_from_later_branch);
+        let gaps: Vec<_> = references.gaps.iter().map(|gap| gap.start..gap.end.min(listed_end)).collect();
+        let last_epoch = objects.iter().map(|object| object.key.epoch).fold(progress.epoch, u32::max);
+        let (mut objects, ambiguous_key) =
+            undo_rewrites(chosen, objects, last_epoch, &gaps, is_from_later_branch);
         let end = objects.last().map_or(committed_end, |last| committed_end.max(get_segments(last).end));
         objects.retain(|object| object.first_segment >= next_segment);
-        let gaps = references.gaps.iter().map(|gap| gap.start..gap.end.min(listed_end));
         let uncovered_segments =
             subtract_ranges(next_segment..SegmentId(u64::MAX), objects.iter().map(get_segments).chain(gaps));
         let is_needed = |object: &&ObjectDescriptor| {
@@ -80,7 +86,14 @@ impl RestorePlan {
             .map(|range| range.start..range.end.min(end))
             .filter(|range| !range.is_empty())
             .collect();
-        Self { objects, missing_segments, unattributed_keys, substitutes: BTreeMap::new(), committed_end }
+        Self {
+            objects,
+            missing_segments,
+            unattributed_keys,
+            ambiguous_key,
+            substitutes: BTreeMap::new(),
+            committed_end,
+        }
     }
 
     /// Fills missing segments from objects of discarded histories, each given with the end of the segments that its
@@ -154,20 +167,85 @@ fn remove_discarded_objects(objects: &mut Vec<ObjectDescriptor>, starts: &[Epoch
     }
 }
 
-/// Removes each object that overlaps one of a later branch. Its writer may have run on beside that branch.
-fn remove_overruled_objects(objects: &mut Vec<ObjectDescriptor>, attribution: &Attribution) {
+/// Like [`choose_objects`], but a chosen object overrules each one of an earlier branch that it overlaps. That one's
+/// writer may have run on beside the later branch.
+fn choose_across_branches(
+    mut objects: Vec<ObjectDescriptor>,
+    is_from_later_branch: impl Fn(ObjectKey, ObjectKey) -> bool,
+) -> Vec<ObjectDescriptor> {
     objects.sort_unstable_by_key(|object| object.first_segment);
-    let mut overruled_keys = BTreeSet::new();
-    for (index, object) in objects.iter().enumerate() {
-        for other in
-            objects[index + 1..].iter().take_while(|other| other.first_segment <= object.last_segment)
-        {
-            for (key, other_key) in [(object.key, other.key), (other.key, object.key)] {
-                overruled_keys.extend(attribution.is_from_later_branch(key, other_key).then_some(other_key));
+    loop {
+        // Each is the key of a later branch's object, and that of one which it overlaps.
+        let mut conflicts = Vec::new();
+        for (index, object) in objects.iter().enumerate() {
+            for other in
+                objects[index + 1..].iter().take_while(|other| other.first_segment <= object.last_segment)
+            {
+                let pairs = [(object.key, other.key), (other.key, object.key)];
+                conflicts.extend(pairs.into_iter().filter(|&(key, other)| is_from_later_branch(key, other)));
             }
         }
+        let overruled_keys: BTreeSet<_> = conflicts.iter().map(|&(_, earlier_key)| earlier_key).collect();
+        let chosen = choose_objects(
+            objects.iter().filter(|object| !overruled_keys.contains(&object.key)).copied().collect(),
+        );
+        if conflicts.is_empty() {
+            return chosen;
+        }
+        let chosen_keys: BTreeSet<_> = chosen.iter().map(|object| object.key).collect();
+        let removed_keys: BTreeSet<_> = (conflicts.into_iter())
+            .filter(|(later_key, _)| !overruled_keys.contains(later_key))
+            .map(
+                |(later_key, earlier_key)| {
+                    if chosen_keys.contains(&later_key) { earlier_key } else { later_key }
+                },
+            )
+            .collect();
+        objects.retain(|object| !removed_keys.contains(&object.key));
     }
-    objects.retain(|object| !overruled_keys.contains(&object.key));
+}
+
+/// Replaces each of the `chosen` objects before `last_epoch` with its inputs, if `candidates` still has all of them.
+/// The survivor of the recovery may refer to those, and they hold every byte of their rewrite.
+///
+/// Also returns an object whose inputs are from an earlier epoch or branch. They may instead be its discarded objects.
+fn undo_rewrites(
+    mut chosen: Vec<ObjectDescriptor>,
+    mut candidates: Vec<ObjectDescriptor>,
+    last_epoch: u32,
+    gaps: &[Range<SegmentId>],
+    is_from_later_branch: impl Fn(ObjectKey, ObjectKey) -> bool,
+) -> (Vec<ObjectDescriptor>, Option<ObjectKey>) {
+    let chosen_keys: BTreeSet<_> = chosen.iter().map(|object| object.key).collect();
+    candidates.retain(|object| !chosen_keys.contains(&object.key));
+    candidates.sort_unstable_by_key(|object| Reverse(object.key));
+    let (mut index, mut ambiguous_key) = (0, None);
+    while let Some(&object) = chosen.get(index) {
+        let start = index.checked_sub(1).map_or(SegmentId(0), |previous| get_segments(&chosen[previous]).end);
+        let end = chosen.get(index + 1).map_or(SegmentId(u64::MAX), |next| next.first_segment);
+        let is_input = |input: &&ObjectDescriptor| {
+            input.key < object.key
+                && !is_from_later_branch(input.key, object.key)
+                && (start..=object.last_segment).contains(&input.first_segment)
+                && (object.first_segment..end).contains(&input.last_segment)
+        };
+        let inputs = choose_newest_objects(&candidates.iter().filter(is_input).copied().collect::<Vec<_>>());
+        let covered_ranges = inputs.iter().map(get_segments).chain(gaps.iter().cloned());
+        if object.key.epoch == last_epoch
+            || inputs.is_empty()
+            || !subtract_ranges(get_segments(&object), covered_ranges).is_empty()
+        {
+            index += 1;
+        } else if inputs
+            .iter()
+            .all(|input| input.key.epoch == object.key.epoch && !is_from_later_branch(object.key, input.key))
+        {
+            chosen.splice(index..=index, inputs);
+        } else {
+            (index, ambiguous_key) = (index + 1, Some(object.key));
+        }
+    }
+    (chosen, ambiguous_key)
 }
 
 fn count_segments(objects: &[ObjectDescriptor]) -> u64 {
@@ -244,6 +322,46 @@ pub(super) mod tests {
     fn prefer_replacements_and_skip_erased_segments() {
         assert_eq!(choose_indexes(&[(0, 0), (1, 1), (0, 1), (0, 1), (7, 9), (7, 8), (9, 12)]), [3, 5, 6]);
         assert!(choose_indexes(&[]).is_empty());
+    }
+
+    #[test]
+    fn undo_rewrites_of_ended_epochs_whose_inputs_are_complete() {
+        let build_objects = |ranges: &[(u32, u64, u64)]| -> Vec<_> {
+            let build_key = |epoch, attempt| ObjectKey { epoch, attempt, ..ObjectKey::default() };
+            let objects = (0..).zip(ranges);
+            objects
+                .map(|(index, &(epoch, first, last))| build_object(build_key(epoch, index), first, last))
+                .collect()
+        };
+        for (ranges, expected_indexes, expected_ambiguous_index) in [
+            (&[(0, 0, 0), (0, 1, 1), (0, 0, 1), (0, 0, 1)][..], &[0, 1][..], None),
+            (&[(0, 1, 1), (0, 0, 1)], &[1], None),
+            (&[(2, 0, 0), (2, 0, 0)], &[1], None),
+            (&[(0, 0, 0), (1, 0, 0)], &[1], Some(1)),
+        ] {
+            let objects = build_objects(ranges);
+            let (chosen, ambiguous_key) =
+                undo_rewrites(choose_objects(objects.clone()), objects, 2, &[], |_, _| false);
+            assert_eq!(chosen.iter().map(|object| object.key.attempt).collect::<Vec<_>>(), expected_indexes);
+            assert_eq!(ambiguous_key.map(|key| key.attempt), expected_ambiguous_index);
+        }
+    }
+
+    #[test]
+    fn overrule_earlier_branch_only_with_chosen_objects() {
+        // The attempt's tens digit is the branch.
+        for (ranges, expected_attempts) in [
+            (&[(10, 0, 2), (20, 0, 5), (30, 3, 8)][..], &[10, 30][..]),
+            (&[(10, 0, 2), (20, 0, 5), (21, 3, 8)], &[10, 21]),
+            (&[(10, 0, 2), (11, 3, 5), (20, 0, 5)], &[20]),
+        ] {
+            let objects = ranges.iter().map(|&(attempt, first, last)| {
+                build_object(ObjectKey { attempt, ..ObjectKey::default() }, first, last)
+            });
+            let chosen =
+                choose_across_branches(objects.collect(), |key, other| key.attempt / 10 > other.attempt / 10);
+            assert_eq!(chosen.iter().map(|object| object.key.attempt).collect::<Vec<_>>(), expected_attempts);
+        }
     }
 
     #[test]

@@ -88,6 +88,12 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                 "{MISSING_SEGMENTS_MESSAGE} in {}, which is empty",
                 format_object_path(cluster_id, group, key)
             )
+        } else if let Some(key) = plan.ambiguous_key {
+            format!(
+                "{MISSING_SEGMENTS_MESSAGE} in {}, which may lack bytes whose removal `cluster recover` discarded; an \
+                 earlier epoch or branch has other objects for them",
+                format_object_path(cluster_id, group, key)
+            )
         } else if plan.missing_segments.is_empty() && plan.unattributed_keys.is_empty() {
             return Ok(plan);
         } else {

@@ -2,16 +2,20 @@
 
 use std::time::Duration;
 
+use rand::rngs::StdRng;
+use rand::{RngCore, SeedableRng};
+use tailwater_tiering::RestoreOptions;
+use tailwater_types::Operation;
 use tokio::time::sleep;
 
 use super::{
-    UPLOAD_DELAY, accept_reported_loss, check_streams_absent, delete_objects, find_source_id,
-    upload_three_objects,
+    UPLOAD_DELAY, accept_reported_loss, check_streams_absent, copy_objects, delete_objects,
+    enable_frequent_erasure, find_source_id, upload_three_objects,
 };
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::forced_recovery::{STREAM_COUNT, lose_majority, recover_groups, restore_cluster};
-use crate::restore_branches::{append_and_upload, check_suffixes, take_snapshots_before_merge};
+use crate::restore_branches::{append_and_upload, check_suffixes, run_restore, take_snapshots_before_merge};
 use crate::{build_name, check_streams, create_streams};
 
 const NEW_INDEXES: std::ops::Range<usize> = 2 * STREAM_COUNT..4 * STREAM_COUNT;
@@ -19,8 +23,16 @@ const NEW_INDEXES: std::ops::Range<usize> = 2 * STREAM_COUNT..4 * STREAM_COUNT;
 async fn start_and_recover(launcher: &mut Launcher, id: u32, machine: &Machine) -> Process {
     let survivor = launcher.start_node(id, machine).unwrap();
     sleep(Duration::from_secs(2)).await;
-    recover_groups(launcher, &survivor).await;
+    let plan = survivor.node.plan_recovery().await.unwrap();
+    survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
     survivor
+}
+
+async fn create_cluster_with_one_group(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+    let machines = Default::default();
+    let processes = launcher.start_nodes(&machines);
+    processes[0].node.initialize_cluster(1, None).await.unwrap();
+    (machines, processes)
 }
 
 async fn upload_new_streams(process: &Process) {
@@ -111,7 +123,7 @@ fn start_group_of_restored_cluster_empty_without_survivor() {
             let (_machines, mut processes) = create_restored_cluster(&mut launcher, 1).await;
             let router = processes[0].wait_for_router().await;
             for name in (0..STREAM_COUNT).map(build_name) {
-                router.submit_write(name, tailwater_types::Operation::Delete).await.unwrap();
+                router.submit_write(name, Operation::Delete).await.unwrap();
             }
             if !keeps_source {
                 delete_objects(&launcher, &format!("{source_id}/")).await;
@@ -147,5 +159,91 @@ fn keep_unconfirmed_operations_unless_printed_epoch_is_accepted() {
             let names = survivor.node.list_unconfirmed_objects().await.unwrap();
             assert_eq!(names.is_empty(), is_accepted, "tiering.accepted_epoch={accepted_epoch}");
         }
+    });
+}
+
+#[test]
+fn restore_bytes_whose_erasure_a_recovery_has_discarded() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.compaction_interval = Duration::from_secs(1);
+        let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
+        create_streams(&processes[0], 0..3).await;
+        // The object is too large to merge with the next one.
+        let (router, mut data) = (processes[0].wait_for_router().await, vec![0; 100_000]);
+        StdRng::seed_from_u64(1).fill_bytes(&mut data);
+        router.submit_write(build_name(2), build_append(data)).await.unwrap();
+        sleep(2 * UPLOAD_DELAY).await;
+        processes.pop();
+        router.submit_write(build_name(0), Operation::Delete).await.unwrap();
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(processes);
+        launcher.lifecycle = Default::default();
+        upload_new_streams(&start_and_recover(&mut launcher, 3, &machines[2]).await).await;
+        check_streams(&run_restore(&mut launcher, Default::default()).await.unwrap()[0], 2).await;
+    });
+}
+
+#[test]
+fn restore_from_two_merged_objects_that_survivor_did_not_know() {
+    run_test(async |mut launcher| {
+        // One merge has at most 64 inputs.
+        const OBJECT_COUNT: usize = 70;
+        launcher.flush_interval = Duration::from_millis(200);
+        launcher.lifecycle.compaction_interval = Duration::from_hours(5);
+        let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
+        let router = processes[0].wait_for_router().await;
+        let append_objects = async |count: usize| {
+            for _ in 0..count {
+                let object_count = copy_objects(&launcher, 0).await.len();
+                router.submit_write(build_name(0), build_append("+")).await.unwrap();
+                wait_until(async || copy_objects(&launcher, 0).await.len() > object_count).await;
+            }
+        };
+        create_streams(&processes[0], 1..2).await;
+        sleep(UPLOAD_DELAY).await;
+        // After a removal, the recovered group replaces a reference list with other gaps than its own.
+        create_streams(&processes[0], 0..1).await;
+        create_streams(&processes[0], 2..3).await;
+        router.submit_write(build_name(2), Operation::Delete).await.unwrap();
+        append_objects(OBJECT_COUNT).await;
+        sleep(UPLOAD_DELAY).await;
+        processes.pop();
+        router.submit_write(build_name(1), Operation::Delete).await.unwrap();
+        append_objects(2).await;
+        drop(processes);
+
+        enable_frequent_erasure(&mut launcher);
+        let lost_processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        wait_until(async || copy_objects(&launcher, 0).await.len() == 2).await;
+        sleep(UPLOAD_DELAY).await;
+        drop(lost_processes);
+        let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
+        survivor.wait_for_router().await.submit_write(build_name(0), build_append("refused")).await.unwrap();
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(survivor);
+
+        let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+        let processes = run_restore(&mut launcher, options).await.unwrap();
+        check_suffixes(&processes[0], 0..1, &"+".repeat(OBJECT_COUNT)).await;
+    });
+}
+
+#[test]
+fn restore_object_of_earlier_branch_that_only_a_discarded_merge_overlaps() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(processes);
+        launcher.lifecycle.compaction_interval = Duration::from_secs(1);
+        let mut processes = launcher.start_nodes(&machines);
+        sleep(UPLOAD_DELAY).await;
+        processes.pop();
+        append_and_upload(&processes[0], 0..STREAM_COUNT, "-discarded").await;
+        sleep(UPLOAD_DELAY).await;
+        drop(processes);
+        launcher.lifecycle = Default::default();
+        upload_new_streams(&start_and_recover(&mut launcher, 3, &machines[2]).await).await;
+        check_streams(&restore_cluster(&mut launcher).await[0], STREAM_COUNT).await;
     });
 }
