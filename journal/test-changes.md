@@ -242,3 +242,13 @@ Neither change has been checked by a model that did not write it.
 |---|---|
 | 99f3bd3: `force_recovery_under_faults` no longer requires the path "old data directory of a survivor started". The new test `start_old_directory_of_survivor` requires it of 25 seeds of the new scenario `survivor-copy` | About 1% of the `forced-recovery` seeds reached the path, so 60 seeds missed it on about every second commit, whatever that commit changed. The 60 seeds and their checks remain. In both scenarios a moved survivor now waits for its first publication, where the fault ended without the return before |
 | ddb06e9: the simulator's check "one successor" counts finished recoveries instead of won claims | A start with the same freshness marker now resumes an interrupted claim, so two processes can win it in turn. The check still fails if a second one recovers with any trust but `Lost`. A process that dies before its recovery ends has not voted |
+
+## Restarts of all nodes without the bucket, and short files
+
+No model that did not write these changes has checked them.
+
+| Change | Why |
+|---|---|
+| `serve_during_outage_after_crash_of_all_processes_and_single_reboots` is now `serve_during_outage_after_resume_and_single_reboots`. It and `write_nothing_while_all_nodes_lack_their_mount` call `cluster resume` first | They required service after a crash of all processes without the bucket, which [let old machines reuse offsets](bugs/old-machines-serve-without-bucket.md). The first now also requires silence before the command. All later assertions remain |
+| `answer_nothing_on_old_machines_after_move` has one more case | It is the combination that the test had excluded |
+| `recover_from_flipped_bit_truncation_or_removal_of_any_file` inverts a bit of the last byte if a file has no byte 20 | The new file `retention` is shorter, and the injection itself failed. All other files get the same fault as before |

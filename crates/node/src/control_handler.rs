@@ -73,6 +73,13 @@ impl Node {
                     None => None,
                 })
             }
+            ControlRequest::CheckOutdated(cluster_id) => codec::encode(&match find_running(cluster_id) {
+                Some(running) => running.directory_check.is_outdated_without_permit().await,
+                None => false,
+            }),
+            ControlRequest::GetRetention(cluster_id) => {
+                codec::encode(&find_running(cluster_id).map(|running| running.retention.build_report()))
+            }
             ControlRequest::GetIncumbent { cluster_id, node, state } => {
                 let incumbents = find_running(cluster_id).map(|running| &running.shared.incumbents);
                 codec::encode(&incumbents.and_then(|incumbents| incumbents.answer_request(node, state)))

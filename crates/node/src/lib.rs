@@ -39,6 +39,7 @@ mod node;
 mod recovery;
 mod relay;
 mod repair;
+mod retention;
 mod run_history;
 mod running;
 mod service;

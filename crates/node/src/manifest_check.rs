@@ -4,22 +4,18 @@
 //! read their bytes.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use tailwater_tiering::{ManifestPage, TieringContext, format_object_path};
+use tailwater_tiering::{ManifestPage, TieringContext, format_object_path, retry_with_limit};
 use tailwater_types::{ClusterId, GroupId, NodeId, SegmentId};
-use tokio::time::sleep;
 
 use crate::Node;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
 
 const MAX_CONCURRENT_GROUPS: usize = 32;
-const MAX_ATTEMPT_COUNT: u32 = 5;
-const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Why the bucket was not claimed. Nothing was changed.
 #[derive(Debug, thiserror::Error)]
@@ -67,24 +63,13 @@ impl ManifestCheck<'_> {
         &self,
         groups: Vec<(GroupId, Vec<NodeId>)>,
     ) -> Result<BTreeMap<GroupId, String>, String> {
-        let checks: Vec<_> = groups.iter().map(|(group, nodes)| self.retry_check(*group, nodes)).collect();
+        let checks: Vec<_> = groups
+            .iter()
+            .map(|(group, nodes)| retry_with_limit(|| self.check_group(*group, nodes)))
+            .collect();
         let results: Vec<_> =
             stream::iter(checks).buffer_unordered(MAX_CONCURRENT_GROUPS).try_collect().await?;
         Ok(results.into_iter().flatten().collect())
-    }
-
-    async fn retry_check(
-        &self,
-        group: GroupId,
-        nodes: &[NodeId],
-    ) -> Result<Option<(GroupId, String)>, String> {
-        for attempt in 1..MAX_ATTEMPT_COUNT {
-            match self.check_group(group, nodes).await {
-                Err(_) => sleep(RETRY_DELAY * attempt).await,
-                result => return result,
-            }
-        }
-        self.check_group(group, nodes).await
     }
 
     async fn check_group(

@@ -11,6 +11,7 @@ use crate::forced_recovery::ForcedRecovery;
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 use crate::repair::DiskMonitor;
+use crate::retention::RetentionAgreement;
 use crate::run_history::{PositionPublisher, RunHistory};
 use crate::service::Shared;
 use crate::store_access::StoreMonitor;
@@ -32,6 +33,7 @@ pub struct RunningNode {
     pub(crate) disk_trust: DiskTrust,
     pub(crate) directory_check: Arc<DirectoryCheck>,
     pub(crate) position_publisher: PositionPublisher,
+    pub(crate) retention: RetentionAgreement,
 }
 
 impl RunningNode {
@@ -46,7 +48,8 @@ impl RunningNode {
         let run_history = Arc::new(run_history);
         let directory_check = Arc::new(DirectoryCheck::new(joined, &shared.tiering, &run_history));
         let reporter = Arc::new(Reporter::new(joined, &shared, &health, &directory_check, rejoin_progress));
-        let ownership_service = Arc::new(OwnershipService::new(joined, &health, &shared.tiering));
+        let ownership_service =
+            Arc::new(OwnershipService::new(joined, &health, &directory_check, &shared.tiering));
         Arc::new(Self {
             coordinator: CoordinatorService::new(joined, &routes),
             agent: ClusterAgent::new(joined, &routes, &health, &reporter, &ownership_service),
@@ -55,6 +58,7 @@ impl RunningNode {
             disk_monitor: DiskMonitor::new(joined, &shared),
             disk_trust: DiskTrust::new(joined, &shared, &run_history),
             position_publisher: PositionPublisher::new(joined, &shared),
+            retention: RetentionAgreement::new(joined),
             directory_check,
             health,
             reporter,

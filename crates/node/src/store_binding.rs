@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tailwater_storage::FileFormat;
-use tailwater_tiering::find_catalog;
+use tailwater_tiering::{Heartbeat, find_catalog, find_last_heartbeat};
 use tailwater_types::Priority;
 use tokio::time::sleep;
 
@@ -18,6 +18,9 @@ use crate::local_node::LocalNode;
 
 const PATH: &str = "object-store";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWOS", version: 1, corruption_message: "it is damaged" };
+/// Holds the last announced heartbeat, which an outdated copy of the bucket lacks.
+const HEARTBEAT_PATH: &str = "last-heartbeat";
+const HEARTBEAT_FORMAT: FileFormat = FileFormat { magic: *b"TWLH", ..FORMAT };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,8 +62,8 @@ impl StoreBinding {
         endpoint: Option<&str>,
     ) -> Result<(), NodeError> {
         let (disk, executor) = (self.node.environment.disk.clone(), &self.node.environment.executor);
-        let read_file = move || (disk.read_file(PATH), disk);
-        let (content, disk) = executor.run(Priority::Checkpoint, read_file).await;
+        let read_file = move || (disk.read_file(PATH), disk.read_file(HEARTBEAT_PATH), disk);
+        let (content, heartbeat_content, disk) = executor.run(Priority::Checkpoint, read_file).await;
         let saved_address = content
             .ok()
             .flatten()
@@ -79,9 +82,40 @@ impl StoreBinding {
         if !self.is_catalog_verified() {
             return Ok(());
         }
+        if let Ok(Some(content)) = heartbeat_content
+            && let Ok(heartbeat) = HEARTBEAT_FORMAT.decode(&content)
+        {
+            self.wait_for_heartbeat(url, heartbeat).await;
+        }
         let content = FORMAT.encode(&address);
         let result = executor.run(Priority::Checkpoint, move || disk.replace_file(PATH, &content)).await;
         result.map_err(NodeError::wrap_io_error("save the address of the object store"))
+    }
+
+    /// Records that the cluster's bucket has `heartbeat`.
+    pub(crate) async fn save_heartbeat(&self, heartbeat: Heartbeat) {
+        let (disk, content) = (self.node.environment.disk.clone(), HEARTBEAT_FORMAT.encode(&heartbeat));
+        let save_file = move || disk.replace_file(HEARTBEAT_PATH, &content);
+        if let Err(error) = self.node.environment.executor.run(Priority::Background, save_file).await {
+            tracing::warn!(%error, "cannot save the file `{HEARTBEAT_PATH}`");
+        }
+    }
+
+    /// Waits until the store has `heartbeat` or a later one.
+    async fn wait_for_heartbeat(&self, url: &str, heartbeat: Heartbeat) {
+        let (store, cluster_id) = (&self.node.environment.object_store, self.cluster.descriptor.cluster_id);
+        loop {
+            match find_last_heartbeat(store.clone(), cluster_id).await {
+                Ok(last_heartbeat) if last_heartbeat >= Some(heartbeat) => return,
+                Ok(_) => tracing::error!(
+                    url,
+                    "not starting: this is an outdated copy of the bucket; copy {cluster_id}/ again. If the \
+                     original is lost, remove the file `{HEARTBEAT_PATH}` and restart"
+                ),
+                Err(error) => tracing::warn!(url, %error, "not starting: cannot list {cluster_id}/owners/"),
+            }
+            sleep(MAX_POLL_INTERVAL).await;
+        }
     }
 
     /// An unreachable store ends the wait unless its URL has changed, so that an outage delays no repair.

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 use crate::cluster::BucketOwnership;
 use crate::forced_recovery::find_group_epochs;
 use crate::local_node::LocalNode;
+use crate::retention::RetentionAgreement;
 use crate::service::Shared;
 use crate::store_access::StoreMonitor;
 use crate::store_binding::StoreBinding;
@@ -61,6 +62,7 @@ pub(crate) struct WorkerTieringHost<'a> {
     ownership: &'a BucketOwnership,
     shared: &'a Shared,
     store_monitor: &'a StoreMonitor,
+    retention: &'a RetentionAgreement,
     /// As of the last list of groups, and the local clock's time until a shard knows one.
     time: Cell<QuorumTime>,
     /// As of the last list of groups.
@@ -78,6 +80,7 @@ impl<'a> WorkerTieringHost<'a> {
             ownership,
             shared: &running.shared,
             store_monitor: &running.store_monitor,
+            retention: &running.retention,
             time: Cell::new(QuorumTime { earliest: node.get_wall_time(), spread_ms: 0 }),
             peer_retention_ms: Cell::default(),
             leadership_start: Cell::new(Instant::now()),
@@ -132,7 +135,7 @@ impl TieringHost for WorkerTieringHost<'_> {
     }
 
     fn get_peer_retention_ms(&self) -> u64 {
-        self.peer_retention_ms.get()
+        self.peer_retention_ms.get().max(self.retention.get_effective_ms())
     }
 
     fn request_checkpoint(&self) {

@@ -4,7 +4,7 @@
 //! another byte. A stream's ID tells its epoch, so each is closed when it is next used, without a scan.
 
 use tailwater_types::limits::MAX_TOKEN_NUMBER;
-use tailwater_types::{CloseReason, Visibility};
+use tailwater_types::{CloseReason, StreamInfo, Visibility};
 
 use crate::header::{GroupHeader, STREAM_IDS_PER_EPOCH};
 use crate::rows::StreamRow;
@@ -29,13 +29,34 @@ impl GroupHeader {
         is_accepted
     }
 
+    /// Returns the highest stream ID that a forced recovery has closed, or zero.
+    #[inline]
+    pub(crate) fn get_last_regressed_id(&self) -> u64 {
+        if self.epoch > 0 { self.get_epoch_base() } else { 0 }
+    }
+
     /// Returns whether `stream` is from an earlier epoch and still open.
     #[inline]
     pub(crate) fn is_regressed(&self, stream: &StreamRow) -> bool {
-        self.epoch > 0
-            && stream.stream_id.0 <= self.get_epoch_base()
-            && stream.lifecycle.close_reason.is_none()
-            && stream.get_visibility() != Visibility::SoftDeleted
+        stream.is_regressed(self.get_last_regressed_id())
+    }
+}
+
+impl StreamRow {
+    #[inline]
+    fn is_regressed(&self, last_regressed_id: u64) -> bool {
+        self.stream_id.0 <= last_regressed_id
+            && self.lifecycle.close_reason.is_none()
+            && self.get_visibility() != Visibility::SoftDeleted
+    }
+
+    /// Returns [`Self::get_info`] with the closure that the stream's next use would apply.
+    pub(crate) fn get_current_info(&self, last_regressed_id: u64) -> StreamInfo {
+        let mut info = self.get_info();
+        if self.is_regressed(last_regressed_id) && self.get_visibility() == Visibility::Visible {
+            info.close_reason = Some(CloseReason::Failed);
+        }
+        info
     }
 }
 

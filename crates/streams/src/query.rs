@@ -58,6 +58,7 @@ pub struct StoredQuery {
 pub(crate) struct RowScan {
     time: GroupTime,
     first_uncommitted_segment: SegmentId,
+    last_regressed_id: u64,
     /// The keys that the query scans.
     key_range: Range<RowKey>,
     /// The rows in `key_range` that were in no finished checkpoint.
@@ -84,7 +85,10 @@ pub(crate) fn plan_query(
         (Query::DescribeName(_), _) => return QueryPlan::Ready(Answer::Name(header.describe_name(stream))),
         (Query::Inspect(_), None) => return QueryPlan::Ready(Answer::Report(None)),
         (Query::Inspect(_), Some(stream)) => {
-            let kind = StoredQueryKind::Inspect(Box::new(start_report(stream, time)), stream.extents.clone());
+            let kind = StoredQueryKind::Inspect(
+                Box::new(start_report(stream, header, time)),
+                stream.extents.clone(),
+            );
             (kind, build_prefix_range(keys::build_producer_key(stream.stream_id, &[])))
         }
         (Query::ListStreams { includes_deleted: false, .. }, _) if header.stream_count == 0 => {
@@ -109,7 +113,13 @@ pub(crate) fn plan_query(
         }
     };
     let first_uncommitted_segment = header.first_uncommitted_segment;
-    let scan = RowScan { time, first_uncommitted_segment, key_range, unsaved_rows: RowWrites::default() };
+    let scan = RowScan {
+        time,
+        first_uncommitted_segment,
+        last_regressed_id: header.get_last_regressed_id(),
+        key_range,
+        unsaved_rows: RowWrites::default(),
+    };
     QueryPlan::Stored(Box::new(StoredQuery { kind, scan }))
 }
 
@@ -128,9 +138,9 @@ fn describe_producer(producer: &Producer) -> Option<ProducerTuple> {
 }
 
 /// The ranges and spilled producers are added off the shard; the replicas and subscribers by the shard.
-fn start_report(stream: &StreamRow, time: GroupTime) -> StreamReport {
+fn start_report(stream: &StreamRow, header: &GroupHeader, time: GroupTime) -> StreamReport {
     StreamReport {
-        info: stream.get_info(),
+        info: stream.get_current_info(header.get_last_regressed_id()),
         visibility: stream.get_visibility(),
         last_append_time: time.convert_to_wall_time(stream.lifecycle.last_append_time),
         origin: stream.get_origin().map(|origin| (origin.source.name.clone(), origin.fork_offset)),
@@ -227,7 +237,7 @@ impl RowScan {
                 Visibility::Copying => false,
             };
             if is_listed {
-                streams.push((decode_name(key)?, stream.get_info()));
+                streams.push((decode_name(key)?, stream.get_current_info(self.last_regressed_id)));
             }
         }
         let last_row = visited_rows.last().filter(|_| visited_rows.len() >= limit.min(MAX_QUERY_ENTRY_COUNT));

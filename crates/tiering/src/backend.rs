@@ -52,6 +52,12 @@ pub enum BackendError {
          az://container/prefix or file:///directory"
     )]
     Url(String),
+    /// `url` has a fragment or a query, which is not part of the prefix.
+    #[error(
+        "object_store.url {0:?} contains `#` or `?`; write them as %23 and %3F in a new prefix. An existing \
+         cluster's prefix ends before them"
+    )]
+    UrlSuffix(String),
     /// `endpoint` is not an HTTP URL.
     #[error("object_store.endpoint {0:?} is invalid; expected http://host:port or https://host:port")]
     Endpoint(String),
@@ -76,6 +82,9 @@ pub enum BackendError {
 pub fn build_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>, BackendError> {
     let invalid_url = || BackendError::Url(config.url.clone());
     let url = Url::parse(&config.url).map_err(|_| invalid_url())?;
+    if url.fragment().or(url.query()).is_some() {
+        return Err(BackendError::UrlSuffix(config.url.clone()));
+    }
     if url.scheme() == "file" {
         return build_local(url.to_file_path().map_err(|()| invalid_url())?);
     }

@@ -22,6 +22,8 @@ pub(crate) const LIST_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BYTES_PER_SECOND: u64 = 128 << 10;
 /// S3's limit for one LIST response, and for one batch DELETE.
 pub(crate) const MAX_KEYS_PER_REQUEST: usize = 1000;
+const MAX_ATTEMPT_COUNT: u32 = 5;
+const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Returns an object's path. Within a group and an epoch, paths sort like their keys.
 pub fn format_object_path(cluster_id: ClusterId, group: GroupId, key: ObjectKey) -> Path {
@@ -45,6 +47,19 @@ pub fn parse_object_path(path: &Path) -> Option<(ClusterId, GroupId, ObjectKey)>
 /// Returns the timeout of a request that transfers `byte_count` bytes.
 pub fn get_transfer_timeout(byte_count: u64) -> Duration {
     BASE_TIMEOUT + Duration::from_secs(byte_count / MIN_BYTES_PER_SECOND)
+}
+
+/// Repeats a failed request a few times, so that a command with thousands of them survives a low error rate.
+pub async fn retry_with_limit<T, E, F: Future<Output = Result<T, E>>>(
+    send_request: impl Fn() -> F,
+) -> Result<T, E> {
+    for attempt in 1..MAX_ATTEMPT_COUNT {
+        if let Ok(response) = send_request().await {
+            return Ok(response);
+        }
+        tokio::time::sleep(RETRY_DELAY * attempt).await;
+    }
+    send_request().await
 }
 
 /// A request failed. A PUT or DELETE may have taken effect, or may take effect later.

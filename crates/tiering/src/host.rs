@@ -75,7 +75,7 @@ pub trait TieringHost {
     /// Returns the wall-clock time.
     fn get_time(&self) -> QuorumTime;
 
-    /// Returns the longest `streams.retention` of the nodes that share a group with this one, or zero.
+    /// Returns the longest `streams.retention` that another node has, or may still have.
     fn get_peer_retention_ms(&self) -> u64;
 
     /// Returns the time by which the streams of `group` expire, if the node leads it.

@@ -31,7 +31,9 @@ mod scheduler;
 mod transfer;
 
 pub use backend::{BackendError, ObjectStoreConfig, build_object_store};
-pub use bucket::{RequestError, format_object_path, get_transfer_timeout, parse_object_path};
+pub use bucket::{
+    RequestError, format_object_path, get_transfer_timeout, parse_object_path, retry_with_limit,
+};
 pub use catalog::{
     CatalogError, RestoreOptions, RestoreSelection, create_catalog, delete_catalog, find_catalog,
     find_restore_source, list_restored_clusters, load_source_branch,
@@ -44,8 +46,9 @@ pub use metrics::{Counter, TieringMetrics};
 pub use missing_objects::ManifestPage;
 pub use object_store::ObjectStore;
 pub use ownership::{
-    Arbiter, Continuity, Heartbeat, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
-    OwnershipAction, create_initial_heartbeat,
+    Arbiter, Continuity, DISCARDING_CHALLENGE_DURATION, Heartbeat, Lineage, OwnerListing, OwnerRecords,
+    OwnerSessionId, Ownership, OwnershipAction, create_initial_heartbeat, find_last_heartbeat,
+    get_answer_delay,
 };
 pub use read::{StoredReadError, StoredReader};
 pub use scheduler::run_tiering;

@@ -56,7 +56,7 @@ impl TieringContext {
     }
 
     /// Returns whether to log a failure. During an outage, thousands of groups fail together.
-    pub(crate) fn take_warning_permit(&self) -> bool {
+    pub fn take_warning_permit(&self) -> bool {
         let mut next_warning = self.next_warning.lock();
         let is_due = next_warning.is_none_or(|time| Instant::now() >= time);
         if is_due {

@@ -138,11 +138,15 @@ impl FaultInjector {
 
     async fn delay_request(&self, kind: RequestKind, faults: &StoreState) {
         let is_transfer = matches!(kind, RequestKind::Put | RequestKind::Get);
-        if is_transfer && faults.is_stalled {
+        let is_stalled_list = kind == RequestKind::List && take_fault(&mut self.lock().stalled_list_count);
+        if is_stalled_list || (is_transfer && faults.is_stalled) {
             return std::future::pending().await;
         }
         if is_transfer && !faults.latency.is_zero() {
             sleep(self.draw_latency(faults)).await;
+        }
+        if kind == RequestKind::List && !faults.list_latency.is_zero() {
+            sleep(faults.list_latency).await;
         }
         self.sleep_up_to(faults.max_round_trip_time / 2).await;
         if self.draw_chance(faults.slow_probability) {

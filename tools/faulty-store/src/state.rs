@@ -46,6 +46,14 @@ pub struct StoreState {
     pub corrupt_get_count: usize,
     /// This many keys of batch DELETEs fail.
     pub failed_delete_count: usize,
+    /// Each listing waits this long.
+    pub list_latency: Duration,
+    /// This many listings never answer.
+    pub stalled_list_count: usize,
+    /// Every PUT overwrites, as if the store ignored `If-None-Match`.
+    pub ignores_put_mode: bool,
+    /// A PUT whose path contains this text has no effect. It succeeds, or reports a conflict if it is conditional.
+    pub dropped_put_path: Option<&'static str>,
     /// Each listing has its first key at its end, like a store that lists in any order.
     pub is_listing_rotated: bool,
     /// The number of GETs.

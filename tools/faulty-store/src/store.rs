@@ -90,7 +90,15 @@ impl fmt::Display for FaultyStore {
 
 #[async_trait]
 impl ObjectStore for FaultyStore {
-    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
+        if self.state.lock().ignores_put_mode {
+            options.mode = object_store::PutMode::Overwrite;
+        }
+        if self.state.lock().dropped_put_path.is_some_and(|text| path.as_ref().contains(text)) {
+            let scratch_store = InMemory::new();
+            scratch_store.put(path, payload.clone()).await?;
+            return scratch_store.put_opts(path, payload, options).await;
+        }
         let (path, byte_count) = (path.clone(), payload.content_length());
         self.state.lock().puts.push((path.clone(), byte_count));
         let is_too_large = self.state.lock().max_put_bytes.is_some_and(|max_bytes| byte_count > max_bytes);

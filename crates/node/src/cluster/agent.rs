@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tailwater_placement::{ClusterMap, NodeReport, get_report_interval};
 use tailwater_types::{Bytes, NodeId, codec};
 use tokio::sync::mpsc::Receiver;
@@ -21,6 +22,8 @@ use crate::local_node::LocalNode;
 const MOVE_REPORT_FACTOR: u32 = 5;
 /// The coordinator is lost after this many report intervals without a message from it.
 const LOST_COORDINATOR_INTERVAL_COUNT: u32 = 2;
+/// A node offers its map to this many members in each report interval.
+const MAP_PUSH_BATCH_LENGTH: usize = 8;
 
 pub(super) fn get_interval(map: &ClusterMap) -> Duration {
     get_report_interval(map.iter_members().count())
@@ -171,6 +174,33 @@ impl ClusterAgent {
             if let Ok(Some(update)) = self.node.call_node(address, &request).await {
                 self.apply_map_update(None, update);
             }
+        }
+    }
+
+    /// While the coordinator is lost, sends the map to members with an older one. They may know no node that runs,
+    /// and would plan a forced recovery without the others' replicas.
+    pub(super) async fn push_map_without_coordinator(&self) {
+        let cluster_id = self.cluster.descriptor.cluster_id;
+        for round in self.node.config.node_id.0 as usize.. {
+            sleep(get_interval(&self.cluster.get_map())).await;
+            if self.cluster.find_coordinator().is_some() {
+                continue;
+            }
+            let request =
+                &ControlRequest::GetMapUpdate { cluster_id, base_version: self.cluster.get_map().version };
+            let nodes = self.node.addresses.list_nodes();
+            let batches: Vec<_> = nodes.chunks(MAP_PUSH_BATCH_LENGTH).collect();
+            let pushes = batches[round % batches.len()].iter().map(|&node| self.push_map(node, request));
+            join_all(pushes.collect::<Vec<_>>()).await;
+        }
+    }
+
+    async fn push_map(&self, node: NodeId, request: &ControlRequest) {
+        if let Some(address) = self.node.addresses.find_address(node)
+            && let Ok(Some(MapUpdate { changes, .. })) = self.node.call_node(&address, request).await
+            && changes.version < self.cluster.get_map().version
+        {
+            self.cluster.send_map_updates([(node, changes.version)]);
         }
     }
 

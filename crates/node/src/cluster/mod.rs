@@ -94,6 +94,7 @@ pub(crate) async fn run_cluster_service(
             agent.send_reports(),
             running.health.monitor_health(),
             agent.poll_map_without_coordinator(),
+            agent.push_map_without_coordinator(),
             cluster.save_changed_maps(),
             agent.announce_new_address(),
         );
@@ -127,6 +128,15 @@ impl ClusterView {
     /// Returns the coordinator, if this node is the coordinator or has recently heard from it.
     pub(crate) fn find_coordinator(&self) -> Option<NodeId> {
         self.find_live_coordinator().map(|coordinator| coordinator.node)
+    }
+
+    /// Returns the addresses of all members but this node.
+    pub(crate) fn list_other_member_addresses(&self) -> Vec<String> {
+        let (map, addresses) = (self.get_map(), &self.node.addresses);
+        let peers = map.iter_members().filter(|&(node, _)| node != self.node.config.node_id);
+        peers
+            .map(|(node, member)| addresses.find_address(node).unwrap_or_else(|| member.address.clone()))
+            .collect()
     }
 
     fn find_live_coordinator(&self) -> Option<Coordinator> {

@@ -3,14 +3,16 @@
 
 use std::time::Duration;
 
-use tailwater_tiering::{Arbiter, OwnerRecords, OwnerSessionId, Ownership};
+use tailwater_tiering::{
+    Arbiter, DISCARDING_CHALLENGE_DURATION, OwnerRecords, OwnerSessionId, Ownership, retry_with_limit,
+};
 use tokio::time::{Instant, sleep};
 
 use super::{POLL_INTERVAL, RecoveryError, RecoveryPlan};
 use crate::forced_recovery::ForcedRecovery;
 
 /// How long a recovery of the metadata group waits for a running coordinator to answer in the bucket.
-pub const RECOVERY_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
+pub const RECOVERY_CHALLENGE_DURATION: Duration = DISCARDING_CHALLENGE_DURATION;
 
 const _: () = assert!(RECOVERY_CHALLENGE_DURATION.as_millis() > 2 * Arbiter::CHECK_INTERVAL.as_millis());
 /// Covers the election of a coordinator, and its challenge.
@@ -25,6 +27,10 @@ impl ForcedRecovery {
             self.find_ownership_without_coordinator(session_id).await?
         } else {
             // The own coordinator would answer a challenge, and makes one itself.
+            if self.wait_for_ownership().await? == Ownership::Waiting {
+                // That challenge is short, and a late answer contests the bucket.
+                sleep(RECOVERY_CHALLENGE_DURATION).await;
+            }
             self.wait_for_ownership().await?
         };
         match ownership {
@@ -43,14 +49,17 @@ impl ForcedRecovery {
         session_id: OwnerSessionId,
     ) -> Result<Ownership, RecoveryError> {
         let records = OwnerRecords::new(&self.tiering);
-        let earlier = records.list_records().await.map_err(RecoveryError::from_store)?;
+        let earlier = retry_with_limit(|| records.list_records()).await.map_err(RecoveryError::from_store)?;
         let challenge = records.run_challenge(session_id, &earlier, RECOVERY_CHALLENGE_DURATION);
         if challenge.await.map_err(RecoveryError::from_store)? {
             return Ok(Ownership::Contested);
         }
         // A rehearsal of the upgrade from release 0.1 leaves an unclaimed heartbeat.
         for heartbeat in earlier.heartbeats {
-            if records.load_heartbeat(heartbeat).await.is_ok_and(|(lineage, _)| !lineage.is_unclaimed()) {
+            if retry_with_limit(|| records.load_heartbeat(heartbeat))
+                .await
+                .is_ok_and(|(lineage, _)| !lineage.is_unclaimed())
+            {
                 return Ok(Ownership::Owner);
             }
         }

@@ -5,13 +5,13 @@
 //! plans from whatever an interrupted one has left. The placement coordinator then adds voters again.
 
 mod challenge;
+mod fences;
 mod plan;
 mod record;
 mod unconfirmed;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -19,11 +19,12 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::get_epoch;
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
-use tailwater_tiering::TieringContext;
+use tailwater_tiering::{TieringContext, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep};
 
 pub use self::challenge::RECOVERY_CHALLENGE_DURATION;
+pub(crate) use self::fences::{GroupEpochMap, RecoveryFences};
 use self::plan::Reports;
 pub use self::plan::{GroupRecovery, RecoveryPlan};
 use self::record::RecoveryRecord;
@@ -47,6 +48,9 @@ pub enum RecoveryError {
     /// A running node cannot report its replicas yet. Retry.
     #[error("node {0} is starting, or cannot reach the bucket to check its data directory")]
     NodeStarting(NodeId),
+    /// A plan would ignore the replicas of some nodes. Retry.
+    #[error("node {0} knows members that this node does not know yet; send the command to it, or retry")]
+    MapOutdated(NodeId),
     /// The cluster has changed since the plan was shown. Nothing was done.
     #[error("the cluster has changed since plan {0:?} was made; review the new plan")]
     PlanChanged(String),
@@ -87,6 +91,8 @@ pub(crate) struct RecoveryRequest {
     epoch: u32,
     /// The groups in which the receiver becomes the only voter.
     forced_groups: Vec<GroupRecovery>,
+    /// The recorded recoveries that the sender knows.
+    group_epochs: GroupEpochMap,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -94,7 +100,8 @@ pub(crate) enum RecoveryResponse {
     /// The address belongs to another node or cluster.
     WrongNode,
     Starting,
-    Replicas(Vec<ReplicaReport>),
+    /// With the members of the receiver's cluster map.
+    Replicas(Vec<ReplicaReport>, Vec<NodeId>),
 }
 
 /// Reads and writes the objects that forced recoveries leave in the bucket.
@@ -122,8 +129,6 @@ pub(crate) struct ForcedRecovery {
     recovery_records: Arc<RecoveryRecords>,
     tiering: Arc<TieringContext>,
     directory_check: Arc<DirectoryCheck>,
-    /// Whether the bucket's record of forced recoveries has been applied.
-    are_fences_applied: AtomicBool,
 }
 
 impl ForcedRecovery {
@@ -139,12 +144,17 @@ impl ForcedRecovery {
             recovery_records: joined.recovery_records.clone(),
             tiering: tiering.clone(),
             directory_check: directory_check.clone(),
-            are_fences_applied: AtomicBool::new(false),
         }
     }
 
     pub(crate) async fn plan_recovery(&self) -> Result<RecoveryPlan, RecoveryError> {
-        let plan = self.compute_plan().await?;
+        let mut plan = self.compute_plan().await?;
+        // Nodes may have joined while this one was down. If one of them ran, it would send the later map.
+        let nodes = retry_with_limit(|| self.recovery_records.list_published_nodes()).await?;
+        let map = self.cluster.get_map();
+        let unknown_nodes: BTreeSet<_> =
+            nodes.into_iter().filter(|node| !map.members.contains_key(node)).collect();
+        plan.unreachable_nodes.extend(unknown_nodes);
         let cluster_id = self.cluster.descriptor.cluster_id;
         let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
         let survivors = plan.groups.iter().map(|planned| (planned.group, vec![planned.survivor])).collect();
@@ -173,7 +183,7 @@ impl ForcedRecovery {
         if keeps_uncommitted {
             plan.groups.iter_mut().for_each(|group| group.committed_index = None);
         }
-        let mut record = self.recovery_records.load_recovery_record().await?;
+        let mut record = retry_with_limit(|| self.recovery_records.load_recovery_record()).await?;
         if !plan.groups.is_empty() {
             self.challenge_running_cluster(&plan).await?;
             let epochs = reports.values().flat_map(BTreeMap::values).map(|replica| replica.epoch);
@@ -211,6 +221,9 @@ impl ForcedRecovery {
         }
         if record != saved_record {
             self.recovery_records.save_recovery_record(&mut record).await?;
+            // The running nodes tell an old voter that returns during an outage of the store.
+            self.ownership.fences.fence_replicas(&record.group_epochs);
+            self.exchange_reports(0, &[]).await.ok();
         }
         let pending_count = count_pending_groups(&plan.groups, record.last_epoch, &reports);
         match pending_count.max(count_unrecorded_groups(&record, &reports)) {
@@ -252,14 +265,21 @@ impl ForcedRecovery {
         let call_node = |node_id: NodeId| async move {
             let own_groups = groups.iter().filter(|group| group.survivor == node_id);
             let forced_groups = own_groups.cloned().collect();
-            let request = RecoveryRequest { cluster_id, node_id, epoch, forced_groups };
+            let request = RecoveryRequest {
+                cluster_id,
+                node_id,
+                epoch,
+                forced_groups,
+                group_epochs: self.ownership.fences.get_group_epochs(),
+            };
             if node_id == own_node {
                 return Some((node_id, self.handle_recovery_request(request).await));
             }
             let address = self.node.addresses.find_address(node_id)?;
             Some((node_id, self.node.call_node(&address, &ControlRequest::Recover(request)).await.ok()?))
         };
-        let mut nodes: Vec<_> = self.cluster.get_map().iter_members().map(|(node, _)| node).collect();
+        let map = self.cluster.get_map();
+        let mut nodes: Vec<_> = map.iter_members().map(|(node, _)| node).collect();
         if !nodes.contains(&own_node) {
             nodes.push(own_node);
         }
@@ -268,7 +288,12 @@ impl ForcedRecovery {
             match response {
                 RecoveryResponse::WrongNode => {}
                 RecoveryResponse::Starting => return Err(RecoveryError::NodeStarting(node)),
-                RecoveryResponse::Replicas(replicas) => {
+                RecoveryResponse::Replicas(_, members)
+                    if members.iter().any(|id| !map.members.contains_key(id)) =>
+                {
+                    return Err(RecoveryError::MapOutdated(node));
+                }
+                RecoveryResponse::Replicas(replicas, _) => {
                     reports
                         .insert(node, replicas.into_iter().map(|replica| (replica.group, replica)).collect());
                 }
@@ -282,13 +307,15 @@ impl ForcedRecovery {
         if self.directory_check.is_pending() {
             return RecoveryResponse::Starting;
         }
-        let RecoveryRequest { epoch, forced_groups, .. } = request;
+        let RecoveryRequest { epoch, forced_groups, group_epochs, .. } = request;
+        self.ownership.fences.fence_replicas(&group_epochs);
         let group_count = self.cluster.descriptor.group_count;
         for planned in forced_groups.into_iter().filter(|planned| planned.group.0 <= group_count) {
             self.node.workers.send_to_owner(planned.group, WorkerRequest::ForceRecovery { planned, epoch });
         }
         RecoveryResponse::Replicas(
             self.node.workers.call_all(WorkerRequest::ListReplicaReports).await.concat(),
+            self.cluster.get_map().iter_members().map(|(node, _)| node).collect(),
         )
     }
 }

@@ -7,7 +7,6 @@
 //! concurrent command can replace a version, or reserve an epoch again.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -16,20 +15,16 @@ use object_store::{ObjectStoreExt, PutMode};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
 use tailwater_tiering::{GroupEpochs, ObjectStore};
-use tailwater_types::{ClusterId, EpochStart, GroupId};
-use tokio::time::{sleep, timeout};
+use tailwater_types::{ClusterId, EpochStart, GroupId, NodeId};
+use tokio::time::timeout;
 
 use super::RecoveryError;
-use crate::forced_recovery::{ForcedRecovery, RecoveryRecords};
-use crate::worker_request::WorkerRequest;
+use crate::forced_recovery::RecoveryRecords;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRC", version: 2, corruption_message: "it is damaged" };
 /// Has no `parent_epochs`.
 const FORMAT_1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// Startup waits this long for the object store, and then continues without it.
-const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RecoveryRecord {
@@ -121,6 +116,16 @@ impl RecoveryRecords {
         }
     }
 
+    /// Returns the nodes that have published a WAL position. The keys of removed nodes are deleted.
+    pub(super) async fn list_published_nodes(&self) -> Result<Vec<NodeId>, RecoveryError> {
+        let prefix = Path::from(format!("{}/positions", self.cluster.descriptor.cluster_id));
+        let objects: Vec<_> =
+            call_store(self.node.environment.object_store.list(Some(&prefix)).try_collect()).await?;
+        let node_ids =
+            objects.iter().filter_map(|object| object.location.parts().nth(2)?.as_ref().parse().ok());
+        Ok(node_ids.map(NodeId).collect())
+    }
+
     /// Fails if another version was saved after `record` was loaded.
     pub(super) async fn save_recovery_record(
         &self,
@@ -153,34 +158,6 @@ impl RecoveryRecords {
             PutMode::Create.into(),
         );
         put.await.map(drop)
-    }
-}
-
-impl ForcedRecovery {
-    pub(crate) async fn fence_outdated_replicas(&self) {
-        timeout(STARTUP_TIMEOUT, self.apply_recovery_record()).await.ok();
-    }
-
-    /// Finishes the startup work that earlier recoveries require, however long the object store is down.
-    pub(crate) async fn finish_earlier_recoveries(&self) {
-        while !self.are_fences_applied.load(Ordering::Acquire) {
-            if let Err(error) = self.apply_recovery_record().await {
-                tracing::warn!(%error, "cannot check for a forced recovery");
-                sleep(RETRY_INTERVAL).await;
-            }
-        }
-        while let Err(error) = self.recovery_records.apply_accepted_epoch(&self.tiering).await {
-            tracing::warn!(%error, "cannot apply tiering.accepted_epoch");
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-
-    async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
-        for (group, epoch) in self.recovery_records.load_recovery_record().await?.group_epochs {
-            self.node.workers.send_to_owner(group, WorkerRequest::FenceReplica { group, epoch });
-        }
-        self.are_fences_applied.store(true, Ordering::Release);
-        Ok(())
     }
 }
 

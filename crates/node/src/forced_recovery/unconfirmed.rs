@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tailwater_replication::UncommittedPage;
 use tailwater_storage::FileFormat;
-use tailwater_tiering::TieringContext;
+use tailwater_tiering::{TieringContext, retry_with_limit};
 use tailwater_types::{
     Append, CloseReason, ClusterId, Create, ForkStep, GroupId, LogIndex, LogPosition, MediaType, Mutation,
     NodeId, Operation, StreamCommand,
@@ -99,8 +99,9 @@ impl RecoveryRecords {
 
     /// Returns the names of the objects with unconfirmed operations, ordered by group and log index.
     pub(crate) async fn list_unconfirmed_objects(&self) -> Result<Vec<String>, RecoveryError> {
-        let listing = self.node.environment.object_store.list(Some(&self.build_unconfirmed_prefix()));
-        let objects: Vec<_> = call_store(listing.try_collect()).await?;
+        let (store, prefix) = (&self.node.environment.object_store, self.build_unconfirmed_prefix());
+        let objects: Vec<_> =
+            retry_with_limit(|| call_store(store.list(Some(&prefix)).try_collect())).await?;
         let mut names: Vec<_> =
             objects.iter().filter_map(|object| object.location.filename().map(String::from)).collect();
         names.sort_unstable();
@@ -110,11 +111,13 @@ impl RecoveryRecords {
     /// Returns the operations in the object `name`, as one JSON object for each line.
     pub(crate) async fn read_unconfirmed_object(&self, name: &str) -> Result<Option<String>, RecoveryError> {
         let path = self.build_unconfirmed_prefix().join(name);
-        let content = call_store(async {
-            match self.node.environment.object_store.get(&path).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                result => result?.bytes().await.map(Some),
-            }
+        let content = retry_with_limit(|| {
+            call_store(async {
+                match self.node.environment.object_store.get(&path).await {
+                    Err(object_store::Error::NotFound { .. }) => Ok(None),
+                    result => result?.bytes().await.map(Some),
+                }
+            })
         });
         (content.await?.map(|content| FORMAT.decode(&content)).transpose())
             .map_err(|cause| RecoveryError::from_store(format!("cannot use {path}: {cause}")))
@@ -198,12 +201,19 @@ impl ForcedRecovery {
                 let name = format!("{:010}-{:016x}-{:016x}-{:016x}", group.0, after_index.0, index.0, term.0);
                 let path = self.recovery_records.build_unconfirmed_prefix().join(name);
                 let store = &self.node.environment.object_store;
-                call_store(async {
-                    match store.put_opts(&path, FORMAT.encode(&lines).into(), PutMode::Create.into()).await {
-                        // S3 also answers 409 beside a concurrent PUT, which can still fail.
-                        Err(object_store::Error::AlreadyExists { .. }) => store.head(&path).await.map(drop),
-                        result => result.map(drop),
-                    }
+                retry_with_limit(|| {
+                    call_store(async {
+                        match store
+                            .put_opts(&path, FORMAT.encode(&lines).into(), PutMode::Create.into())
+                            .await
+                        {
+                            // S3 also answers 409 beside a concurrent PUT, which can still fail.
+                            Err(object_store::Error::AlreadyExists { .. }) => {
+                                store.head(&path).await.map(drop)
+                            }
+                            result => result.map(drop),
+                        }
+                    })
                 })
                 .await?;
             }

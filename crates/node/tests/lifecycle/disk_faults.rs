@@ -119,7 +119,7 @@ fn report_corruption_and_keep_data_when_every_copy_is_corrupt() {
 #[test]
 fn recover_from_flipped_bit_truncation_or_removal_of_any_file() {
     let faults: [fn(&Machine, &str, u64); 4] = [
-        |machine, path, _| machine.disk.flip_bit(path, 8 * 20).unwrap(),
+        |machine, path, length| machine.disk.flip_bit(path, 8 * (length - 1).min(20)).unwrap(),
         |machine, path, length| machine.disk.flip_bit(path, 4 * length).unwrap(),
         |machine, path, _| machine.disk.open_file(path).unwrap().set_length(10).unwrap(),
         |machine, path, _| machine.disk.remove_file(path).unwrap(),

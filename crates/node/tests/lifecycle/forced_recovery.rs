@@ -1,5 +1,7 @@
 //! `cluster recover` after the loss of a quorum.
 
+mod evidence;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;

@@ -15,6 +15,7 @@ mod ownership;
 mod pipelining;
 mod restore;
 mod restore_branches;
+mod retention;
 mod sole_voters;
 mod store_binding;
 

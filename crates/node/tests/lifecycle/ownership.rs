@@ -1,10 +1,12 @@
 //! Copies of a whole cluster that use the original's bucket.
 
+mod copies;
+mod undetected;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use tailwater_node::RecoveryError;
@@ -18,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::restore::{copy_objects, enable_frequent_erasure, erase_streams};
-use crate::store_binding::{connect_store, wait_until_trimmed};
+use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
 
 pub const STREAM_COUNT: usize = 24;
@@ -179,14 +181,13 @@ fn stay_owner_while_nodes_move_one_at_a_time() {
 
 /// Makes every request to the bucket fail in the next runs of all nodes.
 pub fn disconnect_store(launcher: &mut Launcher) -> Arc<FaultyStore> {
-    let store = connect_store(launcher, 1, InMemory::clone(&launcher.object_store));
+    let store = connect_faulty_store(launcher);
     store.state.lock().is_down = true;
-    launcher.node_stores.extend([2, 3].map(|id| (id, store.clone() as _)));
     store
 }
 
 /// Asserts that no append or read through `process` succeeds in the next 10 s.
-async fn assert_no_answer(process: &Process) {
+pub async fn assert_no_answer(process: &Process) {
     let router = process.wait_for_router().await;
     let checks = (0..STREAM_COUNT).map(build_name).map(async |name| {
         let append = async { assert!(router.submit_write(name.clone(), build_append("old")).await.is_err()) };
@@ -199,9 +200,9 @@ async fn assert_no_answer(process: &Process) {
 
 #[test]
 fn answer_nothing_on_old_machines_after_move() {
-    // The remaining combination equals a crash of all processes during an outage.
     for (replica_count, stops_cleanly, reboots, has_store) in [
         (3, false, false, true),
+        (3, false, false, false),
         (3, false, true, true),
         (3, false, true, false),
         (3, true, false, true),
@@ -310,11 +311,13 @@ fn resume_only_if_reachable_bucket_shows_no_other_copy() {
 }
 
 #[test]
-fn serve_during_outage_after_crash_of_all_processes_and_single_reboots() {
+fn serve_during_outage_after_resume_and_single_reboots() {
     run_test(async |mut launcher| {
         let (machines, _) = launcher.create_cluster().await;
         disconnect_store(&mut launcher);
         let mut processes = launcher.start_nodes(&machines);
+        assert_no_answer(&processes[0]).await;
+        assert!(processes[0].node.resume_serving().await);
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         move_nodes_in_turn(&mut launcher, &machines, &mut processes).await;
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -323,11 +326,14 @@ fn serve_during_outage_after_crash_of_all_processes_and_single_reboots() {
 
 /// Returns the disks of a stopped cluster that, as in release 0.1, has written no heartbeat and no session file.
 async fn create_cluster_without_heartbeats(launcher: &mut Launcher) -> [Machine; 3] {
-    let store = disconnect_store(launcher);
-    store.state.lock().is_down = false;
+    create_groups_without_heartbeats(launcher, 8).await
+}
+
+async fn create_groups_without_heartbeats(launcher: &mut Launcher, group_count: u32) -> [Machine; 3] {
+    let store = connect_faulty_store(launcher);
     let machines = Default::default();
     let processes = launcher.start_nodes(&machines);
-    let cluster_id = processes[0].node.initialize_cluster(8, None).await.unwrap().cluster_id;
+    let cluster_id = processes[0].node.initialize_cluster(group_count, None).await.unwrap().cluster_id;
     store.state.lock().is_down = true;
     create_streams(&processes[0], 0..STREAM_COUNT).await;
     drop(processes);
@@ -392,8 +398,12 @@ fn own_bucket_after_upgrade_in_place() {
 
 /// Writes an object with a key of release 0.1, and returns its path.
 async fn put_legacy_object(launcher: &Launcher, process: &Process) -> Path {
+    put_legacy_object_in_group(launcher, process, GroupId(5)).await
+}
+
+async fn put_legacy_object_in_group(launcher: &Launcher, process: &Process, group: GroupId) -> Path {
     let key = ObjectKey { epoch: 0, term: Term(9), attempt: 1 };
-    let path = format_object_path(process.node.get_descriptor().unwrap().cluster_id, GroupId(5), key);
+    let path = format_object_path(process.node.get_descriptor().unwrap().cluster_id, group, key);
     launcher.object_store.put(&path, "".into()).await.unwrap();
     path
 }

@@ -18,7 +18,7 @@ use crate::forced_recovery::{
     STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster, run_in_both_modes,
 };
 use crate::restore_branches::{check_suffixes, run_restore};
-use crate::store_binding::connect_store;
+use crate::store_binding::{connect_faulty_store, connect_store};
 use crate::{build_name, check_streams, create_streams};
 
 /// Covers a seal, a checkpoint, an upload and its commit.
@@ -53,7 +53,7 @@ pub async fn erase_streams(launcher: &Launcher, process: &Process, count: usize,
     wait_until(async || copy_objects(launcher, epoch).await.is_empty()).await;
 }
 
-async fn check_streams_absent(process: &Process, count: usize) {
+pub async fn check_streams_absent(process: &Process, count: usize) {
     let router = process.wait_for_router().await;
     for name in (0..count).map(build_name) {
         let result = router.submit_write(name.clone(), Operation::Delete).await;
@@ -480,5 +480,32 @@ fn restore_receipts_of_earliest_producers() {
             let result = send_append(&processes[0], id).await;
             assert!(matches!(result, Ok(Outcome::Duplicate(_))), "{id}: {result:?}");
         }
+    });
+}
+
+#[test]
+fn stop_restore_whose_partly_indexed_object_is_no_longer_next() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        sleep(UPLOAD_DELAY).await;
+        let (path, bytes) = copy_objects(&launcher, 0).await.pop_first().unwrap();
+        let text: String = (0..2000).map(|number: u32| number.to_string()).collect();
+        let router = processes[0].wait_for_router().await;
+        router.submit_write(build_name(0), build_append(&*text.leak())).await.unwrap();
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(processes);
+
+        launcher.object_store.delete(&path).await.unwrap();
+        let store = connect_faulty_store(&mut launcher);
+        // The second object is indexed, but not copied.
+        store.state.lock().max_put_bytes = Some(1000);
+        let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+        let processes = run_restore(&mut launcher, options).await.unwrap();
+        launcher.object_store.put(&path, bytes.into()).await.unwrap();
+        sleep(Duration::from_secs(60)).await;
+        store.state.lock().max_put_bytes = None;
+        sleep(2 * UPLOAD_DELAY).await;
+        assert_restore_error(&processes[0], "have changed during the restore").await;
     });
 }

@@ -24,6 +24,13 @@ pub fn connect_store(launcher: &mut Launcher, id: u32, objects: InMemory) -> Arc
     store
 }
 
+/// Makes the next runs of the nodes 1 to 3 reach the bucket through the returned store.
+pub fn connect_faulty_store(launcher: &mut Launcher) -> Arc<FaultyStore> {
+    let store = connect_store(launcher, 1, (*launcher.object_store).clone());
+    launcher.node_stores.extend([2, 3].map(|id| (id, store.clone() as Arc<dyn ObjectStore>)));
+    store
+}
+
 /// Waits until the bytes written so far are only in the bucket.
 pub async fn wait_until_trimmed(processes: &[Process]) {
     sleep(Duration::from_secs(3)).await;
@@ -117,6 +124,8 @@ fn write_nothing_while_all_nodes_lack_their_mount() {
         let (machines, _) = launcher.create_cluster().await;
         let other_stores = [1, 2, 3].map(|id| connect_store(&mut launcher, id, InMemory::new()));
         let processes = launcher.start_nodes(&machines);
+        sleep(Duration::from_secs(10)).await;
+        assert!(processes[0].node.resume_serving().await);
         create_streams(&processes[0], 0..STREAM_COUNT).await;
         sleep(Duration::from_secs(60)).await;
         check_streams(&processes[0], STREAM_COUNT).await;
@@ -283,4 +292,40 @@ fn trim_on_node_that_alone_cannot_reach_the_store() {
             check_streams(&processes[2], STREAM_COUNT).await;
         });
     }
+}
+
+#[test]
+fn upload_again_after_acknowledged_put_is_lost() {
+    run_test(async |mut launcher| {
+        let store = connect_faulty_store(&mut launcher);
+        let (_machines, processes) = launcher.create_cluster().await;
+        sleep(Duration::from_secs(10)).await;
+        store.state.lock().dropped_put_path = Some("/0/");
+        create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(4)).await;
+        store.state.lock().dropped_put_path = None;
+        wait_until_trimmed(&processes).await;
+        check_streams(&processes[0], 20).await;
+    });
+}
+
+#[test]
+fn keep_nodes_from_starting_on_outdated_copy_at_new_url() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        let outdated_store = Arc::new(launcher.object_store.fork());
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        wait_until_trimmed(&processes).await;
+        sleep(Duration::from_secs(6)).await;
+        drop(processes);
+
+        let source = std::mem::replace(&mut launcher.object_store, outdated_store);
+        launcher.store_url = "s3://copy";
+        let processes = launcher.start_nodes(&machines);
+        for process in &processes {
+            assert!(timeout(Duration::from_secs(5), process.wait_for_router()).await.is_err());
+        }
+        copy_bucket(&source, &launcher.object_store).await;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
 }

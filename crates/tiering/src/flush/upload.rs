@@ -99,10 +99,6 @@ impl Uploader {
                 }
                 context.metrics.commits.add(1);
                 next_segment = SegmentId(uploaded.descriptor.last_segment.0 + 1);
-                if host.has_shared_bucket() {
-                    let view = context.replicas.open_view(led_group.group);
-                    context.replicas.confirm_segments(&view, uploaded.descriptor.first_segment..next_segment);
-                }
             }
         }
         if failure_count > 0 {

@@ -9,6 +9,8 @@ use crate::UploadHistory;
 
 /// How long a running cluster has to answer a challenge. If it is late, both copies are contested.
 const CHALLENGE_DURATION: Duration = Duration::from_secs(3);
+/// The same for a copy that a command would discard. Covers the timeout of one of its PUTs.
+pub const DISCARDING_CHALLENGE_DURATION: Duration = Duration::from_secs(15);
 /// A takeover delay that only an operator's claim ends.
 const UNLIMITED_DELAY: Duration = Duration::MAX;
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(60);
@@ -114,10 +116,13 @@ pub struct Arbiter {
     session_id: OwnerSessionId,
     /// The time since the challenge was written.
     challenge_age: Option<Duration>,
+    challenge_duration: Duration,
     heartbeat_age: Duration,
     /// During an operator's claim, the heartbeats that it discards.
     claimed_heartbeats: Option<Vec<Heartbeat>>,
     has_legacy_writer: bool,
+    /// The other copy may have missed the answer to its challenge, and learns of this one only from a heartbeat.
+    has_answered_conflict: bool,
 }
 
 impl Arbiter {
@@ -131,16 +136,18 @@ impl Arbiter {
             takeover_delay,
             session_id,
             challenge_age: None,
+            challenge_duration: CHALLENGE_DURATION,
             heartbeat_age: Duration::ZERO,
             claimed_heartbeats: None,
             has_legacy_writer: false,
+            has_answered_conflict: false,
         }
     }
 
     /// Counts `duration`, in which the bucket was reachable.
     pub fn advance_time(&mut self, duration: Duration) {
         self.heartbeat_age = MAX_HEARTBEAT_INTERVAL.min(self.heartbeat_age + duration);
-        self.challenge_age = self.challenge_age.map(|age| CHALLENGE_DURATION.min(age + duration));
+        self.challenge_age = self.challenge_age.map(|age| self.challenge_duration.min(age + duration));
     }
 
     /// Records that the PUT of an [`OwnershipAction::Challenge`] has succeeded.
@@ -148,9 +155,10 @@ impl Arbiter {
         self.challenge_age = Some(Duration::ZERO);
     }
 
-    /// Returns how long the current challenge, if any, still runs.
+    /// Returns how long the current challenge, if any, still runs, but at most as long as a short one.
     pub fn get_remaining_challenge_time(&self) -> Option<Duration> {
-        self.challenge_age.map(|age| CHALLENGE_DURATION - age).filter(|time| !time.is_zero())
+        let remaining_time = self.challenge_duration.saturating_sub(self.challenge_age?);
+        Some(remaining_time.min(CHALLENGE_DURATION)).filter(|time| !time.is_zero())
     }
 
     /// Returns whether `listing` has a heartbeat of this term and no foreign one. Any other copy then finds that
@@ -158,6 +166,12 @@ impl Arbiter {
     pub fn is_only_writer(&self, lineage: &Lineage, listing: &OwnerListing) -> bool {
         listing.heartbeats.iter().any(|heartbeat| heartbeat.session_id == self.session_id)
             && listing.heartbeats.iter().all(|heartbeat| lineage.contains_heartbeat(heartbeat))
+    }
+
+    /// Returns whether this term has written no heartbeat, and no claim or forced recovery has accepted the disks.
+    pub fn may_continue_copy(&self, lineage: &Lineage) -> bool {
+        let last = lineage.get_last_heartbeat();
+        last.session_id != self.session_id && last.epoch == self.epoch && self.claimed_heartbeats.is_none()
     }
 
     /// Makes this cluster the owner without a delay, unless another copy writes a heartbeat after `listing`.
@@ -191,14 +205,19 @@ impl Arbiter {
         });
         let is_claimed = self.claimed_heartbeats.is_some();
         let has_conflict = !conflicting.is_empty() && !is_claimed;
-        if has_conflict && !is_running {
+        // A forced recovery has replaced these voters, and erases whatever they acknowledge.
+        let is_replaced = conflicting.iter().any(|heartbeat| heartbeat.epoch > self.epoch);
+        if has_conflict && (!is_running || is_replaced) {
             self.challenge_age = None;
             return OwnershipAction::Announce(Ownership::Superseded);
         }
         if is_claimed || continuity == Continuity::Unknown {
+            let discards_copy = is_claimed && !conflicting.is_empty();
+            self.challenge_duration =
+                if discards_copy { DISCARDING_CHALLENGE_DURATION } else { CHALLENGE_DURATION };
             match self.challenge_age {
                 None => return OwnershipAction::Challenge(self.session_id),
-                Some(age) if age < CHALLENGE_DURATION => return OwnershipAction::Wait,
+                Some(age) if age < self.challenge_duration => return OwnershipAction::Wait,
                 Some(_) => {}
             }
         }
@@ -229,8 +248,10 @@ impl Arbiter {
         };
         let has_changed = last.session_id != self.session_id
             || is_claimed
+            || (has_conflict && !self.has_answered_conflict)
             || !discarded.is_empty()
             || remaining_delay.is_zero() != lineage.remaining_delay.is_zero();
+        self.has_answered_conflict = has_conflict;
         let is_requested =
             has_new_progress || !listing.challenges.is_empty() || !listing.heartbeats.contains(&last);
         if !has_changed && !is_requested && self.heartbeat_age < self.get_heartbeat_interval(has_conflict) {

@@ -8,7 +8,7 @@ use object_store::ObjectMeta;
 use tailwater_types::{GroupId, ObjectKey, Term};
 
 use super::{OwnerRecords, OwnerSessionId};
-use crate::{RequestError, TieringContext, format_object_path, parse_object_path};
+use crate::{RequestError, TieringContext, format_object_path, parse_object_path, retry_with_limit};
 
 /// Release 0.1 counts attempts from zero. Later releases start at a random 63-bit number.
 const MAX_LEGACY_ATTEMPT: u64 = u32::MAX as u64;
@@ -46,7 +46,8 @@ impl TieringContext {
                 .take_while(|_| listed_count.load(Ordering::Relaxed) < MAX_LISTED_OBJECT_COUNT),
         )
         .map(|group| {
-            self.bucket.contains_object_matching(group, self.get_local_epoch(group), is_recent_upload)
+            let epoch = self.get_local_epoch(group);
+            retry_with_limit(move || self.bucket.contains_object_matching(group, epoch, is_recent_upload))
         })
         .buffer_unordered(CONCURRENT_LISTING_COUNT)
         .try_any(future::ready)
@@ -58,8 +59,16 @@ impl TieringContext {
         self.replicas.open_view(group).get_header().map_or(0, |header| header.epoch)
     }
 
-    /// Returns whether release 0.1 has uploaded an object of `group` in `term` or a later one.
-    pub async fn find_legacy_object(&self, group: GroupId, term: Term) -> Result<bool, RequestError> {
+    /// Returns whether release 0.1 has uploaded an object of one of the groups, in its given term or a later one.
+    pub async fn find_legacy_objects(&self, terms: Vec<(GroupId, Term)>) -> Result<bool, RequestError> {
+        stream::iter(terms)
+            .map(|(group, term)| retry_with_limit(move || self.find_legacy_object(group, term)))
+            .buffer_unordered(CONCURRENT_LISTING_COUNT)
+            .try_any(future::ready)
+            .await
+    }
+
+    async fn find_legacy_object(&self, group: GroupId, term: Term) -> Result<bool, RequestError> {
         let epoch = self.get_local_epoch(group);
         let offset = format_object_path(self.bucket.cluster_id, group, ObjectKey { epoch, term, attempt: 0 });
         let page = self.bucket.list_objects(group, epoch, Some(&offset)).await?;

@@ -14,8 +14,10 @@ mod records;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::arbiter::{Arbiter, Continuity, Lineage, OwnershipAction};
-pub use self::records::{Heartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat};
+pub use self::arbiter::{Arbiter, Continuity, DISCARDING_CHALLENGE_DURATION, Lineage, OwnershipAction};
+pub use self::records::{
+    Heartbeat, OwnerListing, OwnerRecords, create_initial_heartbeat, find_last_heartbeat, get_answer_delay,
+};
 use crate::WriteAccess;
 
 /// Identifies the heartbeats of one term as coordinator. Zero precedes the first one.

@@ -8,13 +8,15 @@ use object_store::{ObjectMeta, ObjectStore};
 use serde::{Deserialize, Serialize};
 use tailwater_storage::FileFormat;
 use tailwater_types::ClusterId;
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Lineage, OwnerSessionId};
-use crate::bucket::{Bucket, RequestError};
+use super::{Arbiter, Lineage, OwnerSessionId};
+use crate::bucket::{Bucket, RequestError, retry_with_limit};
 use crate::{CatalogError, TieringContext};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"TWHB", version: 1, corruption_message: "it is damaged" };
 const CHALLENGE_PREFIX: &str = "challenge-";
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 
 /// The name of a heartbeat object. Those of one [`Lineage`] are ordered by age.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +60,20 @@ pub async fn create_initial_heartbeat(
     OwnerRecords(&Bucket::new(store, cluster_id, 0)).put_heartbeat(&Lineage::default()).await
 }
 
+/// Returns the latest heartbeat of `cluster_id` in `store`.
+pub async fn find_last_heartbeat(
+    store: Arc<dyn ObjectStore>,
+    cluster_id: ClusterId,
+) -> Result<Option<Heartbeat>, RequestError> {
+    Ok(OwnerRecords(&Bucket::new(store, cluster_id, 0)).list_records().await?.heartbeats.into_iter().max())
+}
+
+/// Returns how much later a running cluster answers a challenge if a listing takes `listing_duration`: it finishes
+/// one listing, finds the challenge in the next, and writes a heartbeat.
+pub fn get_answer_delay(listing_duration: Duration) -> Duration {
+    3 * listing_duration
+}
+
 /// Reads and writes one cluster's `owners/` prefix.
 pub struct OwnerRecords<'a>(pub(crate) &'a Bucket);
 
@@ -90,6 +106,19 @@ impl<'a> OwnerRecords<'a> {
         })
     }
 
+    /// Like [`Self::list_records`], with a second request if the first is slow. A challenge is then still answered.
+    pub async fn list_records_with_hedge(&self) -> Result<OwnerListing, RequestError> {
+        let hedge = async {
+            sleep(HEDGE_DELAY).await;
+            self.list_records().await
+        };
+        tokio::select! {
+            biased;
+            result = self.list_records() => result,
+            Ok(listing) = hedge => Ok(listing),
+        }
+    }
+
     /// Returns the lineage that ends with `heartbeat`.
     pub async fn load_heartbeat(&self, heartbeat: Heartbeat) -> Result<(Lineage, ObjectMeta), CatalogError> {
         let path = self.build_heartbeat_path(heartbeat);
@@ -103,17 +132,29 @@ impl<'a> OwnerRecords<'a> {
         self.0.put_metadata(&self.build_challenge_path(session_id), Vec::new()).await
     }
 
-    /// Writes a challenge, and returns whether a heartbeat that `earlier` lacks appears within `duration`.
+    /// Writes a challenge, and returns whether a heartbeat that `earlier` lacks appears within `duration`. A slow
+    /// store extends that time.
     pub async fn run_challenge(
         &self,
         session_id: OwnerSessionId,
         earlier: &OwnerListing,
         duration: Duration,
     ) -> Result<bool, RequestError> {
-        self.put_challenge(session_id).await?;
-        tokio::time::sleep(duration).await;
-        let later = self.list_records().await?;
-        Ok(later.heartbeats.iter().any(|heartbeat| !earlier.heartbeats.contains(heartbeat)))
+        retry_with_limit(|| self.put_challenge(session_id)).await?;
+        let (start_time, mut listing_duration) = (Instant::now(), Duration::ZERO);
+        loop {
+            let listing_time = Instant::now();
+            let later = retry_with_limit(|| self.list_records_with_hedge()).await?;
+            if later.heartbeats.iter().any(|heartbeat| !earlier.heartbeats.contains(heartbeat)) {
+                return Ok(true);
+            }
+            listing_duration = listing_duration.max(listing_time.elapsed());
+            let end_time = start_time + duration + get_answer_delay(listing_duration);
+            if listing_time >= end_time {
+                return Ok(false);
+            }
+            sleep_until(end_time.min(listing_time + Arbiter::CHECK_INTERVAL)).await;
+        }
     }
 
     /// Writes the last heartbeat of `lineage`, which must be committed.

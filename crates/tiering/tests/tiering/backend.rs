@@ -40,6 +40,10 @@ fn accept_static_keys_and_reject_malformed_addresses() {
             "{url}"
         );
     }
+    for url in ["s3://bucket/team#1", "s3://bucket/team?1"] {
+        let result = build_object_store(&add_keys(build_config(url)));
+        assert!(matches!(result, Err(BackendError::UrlSuffix(_))), "{url}");
+    }
     let config = add_keys(ObjectStoreConfig {
         endpoint: Some("localhost:9000".into()),
         ..build_config("s3://bucket")

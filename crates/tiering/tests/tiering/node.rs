@@ -310,6 +310,10 @@ impl TestNode {
             self.run_for(100).await;
         }
         self.shard.write_checkpoint();
+        while !self.shard.replicas.list_unconfirmed_groups().is_empty() {
+            assert!(Instant::now() < deadline, "the objects were not confirmed");
+            self.run_for(10).await;
+        }
         self.shard.write_checkpoint();
         assert_eq!(self.shard.replicas.get_stats().untiered_bytes, 0);
     }

@@ -1,21 +1,24 @@
 //! `tailwater cluster claim-bucket`.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
 use serde_json::json;
 use tailwater_server::{ClusterStatus, Ownership};
 use ureq::http::StatusCode;
 
-use super::{BULK_REQUEST_TIMEOUT, ClusterClient, POLL_INTERVAL, REQUEST_TIMEOUT, read_body};
+use super::{BULK_REQUEST_TIMEOUT, ClusterClient, POLL_INTERVAL, read_body};
 use crate::progress::Progress;
+
+/// Covers the challenge of the other copy, which a slow store extends.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(60);
 
 impl ClusterClient {
     pub(super) fn claim_bucket(&self, accepts_loss: bool) -> anyhow::Result<ClusterStatus> {
         let url = format!("{}/claim-bucket", self.base_url);
         let (mut start_time, mut progress, mut coordinator) = (Instant::now(), Progress::start(), None);
         let mut last_result = Ok(());
-        while start_time.elapsed() < REQUEST_TIMEOUT {
+        while start_time.elapsed() < CLAIM_TIMEOUT {
             let status = self.get_status()?;
             if status.bucket_ownership == Some(Ownership::Owner) {
                 return Ok(status);

@@ -8,7 +8,7 @@ use tailwater_storage::FileFormat;
 use tailwater_streams::Command;
 use tailwater_tiering::{
     Arbiter, CatalogError, Continuity, Lineage, OwnerListing, OwnerRecords, OwnerSessionId, Ownership,
-    OwnershipAction, ProposalResult, RequestError, get_transfer_timeout,
+    OwnershipAction, ProposalResult, RequestError, get_answer_delay, get_transfer_timeout,
 };
 use tailwater_types::Term;
 use tokio::time::{Instant, sleep};
@@ -24,7 +24,6 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_CLAIM_AGE: Duration = Duration::from_secs(15);
 /// A node repeats its report after each announcement.
 const MISSING_HEARTBEAT_LIFETIME: Duration = Duration::from_secs(15);
-const LEGACY_SAMPLE_GROUP_COUNT: usize = 64;
 /// Of the time between two listings, at most this counts, so that an outage shortens no delay.
 const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -99,10 +98,8 @@ impl OwnershipService {
             .await
             .into_iter()
             .filter(|status| status.is_available || status.has_live_leader);
-        let checks = statuses
-            .take(LEGACY_SAMPLE_GROUP_COUNT)
-            .map(|status| self.tiering.find_legacy_object(status.group, status.term));
-        let is_found = futures::future::try_join_all(checks).await?.contains(&true);
+        let terms = statuses.map(|status| (status.group, status.term)).collect();
+        let is_found = self.tiering.find_legacy_objects(terms).await?;
         if is_found {
             tracing::warn!("release 0.1 has written to the bucket since it stopped on these disks");
             self.ownership.knowledge.lock().local.sessions.clear();
@@ -151,7 +148,8 @@ impl Arbitration<'_> {
         let service = self.service;
         let mut continuity = service.find_continuity(&lineage).await;
         let listing_time = Instant::now();
-        let listing = self.records.list_records().await?;
+        let listing = self.records.list_records_with_hedge().await?;
+        let listing_duration = listing_time.elapsed();
         // A prefix without heartbeats may be an absent mount.
         if (listing.heartbeats.is_empty() || !service.binding.is_catalog_verified())
             && service.binding.read_catalog(get_transfer_timeout(0)).await != Some(true)
@@ -174,10 +172,20 @@ impl Arbitration<'_> {
         let has_new_progress = (is_restoring
             || self.heartbeat_time.elapsed() >= service.node.config.flush_interval / 2)
             && service.update_upload_progress(&mut lineage.history);
-        match self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress) {
+        let action = if continuity != Continuity::Running
+            && self.arbiter.may_continue_copy(&lineage)
+            && service.cluster.has_other_replicas()
+            && service.is_majority_outdated().await
+        {
+            OwnershipAction::Announce(Ownership::Superseded)
+        } else {
+            self.arbiter.plan_action(lineage.clone(), continuity, &listing, has_new_progress)
+        };
+        match action {
             OwnershipAction::Wait => {}
             OwnershipAction::Challenge(session_id) => {
                 self.records.put_challenge(session_id).await?;
+                sleep(get_answer_delay(listing_duration)).await;
                 self.arbiter.record_challenge();
                 self.listing_time = Instant::now();
             }
@@ -238,9 +246,10 @@ impl Arbitration<'_> {
 
     fn issue_permits(&self, lineage: &Lineage, listing: &OwnerListing) {
         if self.service.ownership.get_serving_permit() != ServingPermit::Granted
+            && self.service.ownership.fences.is_record_applied()
             && self.arbiter.is_only_writer(lineage, listing)
         {
-            self.service.ownership.broadcast_ownership_message(OwnershipMessage::Permit);
+            self.service.ownership.broadcast_ownership_message(self.service.ownership.build_permit_message());
         }
     }
 

@@ -13,12 +13,15 @@ impl OwnershipService {
         let tiering = &self.tiering;
         let records = OwnerRecords::new(tiering);
         let mut found_heartbeats = Vec::<Heartbeat>::new();
-        let mut recorded_branch_id = None;
+        let (mut recorded_branch_id, mut saved_heartbeat) = (None, None);
         loop {
             state.heartbeat_announced.notified().await;
             let Some((coordinator, heartbeat, branch_id)) = state.knowledge.lock().announced_heartbeat else {
                 continue;
             };
+            if saved_heartbeat.replace(heartbeat) != Some(heartbeat) {
+                self.binding.save_heartbeat(heartbeat).await;
+            }
             found_heartbeats.retain(|found| found.session_id == heartbeat.session_id);
             if found_heartbeats.len() == CHECKS_PER_SESSION
                 || found_heartbeats.contains(&heartbeat)

@@ -23,6 +23,8 @@ use self::session_file::LocalSessions;
 use super::ClusterMessage;
 use crate::JoinedNode;
 use crate::cluster::ClusterView;
+use crate::directory_check::DirectoryCheck;
+use crate::forced_recovery::{GroupEpochMap, RecoveryFences};
 use crate::health::HealthMonitor;
 use crate::local_node::LocalNode;
 use crate::store_binding::StoreBinding;
@@ -36,7 +38,7 @@ const MAX_SESSION_COUNT: usize = 16;
 /// A run deletes nothing this soon after its first announcement, so that other nodes can report another bucket.
 const FIRST_DELETION_DELAY: Duration = Duration::from_secs(3);
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) enum OwnershipMessage {
     /// From the coordinator, after a listing of the bucket.
     Announcement(Ownership, Heartbeat, BranchId),
@@ -50,7 +52,8 @@ pub(super) enum OwnershipMessage {
     Claim,
     /// A node whose [`ServingPermit`] is granted answers `Permit`.
     PermitRequest,
-    Permit,
+    /// With the sender's [`RecoveryFences`].
+    Permit(GroupEpochMap),
 }
 
 #[derive(Default)]
@@ -69,6 +72,8 @@ struct OwnershipKnowledge {
     permit: ServingPermit,
     /// When the claim arrived that the next check handles.
     claim_time: Option<Instant>,
+    /// Until when another copy of the cluster was known to use the bucket.
+    conflict_time: Option<Instant>,
 }
 
 impl OwnershipKnowledge {
@@ -94,6 +99,7 @@ pub(crate) struct BucketOwnership {
     node: Arc<LocalNode>,
     cluster: Arc<ClusterView>,
     binding: Arc<StoreBinding>,
+    pub(crate) fences: RecoveryFences,
     knowledge: Mutex<OwnershipKnowledge>,
     local_session_changed: Notify,
     heartbeat_announced: Notify,
@@ -109,6 +115,7 @@ impl BucketOwnership {
             node: node.clone(),
             cluster: cluster.clone(),
             binding: binding.clone(),
+            fences: RecoveryFences::new(node, cluster.descriptor.group_count),
             knowledge: Mutex::default(),
             local_session_changed: Notify::new(),
             heartbeat_announced: Notify::new(),
@@ -150,12 +157,17 @@ impl BucketOwnership {
         } else {
             WriteAccess::None
         };
+        // A discarded copy may only have been cut off from the bucket. Its next heartbeat contests the claim.
+        let lifecycle = &self.node.config.lifecycle;
+        let has_recent_conflict = knowledge
+            .conflict_time
+            .is_some_and(|time| time.elapsed() < lifecycle.limit_wait(lifecycle.gc_grace));
         let node_access = match knowledge.has_current_bucket {
             _ if !self.binding.is_catalog_verified() || knowledge.permit != ServingPermit::Granted => {
                 WriteAccess::None
             }
             Some(false) => WriteAccess::None,
-            Some(true) if knowledge.has_shared_bucket() => WriteAccess::Delete,
+            Some(true) if knowledge.has_shared_bucket() && !has_recent_conflict => WriteAccess::Delete,
             Some(true) => WriteAccess::Upload,
             None => default_access,
         };
@@ -191,7 +203,7 @@ impl BucketOwnership {
         self.cluster
             .get_map()
             .iter_members()
-            .for_each(|(node, _)| self.send_ownership_message(node, message));
+            .for_each(|(node, _)| self.send_ownership_message(node, message.clone()));
     }
 }
 
@@ -202,6 +214,7 @@ pub(crate) struct OwnershipService {
     binding: Arc<StoreBinding>,
     ownership: Arc<BucketOwnership>,
     health: Arc<HealthMonitor>,
+    directory_check: Arc<DirectoryCheck>,
     tiering: Arc<TieringContext>,
 }
 
@@ -209,6 +222,7 @@ impl OwnershipService {
     pub(crate) fn new(
         joined: &JoinedNode,
         health: &Arc<HealthMonitor>,
+        directory_check: &Arc<DirectoryCheck>,
         tiering: &Arc<TieringContext>,
     ) -> Self {
         Self {
@@ -217,6 +231,7 @@ impl OwnershipService {
             binding: joined.binding.clone(),
             ownership: joined.ownership.clone(),
             health: health.clone(),
+            directory_check: directory_check.clone(),
             tiering: tiering.clone(),
         }
     }
@@ -249,7 +264,10 @@ impl OwnershipService {
             OwnershipMessage::Running(session_id) => self.ownership.join_session(session_id),
             OwnershipMessage::Claim => knowledge.lock().claim_time = Some(Instant::now()),
             OwnershipMessage::PermitRequest => self.ownership.share_permit(source),
-            OwnershipMessage::Permit => drop(self.ownership.grant_permit()),
+            OwnershipMessage::Permit(group_epochs) => {
+                self.ownership.fences.fence_replicas(&group_epochs);
+                self.ownership.grant_permit();
+            }
         }
     }
 
@@ -262,6 +280,9 @@ impl OwnershipService {
     ) {
         let state = &self.ownership;
         state.knowledge.lock().first_announcement_time.get_or_insert_with(Instant::now);
+        if matches!(state.get_bucket_ownership(), Some(Ownership::Contested | Ownership::Superseded)) {
+            state.knowledge.lock().conflict_time = Some(Instant::now());
+        }
         let previous = state.knowledge.lock().announcement.replace((ownership, Instant::now()));
         if previous.is_none_or(|(previous, _)| previous != ownership) {
             match ownership.describe_restriction() {

@@ -5,7 +5,7 @@
 //! | `cluster init` | | No |
 //! | `cluster resume` | The bucket shows no other copy, or does not answer | No |
 //! | A running peer | It has a permit | No |
-//! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session | No |
+//! | The previous run | It had a permit in this location, the disk is verified, and the bucket shows no later session | Yes |
 //! | The coordinator | A listing after its own heartbeat shows no foreign one, so of two copies at most one succeeds | Yes |
 
 use std::time::Duration;
@@ -16,15 +16,16 @@ use tokio::time::{sleep, timeout};
 
 use super::{BucketOwnership, OwnershipMessage, OwnershipService};
 use crate::Impairment;
+use crate::control::ControlRequest;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-/// A restart in place waits this long for a listing of the bucket, and then serves without one.
+/// `cluster resume` waits this long for a listing of the bucket, and then serves without one.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// If the bucket answers, `cluster resume` gives the own coordinator and that of another copy this long.
 const RESUME_CHALLENGE_DURATION: Duration = Duration::from_secs(5);
 
 pub(crate) const PENDING_PERMIT_REMEDY: &str = "The nodes cannot prove that they are not an outdated copy of the \
-    cluster, as after a power loss, so they answer no request until the coordinator has checked the bucket. If the \
+    cluster, as after a restart of all nodes, so they answer no request until the coordinator has checked the bucket. If the \
     object store or the metadata group stays unavailable, and no copy of these disks has run elsewhere, run \
     `tailwater cluster resume`. On an outdated copy, that gives acknowledged offsets other bytes.";
 
@@ -82,8 +83,12 @@ impl BucketOwnership {
 
     pub(super) fn share_permit(&self, destination: NodeId) {
         if self.get_serving_permit() == ServingPermit::Granted {
-            self.send_ownership_message(destination, OwnershipMessage::Permit);
+            self.send_ownership_message(destination, self.build_permit_message());
         }
+    }
+
+    pub(super) fn build_permit_message(&self) -> OwnershipMessage {
+        OwnershipMessage::Permit(self.fences.get_group_epochs())
     }
 }
 
@@ -93,11 +98,10 @@ impl OwnershipService {
         let records = OwnerRecords::new(&self.tiering);
         let run_challenge = async {
             let earlier = timeout(LISTING_TIMEOUT, retry_request(|| records.list_records())).await.ok()?;
+            // Without the catalog, this may be an absent mount.
+            self.binding.verify_catalog(LISTING_TIMEOUT).await.then_some(())?;
             let session_id = OwnerSessionId(self.node.generate_random_number());
-            Some(
-                retry_request(|| records.run_challenge(session_id, &earlier, RESUME_CHALLENGE_DURATION))
-                    .await,
-            )
+            records.run_challenge(session_id, &earlier, RESUME_CHALLENGE_DURATION).await.ok()
         };
         if self.ownership.get_serving_permit() == ServingPermit::Pending
             && timeout(3 * RESUME_CHALLENGE_DURATION, run_challenge).await == Ok(Some(true))
@@ -106,7 +110,32 @@ impl OwnershipService {
             sleep(LISTING_TIMEOUT).await;
             return self.ownership.get_serving_permit() == ServingPermit::Granted;
         }
-        self.ownership.grant_permit()
+        // This node may have been down while a later copy of the others ran.
+        let addresses = self.cluster.list_other_member_addresses();
+        !(self.ownership.get_serving_permit() == ServingPermit::Pending
+            && self.count_outdated_nodes(&addresses).await > 0)
+            && self.ownership.grant_permit()
+    }
+
+    /// Returns whether the bucket shows later WAL positions for a majority of the metadata group's voters. Positions
+    /// are published more often than heartbeats, and so reveal younger snapshots of all disks.
+    pub(super) async fn is_majority_outdated(&self) -> bool {
+        let (map, own_node) = (self.cluster.get_map(), self.node.config.node_id);
+        let voters = &map.get_group(map.get_metadata_group()).voters;
+        let peers = voters.iter().filter(|&&node| node != own_node);
+        let addresses: Vec<_> = peers.filter_map(|&node| self.node.addresses.find_address(node)).collect();
+        let (is_outdated, peer_count) = futures::join!(
+            self.directory_check.is_outdated_without_permit(),
+            self.count_outdated_nodes(&addresses)
+        );
+        2 * (usize::from(is_outdated) + peer_count) > voters.len()
+    }
+
+    /// Counts the nodes at `addresses` that have no permit, and whose directory the bucket shows to be outdated.
+    async fn count_outdated_nodes(&self, addresses: &[String]) -> usize {
+        let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
+        let results = self.node.call_nodes(addresses, &request).await;
+        results.iter().filter(|result| matches!(result, Ok(true))).count()
     }
 
     /// The random member carries a permit between nodes that share no group.
@@ -131,6 +160,9 @@ impl OwnershipService {
             let knowledge = self.ownership.knowledge.lock();
             knowledge.local.has_permit && knowledge.permit == ServingPermit::Pending
         };
+        while may_inherit() && !self.ownership.fences.is_record_applied() {
+            sleep(RETRY_INTERVAL).await;
+        }
         if may_inherit() {
             let inherited = if self.find_unknown_session().await {
                 ServingPermit::Pending
@@ -154,12 +186,12 @@ impl OwnershipService {
         }
     }
 
-    /// Returns whether the bucket answers, and its last heartbeat is of a session that this directory does not know.
+    /// Returns whether the last heartbeat is of a session that this directory does not know. Waits for the bucket.
     async fn find_unknown_session(&self) -> bool {
         let records = OwnerRecords::new(&self.tiering);
-        let find_last_heartbeat =
-            async { retry_request(|| records.list_records()).await.heartbeats.into_iter().max() };
-        let Ok(Some(heartbeat)) = timeout(LISTING_TIMEOUT, find_last_heartbeat).await else { return false };
-        !self.ownership.knowledge.lock().local.sessions.contains(&heartbeat.session_id)
+        let listing = retry_request(|| records.list_records_with_hedge()).await;
+        let last_heartbeat = listing.heartbeats.into_iter().max();
+        last_heartbeat
+            .is_some_and(|last| !self.ownership.knowledge.lock().local.sessions.contains(&last.session_id))
     }
 }

@@ -1,0 +1,99 @@
+//! Keeps the old voters of recovered groups from forming a quorum when they return.
+//!
+//! A node serves only with a permit, and each source of a permit fences its replicas first: the record in the
+//! bucket, or the peer that passes its own permit on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tailwater_types::GroupId;
+use tokio::time::{sleep, timeout};
+
+use super::{ForcedRecovery, RecoveryError};
+use crate::local_node::LocalNode;
+use crate::worker_request::WorkerRequest;
+
+/// Startup waits this long for the object store, and then continues without it.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The last epoch of each recovered group.
+pub(crate) type GroupEpochMap = BTreeMap<GroupId, u32>;
+
+/// What this run has learned about forced recoveries from their record, their commands and its peers.
+pub(crate) struct RecoveryFences {
+    node: Arc<LocalNode>,
+    group_count: u32,
+    group_epochs: Mutex<GroupEpochMap>,
+    is_record_applied: AtomicBool,
+}
+
+impl RecoveryFences {
+    pub(crate) fn new(node: &Arc<LocalNode>, group_count: u32) -> Self {
+        Self {
+            node: node.clone(),
+            group_count,
+            group_epochs: Mutex::default(),
+            is_record_applied: AtomicBool::new(false),
+        }
+    }
+
+    pub(crate) fn get_group_epochs(&self) -> GroupEpochMap {
+        self.group_epochs.lock().clone()
+    }
+
+    /// Returns whether this run has read the record in the bucket.
+    pub(crate) fn is_record_applied(&self) -> bool {
+        self.is_record_applied.load(Ordering::Acquire)
+    }
+
+    /// Fences each local replica whose epoch is below its group's in `group_epochs`.
+    pub(crate) fn fence_replicas(&self, group_epochs: &GroupEpochMap) {
+        let mut known_epochs = self.group_epochs.lock();
+        for (&group, &epoch) in group_epochs.range(..=GroupId(self.group_count)) {
+            if known_epochs.get(&group) < Some(&epoch) {
+                known_epochs.insert(group, epoch);
+                self.node.workers.send_to_owner(group, WorkerRequest::FenceReplica { group, epoch });
+            }
+        }
+    }
+}
+
+impl ForcedRecovery {
+    pub(crate) async fn fence_outdated_replicas(&self) {
+        timeout(STARTUP_TIMEOUT, self.apply_recovery_record()).await.ok();
+    }
+
+    /// Applies the record, however long the object store is down, and again while there is no coordinator. A
+    /// recovery may then have taken this node for lost. Never returns.
+    pub(crate) async fn watch_recovery_record(&self) {
+        loop {
+            if (!self.ownership.fences.is_record_applied() || self.cluster.find_coordinator().is_none())
+                && let Err(error) = self.apply_recovery_record().await
+                && self.tiering.take_warning_permit()
+            {
+                tracing::warn!(%error, "cannot check for a forced recovery");
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Applies `tiering.accepted_epoch`, however long the object store is down.
+    pub(crate) async fn finish_earlier_recoveries(&self) {
+        while let Err(error) = self.recovery_records.apply_accepted_epoch(&self.tiering).await {
+            tracing::warn!(%error, "cannot apply tiering.accepted_epoch");
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn apply_recovery_record(&self) -> Result<(), RecoveryError> {
+        let fences = &self.ownership.fences;
+        fences.fence_replicas(&self.recovery_records.load_recovery_record().await?.group_epochs);
+        fences.is_record_applied.store(true, Ordering::Release);
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! Lets a shorter `streams.retention` take effect only once every member has it.
+//!
+//! Expiry cannot be undone, and the setting is each node's own. The file `retention` keeps the value in effect
+//! across restarts, so that a stopped member's longer setting still counts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tailwater_storage::FileFormat;
+use tailwater_types::Priority;
+use tokio::time::sleep;
+
+use crate::JoinedNode;
+use crate::cluster::ClusterView;
+use crate::control::ControlRequest;
+use crate::local_node::LocalNode;
+
+const PATH: &str = "retention";
+const FORMAT: FileFormat = FileFormat { magic: *b"TWRT", version: 1, corruption_message: "it is damaged" };
+/// Each round asks all members, so the pause before it is this multiplied by their number.
+const POLL_INTERVAL_PER_MEMBER: Duration = Duration::from_millis(250);
+
+/// One node's retention, in milliseconds.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct RetentionReport {
+    configured_ms: u64,
+    effective_ms: Option<u64>,
+}
+
+pub(crate) struct RetentionAgreement {
+    node: Arc<LocalNode>,
+    cluster: Arc<ClusterView>,
+    /// Absent until the file or the other members have given a value.
+    effective_ms: Mutex<Option<u64>>,
+}
+
+impl RetentionAgreement {
+    pub(crate) fn new(joined: &JoinedNode) -> Self {
+        Self { node: joined.node.clone(), cluster: joined.cluster.clone(), effective_ms: Mutex::default() }
+    }
+
+    /// Returns `u64::MAX` while the value is unknown.
+    pub(crate) fn get_effective_ms(&self) -> u64 {
+        self.effective_ms.lock().unwrap_or(u64::MAX)
+    }
+
+    pub(crate) fn build_report(&self) -> RetentionReport {
+        let configured_ms = self.node.config.lifecycle.get_retention_ms();
+        RetentionReport { configured_ms, effective_ms: *self.effective_ms.lock() }
+    }
+
+    /// Returns once this node's own setting is in effect.
+    pub(crate) async fn adopt_configured_retention(&self) {
+        let (environment, configured_ms) = (&self.node.environment, self.build_report().configured_ms);
+        let disk = environment.disk.clone();
+        let content = environment.executor.run(Priority::Background, move || disk.read_file(PATH)).await;
+        let saved_ms = content.ok().flatten().and_then(|content| FORMAT.decode::<u64>(&content).ok());
+        *self.effective_ms.lock() = saved_ms;
+        if let Some(saved_ms) = saved_ms {
+            self.set_effective_ms(saved_ms.max(configured_ms)).await;
+            if saved_ms > configured_ms {
+                tracing::warn!(saved_ms, "the shorter streams.retention applies once all members have it");
+            }
+        }
+        while self.build_report().effective_ms != Some(configured_ms) {
+            sleep(POLL_INTERVAL_PER_MEMBER * self.node.addresses.count_nodes() as u32).await;
+            if let Some(retention_ms) = self.find_longest_retention().await {
+                self.set_effective_ms(retention_ms.max(configured_ms)).await;
+            }
+        }
+    }
+
+    /// Returns the longest setting of the other members. If one does not answer, a node without a value takes the
+    /// longest that is in effect on the others.
+    async fn find_longest_retention(&self) -> Option<u64> {
+        let request = ControlRequest::GetRetention(self.cluster.descriptor.cluster_id);
+        let results = self.node.call_nodes(&self.cluster.list_other_member_addresses(), &request).await;
+        let member_count = results.len();
+        let reports: Vec<RetentionReport> = results.into_iter().filter_map(|result| result.ok()?).collect();
+        if reports.len() == member_count {
+            return Some(reports.iter().map(|report| report.configured_ms).fold(0, u64::max));
+        }
+        let longest_ms = reports.iter().filter_map(|report| report.effective_ms).max();
+        longest_ms.filter(|_| self.effective_ms.lock().is_none())
+    }
+
+    async fn set_effective_ms(&self, retention_ms: u64) {
+        if self.effective_ms.lock().replace(retention_ms) == Some(retention_ms) {
+            return;
+        }
+        tracing::info!(retention_ms, "the retention in effect has changed");
+        let (disk, content) = (self.node.environment.disk.clone(), FORMAT.encode(&retention_ms));
+        let save_file = move || disk.replace_file(PATH, &content);
+        if let Err(error) = self.node.environment.executor.run(Priority::Background, save_file).await {
+            tracing::warn!(%error, "cannot save the file `{PATH}`");
+        }
+    }
+}

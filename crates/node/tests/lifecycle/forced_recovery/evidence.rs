@@ -1,0 +1,185 @@
+//! `cluster recover` and returning voters, when the bucket or the node's cluster map is unreliable.
+
+use std::time::Duration;
+
+use tailwater_node::{MemberChange, RecoveryPlan};
+use tailwater_raft::get_epoch;
+use tailwater_types::{CloseReason, NodeId, Trust};
+use tokio::time::sleep;
+
+use super::{STREAM_COUNT, lose_majority, recover_groups};
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::ownership::{assert_no_answer, disconnect_store};
+use crate::restore::delete_objects;
+use crate::store_binding::connect_faulty_store;
+use crate::{build_name, create_streams};
+
+/// Starts the nodes 4 and 5, and waits until `process` has seen their replicas arrive.
+async fn add_two_nodes(launcher: &mut Launcher, process: &Process) -> [Process; 2] {
+    let processes = [4, 5].map(|id| launcher.start_node(id, &Machine::default()).unwrap());
+    wait_until(async || process.node.get_cluster_status().await.nodes.len() == 5).await;
+    sleep(Duration::from_secs(30)).await;
+    processes
+}
+
+#[test]
+fn plan_with_nodes_that_joined_while_survivor_was_down() {
+    for are_new_nodes_running in [true, false] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            processes.pop();
+            let new_nodes = add_two_nodes(&mut launcher, &processes[0]).await;
+            // Node 3 leaves the metadata group, and so receives no reports.
+            processes[0].node.change_members(MemberChange::Drain(vec![NodeId(3)])).await.unwrap();
+            sleep(Duration::from_secs(30)).await;
+            let _new_nodes = are_new_nodes_running.then_some(new_nodes);
+            drop(processes);
+            let survivor = launcher.start_node(3, &machines[2]).unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let plan = survivor.node.plan_recovery().await.unwrap();
+            let expected_count = if are_new_nodes_running { 2 } else { 4 };
+            assert_eq!(plan.unreachable_nodes, [1, 2, 4, 5].map(NodeId)[..expected_count]);
+            let member_count = survivor.node.get_cluster_map().unwrap().iter_members().count();
+            assert_eq!(member_count == 5, are_new_nodes_running);
+        });
+    }
+}
+
+#[test]
+fn refuse_recovery_if_conditional_puts_are_dropped_or_overwrite() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        drop(processes);
+        let store = connect_faulty_store(&mut launcher);
+        let survivor = launcher.start_node(1, &machines[0]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
+
+        store.state.lock().dropped_put_path = Some("/unconfirmed/");
+        survivor.node.force_recovery(&plan_id, false).await.unwrap_err();
+        store.state.lock().dropped_put_path = None;
+
+        store.state.lock().ignores_put_mode = true;
+        let error = survivor.node.force_recovery(&plan_id, false).await.unwrap_err();
+        assert!(error.to_string().contains("If-None-Match"), "{error}");
+        store.state.lock().ignores_put_mode = false;
+        survivor.node.force_recovery(&plan_id, false).await.unwrap();
+        assert!(!survivor.node.list_unconfirmed_objects().await.unwrap().is_empty());
+    });
+}
+
+#[test]
+fn answer_nothing_on_old_voters_before_they_have_read_the_record() {
+    for is_store_down in [true, false] {
+        run_test(async |mut launcher| {
+            let (machines, survivor) = lose_majority(&mut launcher).await;
+            recover_groups(&launcher, &survivor).await;
+            drop(survivor);
+            // The survivor may stop before its first heartbeat.
+            delete_objects(&launcher, "/owners/00000001-").await;
+            let store = connect_faulty_store(&mut launcher);
+            // The listings are fast, but the GET of the record is not.
+            store.state.lock().latency = Duration::from_secs(3);
+            store.state.lock().is_down = is_store_down;
+            let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+            assert_no_answer(&returned[0]).await;
+        });
+    }
+}
+
+async fn assert_groups_fenced(process: &Process, plan: &RecoveryPlan) {
+    sleep(Duration::from_secs(10)).await;
+    let mut statuses = process.node.list_group_statuses().await;
+    statuses.retain(|status| plan.groups.iter().any(|planned| planned.group == status.group));
+    assert!(!statuses.is_empty());
+    assert!(statuses.iter().all(|status| get_epoch(status.term) > 0 || status.trust == Trust::Lost));
+}
+
+#[test]
+fn fence_old_voters_through_permit_of_running_node_without_bucket() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        let [first, second] = add_two_nodes(&mut launcher, &processes[0]).await;
+        processes.drain(..2);
+        sleep(Duration::from_secs(5)).await;
+        let plan = second.node.plan_recovery().await.unwrap();
+        second.node.force_recovery(&plan.plan_id, false).await.unwrap();
+        drop((processes, second));
+        disconnect_store(&mut launcher);
+        let returned = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        assert_groups_fenced(&returned[0], &plan).await;
+        drop(first);
+    });
+}
+
+#[test]
+fn stop_paused_old_voters_that_resume_after_recovery() {
+    // With one voter, the old nodes have no coordinator.
+    for old_node_count in [1, 2] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = launcher.create_cluster().await;
+            create_streams(&processes[0], 0..STREAM_COUNT).await;
+            processes.truncate(old_node_count);
+            sleep(Duration::from_secs(5)).await;
+            launcher.add_faults(|faults| faults.paused_nodes.extend([1, 2]));
+            let old_network = launcher.switch_to_new_network();
+            let survivor = launcher.start_node(3, &machines[2]).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            let plan = survivor.node.plan_recovery().await.unwrap();
+            survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            launcher.network = old_network;
+            launcher.clear_faults();
+            if old_node_count == 1 {
+                return assert_groups_fenced(&processes[0], &plan).await;
+            }
+            sleep(Duration::from_secs(3)).await;
+            assert_no_answer(&processes[0]).await;
+        });
+    }
+}
+
+#[test]
+fn list_streams_as_failed_right_after_recovery() {
+    run_test(async |mut launcher| {
+        let (_machines, survivor) = lose_majority(&mut launcher).await;
+        recover_groups(&launcher, &survivor).await;
+        create_streams(&survivor, STREAM_COUNT..STREAM_COUNT + 1).await;
+        let router = survivor.wait_for_router().await;
+        let listing = router.list_streams("".into(), None, 100, false).await.unwrap();
+        assert_eq!(listing.streams.len(), STREAM_COUNT + 1);
+        for (name, info) in listing.streams {
+            let expected_reason = (name != build_name(STREAM_COUNT)).then_some(CloseReason::Failed);
+            let report = router.inspect_stream(&name).await.unwrap();
+            assert_eq!([info.close_reason, report.info.close_reason], [expected_reason; 2], "{name}");
+        }
+    });
+}
+
+#[test]
+fn recover_and_export_many_groups_despite_store_errors() {
+    run_test(async |mut launcher| {
+        let machines = Default::default();
+        let processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(128, None).await.unwrap();
+        create_streams(&processes[0], 0..256).await;
+        drop(processes);
+        let store = connect_faulty_store(&mut launcher);
+        let survivor = launcher.start_node(1, &machines[0]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        store.state.lock().error_probability = 0.05;
+        let plan_id = survivor.node.plan_recovery().await.unwrap().plan_id;
+        // A failed PUT of the record ends one attempt.
+        let mut error_count = 0;
+        while let Err(error) = survivor.node.force_recovery(&plan_id, false).await {
+            error_count += 1;
+            assert!(error_count < 3, "{error}");
+        }
+        let names = survivor.node.list_unconfirmed_objects().await.unwrap();
+        assert!(names.len() > 64, "{} objects", names.len());
+        for name in names {
+            survivor.node.read_unconfirmed_object(&name).await.unwrap().unwrap();
+        }
+    });
+}

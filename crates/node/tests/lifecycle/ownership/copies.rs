@@ -1,0 +1,137 @@
+//! Commands on outdated copies, while the evidence against them is slow or indirect.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tailwater_node::RecoveryError;
+use tailwater_testkit::FaultyStore;
+use tailwater_tiering::Ownership;
+use tailwater_types::GroupId;
+use tokio::time::sleep;
+
+use super::{
+    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats,
+    put_legacy_object_in_group, wait_for_ownership,
+};
+use crate::cluster::{Launcher, Machine, Process, run_test};
+use crate::store_binding::{connect_faulty_store, wait_until_trimmed};
+use crate::{check_streams, create_streams};
+
+/// Returns a running cluster, its own view of the store, and snapshots that lack its uploads.
+async fn outdate_snapshots(launcher: &mut Launcher) -> (Vec<Process>, Arc<FaultyStore>, [Machine; 3]) {
+    let store = connect_faulty_store(launcher);
+    let (machines, originals) = launcher.create_cluster().await;
+    let snapshots = copy_machines(&machines);
+    create_streams(&originals[0], 0..STREAM_COUNT).await;
+    wait_until_trimmed(&originals).await;
+    launcher.switch_to_new_network();
+    launcher.node_stores.clear();
+    sleep(Duration::from_secs(6)).await;
+    (originals, store, snapshots)
+}
+
+/// Pairs of the listing latency of the original and of the copy, in seconds.
+const LIST_LATENCIES: [(u64, u64); 2] = [(6, 0), (9, 9)];
+
+#[test]
+fn refuse_claim_beside_running_cluster_with_slow_listings() {
+    for (original_seconds, copy_seconds) in LIST_LATENCIES {
+        run_test(async |mut launcher| {
+            let (_originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
+            let copy_store = connect_faulty_store(&mut launcher);
+            let copies = launcher.start_nodes(&snapshots);
+            wait_for_ownership(&copies, Ownership::Superseded).await;
+            store.state.lock().list_latency = Duration::from_secs(original_seconds);
+            copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
+            assert!(copies[0].node.claim_bucket());
+            sleep(Duration::from_secs(70)).await;
+            assert_eq!(copies[0].node.get_bucket_ownership(), Some(Ownership::Superseded));
+        });
+    }
+}
+
+#[test]
+fn refuse_recovery_beside_running_cluster_with_slow_or_stalled_listings() {
+    for (original_seconds, copy_seconds) in LIST_LATENCIES.into_iter().chain([(0, 0)]) {
+        run_test(async |mut launcher| {
+            let (_originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
+            let copy_store = connect_faulty_store(&mut launcher);
+            let copy = launcher.start_node(1, &snapshots[0]).unwrap();
+            sleep(Duration::from_secs(2)).await;
+            let plan_id = copy.node.plan_recovery().await.unwrap().plan_id;
+            store.state.lock().stalled_list_count = (original_seconds == 0).into();
+            store.state.lock().list_latency = Duration::from_secs(original_seconds);
+            copy_store.state.lock().list_latency = Duration::from_secs(copy_seconds);
+            let result = copy.node.force_recovery(&plan_id, false).await;
+            assert!(matches!(result, Err(RecoveryError::BucketInUse)), "{original_seconds}: {result:?}");
+        });
+    }
+}
+
+#[test]
+fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
+    run_test(async |mut launcher| {
+        launcher.lifecycle.gc_interval = Duration::from_secs(1);
+        let (originals, store, snapshots) = outdate_snapshots(&mut launcher).await;
+        let copies = launcher.start_nodes(&snapshots);
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        store.state.lock().is_down = true;
+        assert!(copies[0].node.claim_bucket());
+        wait_for_ownership(&copies, Ownership::Owner).await;
+        create_streams(&copies[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        store.state.lock().is_down = false;
+        wait_for_ownership(&copies, Ownership::Contested).await;
+        check_streams(&originals[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn refuse_resume_through_node_that_later_copy_did_not_use() {
+    run_test(async |mut launcher| {
+        let (machines, _) = launcher.create_cluster().await;
+        let snapshots = copy_machines(&machines);
+        let later_processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
+        create_streams(&later_processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(5)).await;
+        drop(later_processes);
+        let processes = [2, 3].map(|id| launcher.start_node(id, &snapshots[id as usize - 1]).unwrap());
+        sleep(Duration::from_secs(5)).await;
+        assert!(!processes[0].node.resume_serving().await);
+    });
+}
+
+#[test]
+fn wait_for_claim_on_snapshots_that_only_wal_positions_show_as_outdated() {
+    run_test(async |mut launcher| {
+        // No upload causes a heartbeat.
+        launcher.flush_interval = Duration::from_secs(3600);
+        let (machines, originals) = launcher.create_cluster().await;
+        create_streams(&originals[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(10)).await;
+        let snapshots = copy_machines(&machines);
+        create_streams(&originals[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(Duration::from_secs(20)).await;
+        drop(originals);
+
+        let copies = launcher.start_nodes(&snapshots);
+        assert_no_answer(&copies[0]).await;
+        wait_for_ownership(&copies, Ownership::Superseded).await;
+        copies[0].node.claim_intact_bucket().await.unwrap();
+        wait_for_ownership(&copies, Ownership::Owner).await;
+        check_streams(&copies[0], STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn notice_one_upload_of_release_0_1_among_many_groups() {
+    for group in [0, 126, 127].map(GroupId) {
+        run_test(async |mut launcher| {
+            let machines = create_groups_without_heartbeats(&mut launcher, 128).await;
+            let processes = launcher.start_nodes(&machines);
+            put_legacy_object_in_group(&launcher, &processes[0], group).await;
+            sleep(Duration::from_secs(15)).await;
+            assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed), "group {group}");
+        });
+    }
+}
