@@ -82,6 +82,17 @@ async def test_fetch_writer_timeout_once_and_renew_only_when_due(endpoints):
         assert sum("incarnation" not in request.query for request in proxy.get_requests("HEAD")) == 1
 
 
+async def test_renew_writer_timeout_of_replacement(endpoints):
+    has_renewed = asyncio.Event()
+    async with create_renewal_proxy(endpoints, has_renewed) as proxy, AsyncClient([proxy.url]) as client:
+        stream = client.get_stream("replaced")
+        await stream.create()
+        await stream.delete()
+        await client.get_stream(stream.name).create(writer_timeout_seconds=3600)
+        async with stream.create_producer(), asyncio.timeout(60):
+            await has_renewed.wait()
+
+
 async def test_renew_during_slow_first_append(endpoints):
     has_renewed = asyncio.Event()
 

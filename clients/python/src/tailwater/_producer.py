@@ -93,7 +93,8 @@ class AsyncProducer(Generic[T]):
         self._waiters: list[tuple[int, asyncio.Future[None]]] = []
         self._error: Exception | None = None
         self._is_closing = False
-        self._creation = creation
+        # Any other producer may write to a later incarnation, with another writer timeout.
+        self._creation = creation if self._is_bound else None
         self._renewer: Renewer | None = None
         # A bound method for each append would be one more object for the garbage collector.
         self._outcome_callback = self._apply_outcomes
