@@ -9,6 +9,7 @@ use crate::options::require_condition;
 use crate::{BenchError, LatencyHistogram};
 
 const FORMAT_VERSION: u32 = 1;
+/// For each kind of violation, so that late reads cannot displace a wrong byte.
 const MAX_VIOLATION_MESSAGES: usize = 20;
 
 /// The appends of one class of streams. Counts cover the whole run, and histograms the measured interval.
@@ -101,6 +102,9 @@ pub struct Report {
     pub failed_write_count: u64,
     /// Wrong bytes, wrong offsets, and acknowledged bytes that could not be read.
     pub violation_count: u64,
+    #[serde(default)]
+    pub violation_counts: BTreeMap<String, u64>,
+    /// The first violations of each kind. A message starts with its kind and a colon.
     pub violation_messages: Vec<String>,
     pub generator: GeneratorReport,
     pub timeline: Vec<TimelineSecond>,
@@ -111,9 +115,15 @@ impl Report {
         Self { format_version: FORMAT_VERSION, run_id, ..Self::default() }
     }
 
-    pub(crate) fn add_violation(&mut self, message: String) {
+    pub(crate) fn add_violation(&mut self, kind: &str, message: &str) {
         self.violation_count += 1;
-        if self.violation_messages.len() < MAX_VIOLATION_MESSAGES {
+        *self.violation_counts.entry(kind.to_owned()).or_default() += 1;
+        self.add_violation_message(format!("{kind}: {message}"));
+    }
+
+    fn add_violation_message(&mut self, message: String) {
+        let has_same_kind = |other: &&String| other.split(':').next() == message.split(':').next();
+        if self.violation_messages.iter().filter(has_same_kind).count() < MAX_VIOLATION_MESSAGES {
             self.violation_messages.push(message);
         }
     }
@@ -146,8 +156,10 @@ impl Report {
         }
         self.failed_write_count += other.failed_write_count;
         self.violation_count += other.violation_count;
-        self.violation_messages.extend(other.violation_messages);
-        self.violation_messages.truncate(MAX_VIOLATION_MESSAGES);
+        for (kind, count) in other.violation_counts {
+            *self.violation_counts.entry(kind).or_default() += count;
+        }
+        other.violation_messages.into_iter().for_each(|message| self.add_violation_message(message));
         let generator = &mut self.generator;
         generator.thread_count += other.generator.thread_count;
         generator.peak_connection_count += other.generator.peak_connection_count;
@@ -217,4 +229,22 @@ impl Report {
 pub(crate) fn save_json(value: &impl Serialize, path: &Path) -> Result<(), BenchError> {
     let bytes = serde_json::to_vec(value).map_err(|error| BenchError::for_file(path, error))?;
     std::fs::write(path, bytes).map_err(|error| BenchError::for_file(path, error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn keep_wrong_read_after_many_late_ones() {
+        let [mut report, mut other] = [(); 2].map(|()| Report::new(1));
+        for _ in 0..100 {
+            report.add_violation("late_delivery", "late");
+            other.add_violation("late_delivery", "late");
+        }
+        other.add_violation("wrong_read", "wrong byte");
+        report.merge(other);
+        assert_eq!(report.violation_counts, [("late_delivery".into(), 200), ("wrong_read".into(), 1)].into());
+        assert_eq!(report.violation_messages[MAX_VIOLATION_MESSAGES..], ["wrong_read: wrong byte"]);
+    }
 }

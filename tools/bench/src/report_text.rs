@@ -128,6 +128,9 @@ impl Report {
         for message in &self.violation_messages {
             writeln!(output, "violation  {message}")?;
         }
+        for (kind, count) in &self.violation_counts {
+            writeln!(output, "violations {kind}: {count}")?;
+        }
         writeln!(
             output,
             "{:<11}{} verified, {} streams read back, {} violations, {} failed writes",

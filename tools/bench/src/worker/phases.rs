@@ -199,9 +199,10 @@ impl Worker<'_> {
             if self.has_unread_appends(index) {
                 let cursor = &self.readers[index].cursor;
                 let (key, position) = (cursor.key, cursor.committed_position);
-                self.report.add_violation(format!(
-                    "{key}: bytes from position {position} not delivered within --drain-timeout"
-                ));
+                self.report.add_violation(
+                    "late_delivery",
+                    &format!("{key}: bytes from position {position} not delivered within --drain-timeout"),
+                );
             }
             self.remove_reader(index);
         }
@@ -253,8 +254,10 @@ impl Worker<'_> {
         let start_read = |worker: &mut Self, index| worker.start_catch_up(entries[index as usize], None);
         if !self.run_closed_loop(entries.len() as u64, start_read)? {
             let unverified_count = entries.len() as u64 - self.report.read_back_stream_count;
-            self.report
-                .add_violation(format!("{unverified_count} streams not read back within --drain-timeout"));
+            self.report.add_violation(
+                "late_read_back",
+                &format!("{unverified_count} streams not read back within --drain-timeout"),
+            );
         }
         Ok(())
     }

@@ -262,6 +262,7 @@ impl Worker<'_> {
         }
         let index = attempt.index as usize;
         let previous_position = self.readers[index].cursor.committed_position;
+        let violation_kind = if matches!(event, Event::Head(_)) { "missing_stream" } else { "wrong_read" };
         let result = match event {
             Event::Head(head) if matches!(head.status, 200 | 204) => {
                 self.begin_response(index, head);
@@ -277,7 +278,7 @@ impl Worker<'_> {
             }
         };
         if let Err(message) = result {
-            return self.fail_reader(index, &message);
+            return self.fail_reader(index, violation_kind, &message);
         }
         if let Some(reader) = self.readers.get_mut(index)
             && reader.cursor.committed_position > previous_position
@@ -378,8 +379,8 @@ impl Worker<'_> {
     }
 
     /// Reports a violation and stops the reader, because all that follows would be wrong too.
-    fn fail_reader(&mut self, index: usize, message: &str) {
-        self.report.add_violation(format!("{}: {message}", self.readers[index].cursor.key));
+    fn fail_reader(&mut self, index: usize, kind: &str, message: &str) {
+        self.report.add_violation(kind, &format!("{}: {message}", self.readers[index].cursor.key));
         if let Purpose::Tail { stream_index, .. } = self.readers[index].purpose {
             self.streams[stream_index as usize].reader_index = None;
             if self.readers[index].cursor.key.kind == StreamKind::Shared {

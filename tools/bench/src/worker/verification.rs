@@ -87,10 +87,10 @@ impl Worker<'_> {
         };
         if !is_correct {
             let offset = String::from_utf8_lossy(offset);
-            self.report.add_violation(format!(
-                "{}: append {sequence} acknowledged with wrong offset {offset:?}",
-                stream.key
-            ));
+            self.report.add_violation(
+                "wrong_acknowledgement",
+                &format!("{}: append {sequence} acknowledged with wrong offset {offset:?}", stream.key),
+            );
         }
     }
 

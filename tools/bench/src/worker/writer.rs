@@ -244,10 +244,10 @@ impl Worker<'_> {
         if stream.is_created
             && (head.status == 404 || head.is_sequence_gap && self.run.workload.get_max_in_flight() == 1)
         {
-            self.report.add_violation(format!(
-                "{}: status {} denies an acknowledged write",
-                stream.key, head.status
-            ));
+            self.report.add_violation(
+                "denied_write",
+                &format!("{}: status {} denies an acknowledged write", stream.key, head.status),
+            );
         }
         self.writes.remove(write_index);
         self.send_deferred_retries(stream_index);
