@@ -1,15 +1,16 @@
 //! Token keys and TLS certificates, which are reloaded when their files change.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::RwLock;
 use tailwater_access::{KeySet, SharedKeys};
 use tailwater_tls::HttpServerConfig;
-use tailwater_tls::{PeerConfig, build_http_server_config};
+use tailwater_tls::{PeerConfig, build_http_server_config, parse_certificates};
 
 use crate::settings::SecuritySettings;
 
@@ -44,7 +45,14 @@ impl Credentials {
             watch_files(&mut watches, "auth.keys_file", [path], parse, SharedKeys::new, replace)
         });
         let http_tls = settings.http_tls_files.clone().map(|paths| {
-            let parse = |[chain, key]: &[Vec<u8>; 2]| Ok(build_http_server_config(chain, key)?);
+            // At the start, there is no better certificate, and the node's replicas must not wait for one.
+            let is_reload = Cell::new(false);
+            let parse = move |[chain, key]: &[Vec<u8>; 2]| {
+                if is_reload.replace(true) {
+                    check_server_certificate(chain)?;
+                }
+                Ok(build_http_server_config(chain, key)?)
+            };
             watch_files(&mut watches, "http.tls_*", paths, parse, share_value, replace_value)
         });
         let peer_tls = settings.peer_tls_files.clone().map(|paths| {
@@ -69,6 +77,25 @@ impl Credentials {
         }
         Ok(credentials)
     }
+}
+
+/// Fails if every client would now refuse the first certificate of `chain`, whichever authorities it trusts.
+fn check_server_certificate(chain: &[u8]) -> anyhow::Result<()> {
+    let chain = parse_certificates(chain)?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])?;
+    let validity = certificate.validity();
+    ensure!(
+        validity.is_valid(),
+        "the certificate is valid only from {} to {}",
+        validity.not_before,
+        validity.not_after
+    );
+    let usage = certificate.extended_key_usage()?;
+    ensure!(
+        usage.is_none_or(|usage| usage.value.server_auth || usage.value.any),
+        "the certificate's extended key usage lacks serverAuth"
+    );
+    Ok(())
 }
 
 fn share_value<T>(value: T) -> Reloadable<T> {

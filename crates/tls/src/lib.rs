@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 pub use rustls;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -42,7 +44,8 @@ fn build_provider_without_p384() -> Arc<CryptoProvider> {
     provider
 }
 
-fn parse_certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, TlsError> {
+/// Returns the certificates in `text`, of which there is at least one.
+pub fn parse_certificates(text: &[u8]) -> Result<Vec<CertificateDer<'static>>, TlsError> {
     let certificates =
         CertificateDer::pem_slice_iter(strip_byte_order_mark(text)).collect::<Result<Vec<_>, _>>();
     certificates.ok().filter(|list| !list.is_empty()).ok_or(TlsError::Pem("a certificate"))
@@ -121,7 +124,7 @@ pub struct PeerConfig {
 }
 
 impl PeerConfig {
-    /// Fails unless a peer with the same `authorities` would accept `certificate_chain` now.
+    /// Fails unless a peer with the same `authorities` would accept `certificate_chain` now, at either end.
     pub fn new(certificate_chain: &[u8], key: &[u8], authorities: &[u8]) -> Result<Self, TlsError> {
         let (chain, key) = (parse_certificates(certificate_chain)?, parse_key(key)?);
         let roots = build_root_store(parse_certificates(authorities)?);
@@ -129,7 +132,10 @@ impl PeerConfig {
             .build()
             .map_err(|_| TlsError::Pem("a certificate authority"))?;
         verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())?;
-        rustls::client::verify_server_name(&(&chain[0]).try_into()?, &get_peer_name())?;
+        WebPkiServerVerifier::builder_with_provider(roots.clone(), build_provider())
+            .build()
+            .map_err(|_| TlsError::Pem("a certificate authority"))?
+            .verify_server_cert(&chain[0], &chain[1..], &get_peer_name(), &[], UnixTime::now())?;
 
         let mut server = ServerConfig::builder_with_provider(build_provider_without_p384())
             .with_protocol_versions(&[&TLS13])?
@@ -153,6 +159,24 @@ pub fn get_peer_name() -> ServerName<'static> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn require_both_authentication_purposes_of_peer_certificate() {
+        use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        let mut authority = rcgen::CertificateParams::default();
+        authority.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+        let authority =
+            rcgen::CertifiedIssuer::self_signed(authority, rcgen::KeyPair::generate().unwrap()).unwrap();
+        for purposes in [vec![ClientAuth], vec![ServerAuth], vec![ClientAuth, ServerAuth]] {
+            let mut parameters = rcgen::CertificateParams::new([PEER_NAME.into()]).unwrap();
+            parameters.extended_key_usages = purposes.clone();
+            let key = rcgen::KeyPair::generate().unwrap();
+            let chain = parameters.signed_by(&key, &authority).unwrap().pem();
+            let result =
+                PeerConfig::new(chain.as_bytes(), key.serialize_pem().as_bytes(), authority.pem().as_bytes());
+            assert_eq!(result.is_ok(), purposes.len() == 2, "{purposes:?}");
+        }
+    }
 
     #[test]
     fn accept_first_key_share_of_any_group() {

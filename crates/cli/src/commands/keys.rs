@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -11,11 +12,13 @@ use rcgen::{
     KeyUsagePurpose,
 };
 use tailwater_access::rotate_keys;
-use tailwater_tls::PEER_NAME;
+use tailwater_tls::{PEER_NAME, parse_certificates};
+use x509_parser::extensions::GeneralName;
 
 const TOKEN_KEYS_FILE: &str = "token-keys.json";
 const AUTHORITY_FILE: &str = "ca.pem";
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+const LOOPBACK_HOSTS: [&str; 3] = ["localhost", "127.0.0.1", "::1"];
 const AUTHORITY_VALIDITY: Duration = Duration::from_hours(10 * 365 * 24);
 /// The longest that Apple's systems accept.
 const CERTIFICATE_VALIDITY: Duration = Duration::from_hours(825 * 24);
@@ -36,7 +39,7 @@ pub struct Args {
 enum Operation {
     /// Create a token key, a certificate authority and the nodes' certificates, and print their settings
     Generate(HostArgs),
-    /// Replace the nodes' certificates with new ones from the same authority
+    /// Replace the nodes' certificates with new ones from the same authority. Without --host, they keep their names
     Renew(HostArgs),
     /// Add a new signing key to token-keys.json
     Rotate {
@@ -64,9 +67,14 @@ pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
     let directory = std::path::absolute(&args.directory)?;
     match args.operation {
         Operation::Generate(HostArgs { hosts }) => generate_files(&directory, hosts),
-        Operation::Renew(HostArgs { hosts }) => {
+        Operation::Renew(HostArgs { mut hosts }) => {
             let path = directory.join(AUTHORITY_KEY_FILE);
             let text = fs::read_to_string(&path).with_context(|| format!("cannot read {path:?}"))?;
+            if hosts.is_empty() {
+                let path = directory.join("http.pem");
+                hosts = read_hosts(&path)
+                    .with_context(|| format!("cannot read the names in {path:?}; pass --host"))?;
+            }
             issue_certificates(&directory, KeyPair::from_pem(&text)?, hosts)
         }
         Operation::Rotate { keep } => {
@@ -75,6 +83,24 @@ pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
             write_private_file(&path, &rotate_keys(Some(&text), keep)?)
         }
     }
+}
+
+/// Returns the DNS names and IP addresses of the certificate at `path`.
+fn read_hosts(path: &Path) -> anyhow::Result<Vec<String>> {
+    let chain = parse_certificates(&fs::read(path)?)?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])?;
+    let names = certificate.subject_alternative_name()?.context("the certificate has no names")?;
+    let format_name = |name: &GeneralName<'_>| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let address = <[u8; 4]>::try_from(bytes)
+                .map(IpAddr::from)
+                .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+            Some(address.ok()?.to_string())
+        }
+        _ => None,
+    };
+    Ok(names.value.general_names.iter().filter_map(format_name).collect())
 }
 
 fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {
@@ -131,7 +157,8 @@ fn issue_certificates(
 ) -> anyhow::Result<()> {
     use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
     let issuer = Issuer::new(build_authority_parameters(), authority_key);
-    hosts.extend(["localhost", "127.0.0.1", "::1"].map(String::from));
+    hosts.retain(|host| !LOOPBACK_HOSTS.contains(&host.as_str()));
+    hosts.extend(LOOPBACK_HOSTS.map(String::from));
     for (port_name, names, purposes) in [
         ("http", hosts, vec![ServerAuth]),
         ("peer", vec![PEER_NAME.to_owned()], vec![ServerAuth, ClientAuth]),

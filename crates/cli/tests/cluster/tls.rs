@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use tailwater_testkit::wait_until;
+use tailwater_testkit::{ClusterOptions, wait_until};
 
 use crate::support::*;
 
@@ -85,4 +85,40 @@ fn refuse_unusable_credentials_at_startup() {
         run_tailwater(&arguments, b"").assert_failure(&[expected_text]);
     }
     run_tailwater(&["keys", "generate", "--directory", &keys.get_path("")], b"").assert_failure(&["exists"]);
+}
+
+#[test]
+fn keep_host_names_in_renewed_certificate_unless_others_are_given() {
+    let keys = KeyDirectory::generate();
+    let is_valid_for = |host: &'static str| {
+        let chain = tailwater_tls::parse_certificates(&fs::read(keys.get_path("http.pem")).unwrap()).unwrap();
+        let (certificate, name) = ((&chain[0]).try_into().unwrap(), host.try_into().unwrap());
+        tailwater_tls::rustls::client::verify_server_name(&certificate, &name).is_ok()
+    };
+    let hosts = ["a.example.com", "192.0.2.1", "2001:db8::1", "localhost"];
+    keys.run_keys_command(&["renew", "--host", "*.example.com,192.0.2.1,2001:db8::1"]);
+    keys.run_keys_command(&["renew"]);
+    assert_eq!(hosts.map(is_valid_for), [true; 4]);
+    keys.run_keys_command(&["renew", "--host", "192.0.2.1"]);
+    assert_eq!(hosts.map(is_valid_for), [false, true, false, true]);
+}
+
+#[test]
+fn keep_client_port_certificate_if_its_replacement_is_expired() {
+    let keys = KeyDirectory::generate();
+    let mut options = ClusterOptions { node_count: 1, ..keys.build_options(&["http"]) };
+    let ca_file = keys.get_path("ca.pem");
+    options.arguments.extend(["--ca-file".into(), ca_file.clone()]);
+    let cluster = start_cluster(options);
+    let key = rcgen::KeyPair::from_pem(&fs::read_to_string(keys.get_path("http-key.pem")).unwrap()).unwrap();
+    let mut parameters = rcgen::CertificateParams::new(["127.0.0.1".into()]).unwrap();
+    parameters.not_after = rcgen::date_time_ymd(2000, 1, 1);
+    fs::write(keys.get_path("new.pem"), parameters.self_signed(&key).unwrap().pem()).unwrap();
+    fs::rename(keys.get_path("new.pem"), keys.get_path("http.pem")).unwrap();
+    wait_until("the node has read the certificate", || {
+        let log = cluster.read_node_log(0);
+        log.contains("keeping the previous credentials") || log.contains("reloaded credentials")
+    });
+    let arguments = ["cluster", "status", "--endpoint", cluster.get_node_url(0), "--ca-file", &ca_file];
+    run_tailwater(&arguments, b"").expect_success();
 }
