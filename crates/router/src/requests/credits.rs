@@ -3,7 +3,7 @@
 //! In the peer connections they would delay Raft. See `journal/flow-control.md`.
 
 use rustc_hash::FxHashMap;
-use tailwater_types::{LeaderFeedback, NodeId, UnixMillis};
+use tailwater_types::{LeaderFeedback, NodeId};
 
 use super::fair_queue::FairQueue;
 use super::route::WaitingRequest;
@@ -152,14 +152,6 @@ impl Credits {
         Some((&account.monitors[class as usize], account.queues[class as usize].get_length()))
     }
 
-    pub fn advance_slices(&mut self, wall_time: UnixMillis) {
-        for account in self.accounts.values_mut() {
-            for (monitor, queue) in account.monitors.iter().zip(&mut account.queues) {
-                queue.advance_slices(monitor.is_overloaded().then_some(wall_time));
-            }
-        }
-    }
-
     /// Also forgets the nodes that are not in use.
     pub fn advance_time(&mut self, elapsed_time: Millis) {
         self.is_shedding = false;
@@ -224,11 +216,8 @@ impl Requests {
         let entry = &mut self.entries[request.slot];
         let route = &self.routes[entry.group.0 as usize];
         let account = self.credits.accounts.get_mut(&node)?;
-        account.monitors[entry.client_class as usize].record_wait(
-            wait,
-            self.now - entry.last_attempt.1,
-            is_hot_group(route, self.write_count),
-        );
+        account.monitors[entry.client_class as usize]
+            .record_wait(wait, is_hot_group(route, self.write_count));
         if route.leader != Some(node) {
             self.dispatch_request(request.slot);
         } else if wait > MAX_CREDIT_WAIT {

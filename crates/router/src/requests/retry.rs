@@ -198,7 +198,6 @@ impl Requests {
             self.next_timeout_check = self.now + TIMEOUT_CHECK_INTERVAL;
             self.check_timeouts();
         }
-        self.credits.advance_slices(self.wall_time);
         self.advance_searches();
     }
 

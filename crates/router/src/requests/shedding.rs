@@ -12,15 +12,10 @@ use rustc_hash::FxBuildHasher;
 use tailwater_types::StreamName;
 
 use super::credits::MAX_CREDIT_WAIT;
-use super::fair_queue::SLICE_PERIOD;
 use super::route::Route;
 use super::{ClientClass, Requests};
 use crate::config::Millis;
 
-/// A queue is overloaded once its writes have kept waiting longer than this for [`OVERLOAD_ONSET_TIME`]. Before
-/// that, time slices would only lengthen the waits of a burst or a failover.
-const OVERLOAD_WAIT: Millis = 50;
-const OVERLOAD_ONSET_TIME: Millis = 2_000;
 /// Shedding begins once a write has waited this long for credit, so a burst only causes delay.
 const ONSET_WAIT: Millis = MAX_CREDIT_WAIT / 2;
 /// The same for the writes to a hot group, which are refused above [`HOT_GROUP_QUEUE_DELAY`].
@@ -32,14 +27,11 @@ const HOT_GROUP_DIVISOR: usize = 8;
 /// A stream's rank counts down the milliseconds of this period, and then starts again.
 const ROTATION_PERIOD: Millis = 8_192;
 /// Queue delays in this range refuse none to all of the ranks below [`RESERVE_RANK`].
-/// A waiting write costs no CPU time, unlike a refusal and its retry. The longest wait is up to twice the mean.
-const QUEUE_DELAY_RANGE: Range<Millis> = 500..SLICE_PERIOD;
-// With such a queue, a stream has a turn in every second period.
-const _: () = assert!(2 * SLICE_PERIOD < MAX_CREDIT_WAIT);
+const QUEUE_DELAY_RANGE: Range<Millis> = 100..400;
 /// Higher ranks are refused only near [`MAX_CREDIT_WAIT`], so they keep the leader busy after the onset.
 const RESERVE_RANK: Millis = ROTATION_PERIOD / 8 * 7;
-/// Shedding and time slices end when the queue has been short for this long.
-const RELEASE_DELAY: Millis = 1_000;
+/// Shedding ends when the queue has been short for this long.
+const RELEASE_DELAY: Millis = 1_500;
 
 /// The writes that a queue may refuse.
 #[derive(Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,20 +50,13 @@ pub(super) struct QueueMonitor {
     /// A moving average, in writes per second.
     drain_rate: u64,
     scope: SheddingScope,
-    /// Whether a write has exceeded [`OVERLOAD_WAIT`] since the last update of `congested_time`.
-    has_long_wait: bool,
-    /// For how long that has held in each update.
-    congested_time: Millis,
-    /// The remaining time for which the queue must be short to reset `scope` and `congested_time`.
+    /// The remaining time for which the queue must be short to reset `scope`.
     release_delay: Millis,
 }
 
 impl QueueMonitor {
     /// A hot group delays no other stream, so its waits do not widen the scope to them.
-    ///
-    /// `wait` is on the coarse clock that stops while the node is silent, and `exact_wait` on the router's.
-    pub fn record_wait(&mut self, wait: Millis, exact_wait: Millis, is_hot_group: bool) {
-        self.has_long_wait |= exact_wait > OVERLOAD_WAIT && !is_hot_group;
+    pub fn record_wait(&mut self, wait: Millis, is_hot_group: bool) {
         if wait > ONSET_WAIT && !is_hot_group {
             self.scope = SheddingScope::AllStreams;
         } else if wait > HOT_GROUP_ONSET_WAIT {
@@ -81,11 +66,6 @@ impl QueueMonitor {
 
     pub fn record_sent_write(&mut self) {
         self.sent_count += 1;
-    }
-
-    /// Returns whether the queue should use time slices.
-    pub fn is_overloaded(&self) -> bool {
-        self.congested_time >= OVERLOAD_ONSET_TIME
     }
 
     /// Returns whether the queue may refuse writes.
@@ -99,16 +79,11 @@ impl QueueMonitor {
             let rate = std::mem::take(&mut self.sent_count) * 1000 / elapsed_time;
             self.drain_rate = (3 * self.drain_rate + rate) / 4;
         }
-        if std::mem::take(&mut self.has_long_wait) {
-            self.congested_time += elapsed_time;
-        } else if !self.is_overloaded() {
-            self.congested_time = 0;
-        }
         self.release_delay = self.release_delay.saturating_sub(elapsed_time);
         if self.predict_delay(queue_length) >= HOT_GROUP_QUEUE_DELAY / 2 {
             self.release_delay = RELEASE_DELAY;
         } else if self.release_delay == 0 {
-            (self.scope, self.congested_time) = (SheddingScope::None, 0);
+            self.scope = SheddingScope::None;
         }
     }
 

@@ -1,6 +1,6 @@
 //! Credit, fair queues and refusals.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::pin::Pin;
 use std::time::Duration;
 
@@ -218,8 +218,7 @@ fn shed_whole_streams_in_turn_and_keep_leader_busy() {
     (0..150).for_each(|_| drop(overload.run_tick(list_names(200))));
     overload.finished_writes.clear();
     let ticks: Vec<_> = (0..820).map(|_| overload.run_tick(list_names(200))).collect();
-    // The queue holds 0.5-0.8 s of writes.
-    assert!((WINDOW_SIZE + 2500..WINDOW_SIZE + 4000).contains(&overload.writes.len()));
+    assert!((WINDOW_SIZE..WINDOW_SIZE + 2000).contains(&overload.writes.len()));
     assert_eq!(overload.finished_writes.len(), 820 * 100);
     for write in &overload.finished_writes {
         assert!(write.is_stored && write.delay_ms < 2300, "{write:?}");
@@ -241,37 +240,6 @@ fn shed_whole_streams_in_turn_and_keep_leader_busy() {
     for _ in 0..20 {
         assert_eq!(overload.run_tick(list_names(1000)), [true; 1000], "shedding has not ended");
     }
-}
-
-/// Runs 3,000 producers with one append in flight. Returns their stored writes in each tick.
-fn run_sequential_producers(overload: &mut Overload, tick_count: usize) -> Vec<Vec<FinishedWrite>> {
-    let run_tick = |_| {
-        let waiting_names: BTreeSet<_> = overload.writes.iter().map(|(name, ..)| name.clone()).collect();
-        let admissions = overload.run_tick(list_names(3000).filter(|name| !waiting_names.contains(name)));
-        assert!(!admissions.contains(&false));
-        std::mem::take(&mut overload.finished_writes)
-    };
-    (0..tick_count).map(run_tick).collect()
-}
-
-#[test]
-fn serve_streams_in_time_slices_only_in_a_lasting_overload() {
-    let mut overload = Overload::new();
-    let burst_ticks = run_sequential_producers(&mut overload, 100);
-    assert!(burst_ticks.iter().flatten().all(|write| write.delay_ms <= 620), "a burst has left its order");
-
-    run_sequential_producers(&mut overload, 100);
-    let ticks = run_sequential_producers(&mut overload, 100);
-    let writes: Vec<_> = ticks.iter().flatten().collect();
-    assert_eq!(writes.len(), 100 * 100);
-    assert!(writes.iter().all(|write| write.is_stored && write.delay_ms <= 1200));
-    assert_eq!(writes.iter().map(|write| &write.name).collect::<BTreeSet<_>>().len(), 3000);
-    // With equal turns, each write would take 600 ms. A period has 4,000 writes, so a quarter are successors.
-    let successor_count = writes.iter().filter(|write| write.delay_ms <= 200).count();
-    assert!(
-        successor_count > writes.len() / 5,
-        "{successor_count} writes followed their predecessor at once"
-    );
 }
 
 #[test]
