@@ -98,6 +98,8 @@ impl Reader {
             if let Some(cursor) = &self.cursor {
                 request.target += &format!("&cursor={}", utf8_percent_encode(cursor, NON_ALPHANUMERIC));
             }
+        } else {
+            request.target += "&paged=true";
         }
         request
     }

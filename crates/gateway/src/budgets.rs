@@ -31,6 +31,8 @@ pub struct ClientBudgets {
     pub(crate) bulk_uploads: Budget,
     /// In `bulk_uploads`: the bytes that large bodies have been invited to send.
     pub(crate) upload_credit: Budget,
+    /// In `bulk_uploads`: whole bodies of moderate size, while slow uploads hold `upload_credit`.
+    pub(crate) spare_upload_credit: Budget,
     /// In `requests`: large bodies that have waited for their whole length, so that each can complete.
     pub(crate) queued_uploads: Budget,
     /// In `requests`: catch-up reads without a response.
@@ -67,6 +69,7 @@ impl ClientBudgets {
         Self {
             tails: root.create_child(tail_bytes),
             upload_credit: create_child(&bulk_uploads, 40),
+            spare_upload_credit: create_child(&bulk_uploads, 15),
             queued_uploads: create_child(&requests, 50),
             queued_reads: create_child(&requests, 25),
             refusals: create_child(&requests, 50),
@@ -87,9 +90,14 @@ impl ClientBudgets {
     /// While the process is nearly out of memory, clients get only a small part of the budgets that can refuse.
     pub fn set_restricted(&self, is_restricted: bool) {
         if self.is_restricted.swap(is_restricted, Ordering::Relaxed) != is_restricted {
-            for budget in
-                [&self.tails, &self.bulk_uploads, &self.upload_credit, &self.refusals, &self.read_ahead]
-            {
+            for budget in [
+                &self.tails,
+                &self.bulk_uploads,
+                &self.upload_credit,
+                &self.spare_upload_credit,
+                &self.refusals,
+                &self.read_ahead,
+            ] {
                 budget.set_restricted(is_restricted);
             }
         }

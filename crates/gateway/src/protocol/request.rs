@@ -96,6 +96,8 @@ pub struct ReadQuery {
     pub mode: ReadMode,
     pub cursor: Option<u64>,
     pub requests_base64: bool,
+    /// Whether the response may end before the tail. With `live: false`, the official clients read only one.
+    pub is_paged: bool,
     /// The reader's choice of the interval between SSE comment lines.
     pub heartbeat_seconds: Option<u8>,
     pub conditions: ConditionalHeaders,
@@ -311,8 +313,8 @@ pub fn validate_name(name: &str) -> Result<StreamName, Problem> {
 impl ReadQuery {
     fn parse(head: &RequestHead<'_>) -> Result<Self, Problem> {
         let name = parse_name(head.encoded_name)?;
-        let [offset, live, cursor, encoding, heartbeat] =
-            find_parameters(head.query, ["offset", "live", "cursor", "encoding", "heartbeat"])?;
+        let [offset, live, cursor, encoding, heartbeat, paged] =
+            find_parameters(head.query, ["offset", "live", "cursor", "encoding", "heartbeat", "paged"])?;
         let mode = match live.as_deref() {
             None | Some("false") => ReadMode::CatchUp,
             Some("long-poll") => ReadMode::LongPoll,
@@ -322,6 +324,11 @@ impl ReadQuery {
         if encoding.as_deref().is_some_and(|encoding| encoding != "base64") {
             return Err(reject_query("encoding must be base64"));
         }
+        let is_paged = match paged.as_deref() {
+            None | Some("false") => mode == ReadMode::LongPoll,
+            Some("true") => true,
+            Some(_) => return Err(reject_query("paged must be true or false")),
+        };
         // An EventSource reconnects to its original URL, so the header takes precedence.
         let last_event_id = head.headers.last_event_id.filter(|id| mode == ReadMode::Sse && !id.is_empty());
         let start = match (last_event_id, offset) {
@@ -336,6 +343,7 @@ impl ReadQuery {
             mode,
             cursor: cursor.and_then(|cursor| cursor.parse().ok()),
             requests_base64: encoding.is_some(),
+            is_paged,
             conditions: head.headers.conditions.clone(),
             heartbeat_seconds: heartbeat.as_deref().map(parse_heartbeat).transpose()?,
             token_deadline: None,

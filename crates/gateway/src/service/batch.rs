@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
 use super::bulk_write::convert_append;
+use super::deadline::{Deadline, refuse_queued_write};
 use super::dispatch::Dispatcher;
 use super::shedding::refuse_shed_write;
 use super::write::CompleteAppend;
@@ -52,6 +53,7 @@ impl Dispatcher {
         self: &Rc<Self>,
         class: ClientClass,
         items: Vec<BatchItem>,
+        deadline: Deadline,
     ) -> Result<Response, Problem> {
         items.iter().flatten().for_each(|(head, _)| self.service.router.warm_up_route(&head.name));
         let budgets = &self.service.metrics.budgets;
@@ -61,10 +63,10 @@ impl Dispatcher {
             .ok_or_else(|| Problem::new(ErrorCode::Overloaded, "too many batches are in progress"))?;
         let (reservation, (sender, mut lines)) = (Rc::new(reservation), mpsc::unbounded_channel());
         if items.iter().map(get_byte_count).sum::<usize>() > MAX_LIVE_BATCH_BYTES {
-            self.submit_in_parts(items, sender, &reservation).await;
+            self.submit_in_parts(items, deadline, sender, &reservation).await;
         } else {
             self.service.worker.scheduler.record_live_work();
-            spawn_local(self.clone().collect_results(0, items, class, sender, reservation.clone()));
+            spawn_local(self.clone().collect_results(0, items, class, deadline, sender, reservation.clone()));
         }
         let head = ResponseHead {
             content_type: Some(ByteString::from_static("application/x-ndjson")),
@@ -79,6 +81,7 @@ impl Dispatcher {
     async fn submit_in_parts(
         self: &Rc<Self>,
         items: Vec<BatchItem>,
+        deadline: Deadline,
         sender: mpsc::UnboundedSender<Bytes>,
         reservation: &Rc<Reservation>,
     ) {
@@ -89,15 +92,19 @@ impl Dispatcher {
                 byte_count += get_byte_count(&items.as_slice()[item_count]);
                 item_count += 1;
             }
-            let admission = self.service.worker.scheduler.admit_bulk_write(byte_count).await;
+            let admission = self.service.worker.scheduler.admit_bulk_write(byte_count);
+            let admission = deadline.limit_admission(admission).await.ok();
             let mut part = Vec::with_capacity(item_count);
             for item in items.by_ref().take(item_count) {
+                let item =
+                    item.and_then(|item| admission.as_ref().map(|_| item).ok_or_else(refuse_queued_write));
                 part.push(async { item.map(|(head, body)| convert_append(head, body))?.await }.await);
             }
             let results = self.clone().collect_results(
                 first_index,
                 part,
                 ClientClass::Busy,
+                deadline,
                 sender.clone(),
                 reservation.clone(),
             );
@@ -111,10 +118,11 @@ impl Dispatcher {
         first_index: usize,
         items: Vec<BatchItem>,
         class: ClientClass,
+        deadline: Deadline,
         sender: mpsc::UnboundedSender<Bytes>,
         _reservation: Rc<Reservation>,
     ) {
-        let mut appends = Vec::with_capacity(items.len());
+        let (mut appends, timeout) = (Vec::with_capacity(items.len()), deadline.get_remaining_time());
         let (mut lines, mut shed_indexes, mut refusal_delay) = (Vec::new(), Vec::new(), Duration::ZERO);
         for (index, item) in (first_index..).zip(items) {
             if let Some(delay) = self.service.shed_item(&item, class) {
@@ -123,7 +131,7 @@ impl Dispatcher {
                 continue;
             }
             match item.and_then(|(head, body)| CompleteAppend::new(head, body)) {
-                Ok(append) => appends.push((index, self.service.submit_append(append, class))),
+                Ok(append) => appends.push((index, self.service.submit_append(append, class, timeout))),
                 Err(problem) => self.record_result(index, Err(problem), &mut lines),
             }
         }

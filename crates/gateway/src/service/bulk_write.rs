@@ -6,7 +6,8 @@ use bytes::Bytes;
 use tailwater_router::ClientClass;
 use tailwater_types::MediaType;
 
-use super::retry::retry_after_overload;
+use super::deadline::Deadline;
+use super::retry::retry_overload_until;
 use super::write::CompleteAppend;
 use super::{Response, SMALL_BODY_BYTES, StreamService};
 use crate::protocol::json;
@@ -50,12 +51,15 @@ impl StreamService {
         &self,
         head: AppendHead,
         body: Bytes,
+        deadline: Deadline,
     ) -> Result<Response, Problem> {
-        let admission = self.admit_bytes(body.len()).await;
+        let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
         let (byte_count, (head, body)) = (body.len(), convert_append(head, body).await?);
         let append = CompleteAppend::new(head, body)?;
-        let submit = async || self.submit_append(append.clone(), ClientClass::Busy).await;
-        self.run_admitted_write(admission, byte_count, submit).await.map(Response::from)
+        let submit = async || {
+            self.submit_append(append.clone(), ClientClass::Busy, deadline.get_remaining_time()).await
+        };
+        self.run_admitted_write(admission, byte_count, deadline, submit).await.map(Response::from)
     }
 
     /// Calls `submit`. A bulk write, which has an `admission`, queues again while its leader defers it.
@@ -63,15 +67,16 @@ impl StreamService {
         &self,
         admission: Option<BulkWrite>,
         byte_count: usize,
+        deadline: Deadline,
         submit: impl AsyncFn() -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         if admission.is_none() {
             return submit().await;
         }
         let first_admission = Cell::new(admission);
-        retry_after_overload(async || {
+        retry_overload_until(deadline.get_queue_end(), async || {
             let _admission = match first_admission.take() {
-                None => self.admit_bytes(byte_count).await,
+                None => deadline.limit_admission(self.admit_bytes(byte_count)).await?,
                 admission => admission,
             };
             submit().await

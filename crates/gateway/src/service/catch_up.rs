@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tailwater_types::limits::MAX_READ_PAGE_BYTES;
@@ -9,6 +10,7 @@ use tailwater_types::{
     ClusterId, MediaType, ReadPage, ReadRequest, ReadStart, StreamInfo, StreamName, StreamOffset,
 };
 
+use super::deadline::Deadline;
 use super::page_reader::{PageReader, start_read};
 use super::page_stream::PageStream;
 use super::read_ahead::{Page, PageSource};
@@ -22,7 +24,7 @@ use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, ResponseHead, build_token};
 use crate::protocol::sse::{MAX_CHARACTER_BYTES, is_text_type};
 
-/// A response ends at the first character or message boundary at or after this many bytes.
+/// A paged response ends at the first character or message boundary at or after this many bytes.
 const RESPONSE_TARGET_BYTES: u64 = 16 << 20;
 /// A longer body is streamed, so that it needs no memory while its client does not read.
 const MAX_COMPLETE_BODY_BYTES: usize = 2 << 10;
@@ -83,8 +85,10 @@ impl StreamService {
         let create_source =
             || PageSource { router: self.router.clone(), name: query.name.clone(), stream_id };
         let mut range = offset..info.tail_offset;
-        if range.end - range.start > RESPONSE_TARGET_BYTES {
-            range.end = Box::pin(find_response_end(create_source(), media_type, range.clone())).await?;
+        if query.is_paged && range.end - range.start > RESPONSE_TARGET_BYTES {
+            // A long-poll gets here after its wait, which the request's own deadline does not allow for.
+            let search = find_response_end(create_source(), media_type, range.clone());
+            range.end = Box::pin(Deadline::new(Duration::ZERO).limit_read(search)).await?;
         }
         let mut head = build_read_head(self.config.cluster_id, query, &info, &range);
         self.metrics.reads.add(1);
@@ -122,8 +126,10 @@ async fn find_response_end(
         _ => (end, |_| None),
     };
     let search_end = search_end.min(available.end);
+    let mut page_bytes = 4 * SMALL_BODY_BYTES;
     while end < search_end {
-        let data = source.read_page(end..search_end.min(end + 4 * SMALL_BODY_BYTES as u64)).await?;
+        let data = source.read_page(end..search_end.min(end + page_bytes as u64)).await?;
+        page_bytes = MAX_READ_PAGE_BYTES;
         match find_boundary(&data) {
             Some(index) => return Ok(end + index as u64),
             None => end += data.len() as u64,

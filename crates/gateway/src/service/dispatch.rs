@@ -10,6 +10,7 @@ use tailwater_types::limits::MAX_APPEND_BYTES;
 use tailwater_types::{ByteString, ClusterId, GroupId};
 
 use super::authorization::{authorize_batch, authorize_route};
+use super::deadline::Deadline;
 use super::routes::ROUTES_PATH;
 use super::shedding::{MIN_REFUSAL_DELAY, classify_client, refuse_shed_write};
 use super::timing::TraceOptions;
@@ -48,6 +49,8 @@ pub struct ParsedRequest {
     write_count: usize,
     /// Present if the request is shed.
     refusal_delay: Option<Duration>,
+    /// For how long the body has waited for memory.
+    pub queue_time: Duration,
     trace: Option<Rc<TraceOptions>>,
     options: ResponseOptions,
 }
@@ -90,6 +93,7 @@ impl From<Problem> for ParsedRequest {
             route: Err(problem),
             write_count: 0,
             refusal_delay: None,
+            queue_time: Duration::ZERO,
             options: ResponseOptions::default(),
             trace: None,
         }
@@ -131,6 +135,7 @@ impl Dispatcher {
             },
             write_count: 0,
             refusal_delay: None,
+            queue_time: Duration::ZERO,
         }
     }
 
@@ -166,7 +171,7 @@ impl Dispatcher {
         let problem = match (request.route, body) {
             (Err(problem), _) | (_, Err(problem)) => problem,
             (Ok(Route::Stream(StreamRequest::Append(head))), Ok((body, guard)))
-                if body.len() <= SMALL_BODY_BYTES =>
+                if body.len() <= SMALL_BODY_BYTES && request.queue_time.is_zero() =>
             {
                 let group = self.service.router.find_group(&head.name);
                 self.service.router.warm_up_route(&head.name);
@@ -176,7 +181,7 @@ impl Dispatcher {
                             let _guard = guard;
                             let result = dispatcher
                                 .service
-                                .submit_append(append, classify_client(write_count, 1))
+                                .submit_append(append, classify_client(write_count, 1), Duration::MAX)
                                 .await;
                             dispatcher.finish_response(result.map(Response::from), group, options)
                         });
@@ -185,12 +190,14 @@ impl Dispatcher {
                 }
             }
             (Ok(route), Ok((body, guard))) => {
-                let (client, trace) = (client.clone(), request.trace);
+                let (client, trace, deadline) =
+                    (client.clone(), request.trace, Deadline::new(request.queue_time));
                 let name = if let Route::Stream(request) = &route { request.get_name() } else { None };
                 let group = name.and_then(|name| self.service.router.find_group(name));
                 return Box::pin(async move {
                     let _guard = guard;
-                    let result = dispatcher.execute_route(route, body, trace, write_count, &client).await;
+                    let result =
+                        dispatcher.execute_route(route, body, trace, write_count, deadline, &client).await;
                     dispatcher.finish_response(result, group, options)
                 });
             }
@@ -204,17 +211,20 @@ impl Dispatcher {
         body: Bytes,
         trace: Option<Rc<TraceOptions>>,
         write_count: usize,
+        deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         match route {
             Route::Stream(request) => {
-                self.service.execute_request(request, body, classify_client(write_count, 1), client).await
+                self.service
+                    .execute_request(request, body, classify_client(write_count, 1), deadline, client)
+                    .await
             }
             Route::Batch(grant) => {
                 Box::pin(async {
                     let mut items = authorize_batch(grant, parse_batch(&body)?)?;
                     items.iter_mut().flatten().for_each(|(head, _)| head.trace.clone_from(&trace));
-                    self.execute_batch(classify_client(write_count, items.len()), items).await
+                    self.execute_batch(classify_client(write_count, items.len()), items, deadline).await
                 })
                 .await
             }

@@ -2,14 +2,14 @@
 
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::time::Duration;
 
 use futures::FutureExt;
 use tailwater_budget::Reservation;
 use tailwater_router::{Chunk, Tail, TailItem};
 use tailwater_types::{MediaType, ReadPage, ReadStart, StreamError, StreamInfo, StreamOffset};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
+use super::deadline::Deadline;
 use super::event_stream::EventStream;
 use super::page_reader::start_read;
 use super::{Response, ResponseBody, SMALL_BODY_BYTES, StreamService};
@@ -22,25 +22,11 @@ use crate::protocol::request::ReadQuery;
 use crate::protocol::response::{CachePolicy, Header, ResponseHead, build_token};
 use crate::protocol::sse::{EventEncoder, Framing, MAX_CHARACTER_BYTES};
 
-/// Limit on opening a tail and reading its first bytes. These are up to three requests in sequence, each of
-/// which the router retries for 20 s.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(25);
 const MAX_OPEN_ATTEMPT_COUNT: usize = 8;
 
 const TEXT_EVENT_HEADERS: &[(Header, &str)] = &[(Header::AccelBuffering, "no")];
 const BASE64_EVENT_HEADERS: &[(Header, &str)] =
     &[(Header::AccelBuffering, "no"), (Header::DataEncoding, "base64")];
-
-fn run_with_open_timeout<T>(
-    step: impl Future<Output = Result<T, Problem>>,
-) -> impl Future<Output = Result<T, Problem>> {
-    timeout(OPEN_TIMEOUT, step).map(|result| {
-        result.unwrap_or_else(|_| {
-            let detail = format!("the live read could not start within {OPEN_TIMEOUT:?}");
-            Err(Problem::new(ErrorCode::NoLeader, detail))
-        })
-    })
-}
 
 /// Calls `open` again if a trim has passed the position that `offset=-1` was resolved to. Nothing is sent yet.
 async fn retry_after_trim(
@@ -73,9 +59,10 @@ impl StreamService {
     pub(super) async fn serve_long_poll(
         &self,
         query: &ReadQuery,
+        deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        let mut response = retry_after_trim(query, || self.wait_for_bytes(query, client)).await?;
+        let mut response = retry_after_trim(query, || self.wait_for_bytes(query, deadline, client)).await?;
         if response.head.close_reason.is_none() {
             response.head.cursor = Some(CursorGenerator::new(query.cursor).get_cursor());
         }
@@ -88,9 +75,14 @@ impl StreamService {
     }
 
     /// Each reader of a large audience holds this future, so it has one timer at a time and boxes rare paths.
-    async fn wait_for_bytes(&self, query: &ReadQuery, client: &Rc<Client>) -> Result<Response, Problem> {
+    async fn wait_for_bytes(
+        &self,
+        query: &ReadQuery,
+        deadline: Deadline,
+        client: &Rc<Client>,
+    ) -> Result<Response, Problem> {
         let _reservation = self.reserve_tail()?;
-        let mut tail = run_with_open_timeout(self.open_tail(query)).await?;
+        let mut tail = deadline.limit_read(self.open_tail(query)).await?;
         let (info, offset) = (tail.get_info(), tail.get_offset());
         let item = match info.tail_offset.saturating_distance_from(offset) as usize {
             0 if info.close_reason.is_some() => return Ok(build_empty_poll_response(info, offset)),
@@ -99,10 +91,10 @@ impl StreamService {
                 Ok(item) => item,
             },
             // Readers that are slightly behind share a chunk, instead of reading from the leader.
-            1..=SMALL_BODY_BYTES => run_with_open_timeout(wait_for_item(&mut tail).map(Ok)).await?,
+            1..=SMALL_BODY_BYTES => deadline.limit_read(wait_for_item(&mut tail).map(Ok)).await?,
             _ => {
                 let read = self.read_range(query, ReadStart::At(build_token(&info, offset)), client);
-                return Box::pin(run_with_open_timeout(read)).await;
+                return Box::pin(deadline.limit_read(read)).await;
             }
         };
         let chunk = extract_chunk(item, &tail)?;
@@ -121,9 +113,10 @@ impl StreamService {
     pub(super) async fn open_event_stream(
         &self,
         query: &ReadQuery,
+        deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
-        run_with_open_timeout(retry_after_trim(query, || self.build_event_response(query, client))).await
+        deadline.limit_read(retry_after_trim(query, || self.build_event_response(query, client))).await
     }
 
     async fn build_event_response(

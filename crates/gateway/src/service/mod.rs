@@ -4,6 +4,7 @@ mod authorization;
 mod batch;
 mod bulk_write;
 mod catch_up;
+mod deadline;
 pub mod dispatch;
 mod event_stream;
 mod extended;
@@ -29,6 +30,7 @@ use tailwater_router::{ClientClass, RouterHandle};
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
 use self::batch::BatchResults;
+use self::deadline::Deadline;
 pub use self::event_stream::EventStream;
 use self::page_stream::PageStream;
 use crate::backlog::Backlog;
@@ -51,6 +53,7 @@ pub struct StreamService {
     pub worker: Rc<WorkerResources>,
     listing_permits: tokio::sync::Semaphore,
     inspection_permits: tokio::sync::Semaphore,
+    fork_permits: tokio::sync::Semaphore,
     route_map_cache: routes::RouteMapCache,
     slow_log: timing::SlowLog,
     read_retries: retry_schedule::RetrySchedule,
@@ -68,6 +71,7 @@ impl StreamService {
             }),
             listing_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LISTING_COUNT),
             inspection_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_INSPECTION_COUNT),
+            fork_permits: tokio::sync::Semaphore::new(extended::MAX_CONCURRENT_LARGE_FORK_COUNT),
             route_map_cache: Default::default(),
             slow_log: Default::default(),
             read_retries: Default::default(),
@@ -79,30 +83,36 @@ impl StreamService {
     }
 
     /// Executes `request`. `body` is empty unless the request uses one.
-    pub async fn execute_request(
+    async fn execute_request(
         &self,
         request: StreamRequest,
         body: Bytes,
         class: ClientClass,
+        deadline: Deadline,
         client: &Rc<Client>,
     ) -> Result<Response, Problem> {
         // Reads are boxed: every waiting long-poll holds a future of this size.
         match request {
-            StreamRequest::Append(head) => Box::pin(self.execute_bulk_append(head, body)).await,
+            StreamRequest::Append(head) => Box::pin(self.execute_bulk_append(head, body, deadline)).await,
             StreamRequest::Create { name, create, location, conditions } => {
-                Box::pin(self.create_stream(name, create, location, conditions, body, class)).await
+                let creation = self.create_stream(name, create, conditions, body, class, deadline);
+                write::respond_to_creation(Box::pin(creation).await?, location)
             }
             StreamRequest::Delete(name, conditions) => self.delete_stream(name, conditions).await,
             StreamRequest::Head(name, conditions) => self.read_metadata(name, conditions).await,
             StreamRequest::Read(query) => match query.mode {
-                ReadMode::CatchUp => Box::pin(self.read_range(&query, query.start, client)).await,
-                ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query, client)).await,
-                ReadMode::Sse => Box::pin(self.open_event_stream(&query, client)).await,
+                ReadMode::CatchUp => {
+                    Box::pin(deadline.limit_read(self.read_range(&query, query.start, client))).await
+                }
+                ReadMode::LongPoll => Box::pin(self.serve_long_poll(&query, deadline, client)).await,
+                ReadMode::Sse => Box::pin(self.open_event_stream(&query, deadline, client)).await,
             }
             .map_err(|problem| {
                 problem.delay_storage_retry(|| self.read_retries.reserve_slot(tokio::time::Instant::now()))
             }),
-            StreamRequest::Extended(request) => Box::pin(self.execute_extended_request(*request, body)).await,
+            StreamRequest::Extended(request) => {
+                Box::pin(self.execute_extended_request(*request, body, deadline)).await
+            }
             StreamRequest::Preflight => Ok(ResponseHead::build_preflight().into()),
         }
     }

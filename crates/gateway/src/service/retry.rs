@@ -12,10 +12,19 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Calls `submit` again while it is refused as overloaded, which means that it had no effect.
 pub async fn retry_after_overload<T>(submit: impl AsyncFn() -> Result<T, Problem>) -> Result<T, Problem> {
+    retry_overload_until(Instant::now() + RETRY_TIMEOUT, submit).await
+}
+
+/// Like [`retry_after_overload`], but a refusal after `end_time` is final.
+pub async fn retry_overload_until<T>(
+    end_time: Instant,
+    submit: impl AsyncFn() -> Result<T, Problem>,
+) -> Result<T, Problem> {
     let start_time = Instant::now();
+    let end_time = end_time.min(start_time + RETRY_TIMEOUT);
     loop {
         match submit().await {
-            Err(problem) if problem.is_overload() && start_time.elapsed() < RETRY_TIMEOUT => {}
+            Err(problem) if problem.is_overload() && Instant::now() < end_time => {}
             result => return result,
         }
         sleep((start_time.elapsed() / 4).clamp(RETRY_DELAY_RANGE.0, RETRY_DELAY_RANGE.1)).await;

@@ -1,6 +1,7 @@
 //! Create, append, close and delete.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -8,6 +9,7 @@ use tailwater_router::{AppendResult, ClientClass, CreateResult, DeleteResult, Fr
 use tailwater_types::{Create, IncarnationCondition, MediaType, Mutation, Operation, Outcome, StreamName};
 
 use super::bulk_write::convert_body;
+use super::deadline::Deadline;
 use super::timing::TraceOptions;
 use super::{Response, StreamService};
 use crate::protocol::problem::Problem;
@@ -15,7 +17,7 @@ use crate::protocol::request::{AppendHead, WriteConditions};
 use crate::protocol::response::ResponseHead;
 
 /// How long the deletion of a fork waits for the release of its source.
-const RELEASE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A valid append with its body.
 #[derive(Clone)]
@@ -36,16 +38,17 @@ impl CompleteAppend {
 }
 
 impl StreamService {
-    /// Submits an append at once, so that a caller's appends keep their order.
+    /// Submits an append at once, so that a caller's appends keep their order. `timeout` shortens the router's.
     pub(super) fn submit_append(
         &self,
         CompleteAppend { name, operation, condition, trace }: CompleteAppend,
         class: ClientClass,
+        timeout: Duration,
     ) -> impl Future<Output = Result<ResponseHead, Problem>> + Unpin {
         let byte_count = operation.get_byte_count();
         let sequence = operation.get_producer().map(|producer| producer.sequence);
         let start_time = std::time::Instant::now();
-        self.router.submit_conditional_write(name, operation, condition, class).map(
+        self.router.submit_write_with_timeout(name, operation, condition, class, timeout).map(
             move |(outcome, timing)| {
                 let server_timing = self.record_timing(start_time.elapsed(), timing, trace.as_deref());
                 self.describe_append(outcome?, byte_count, sequence, server_timing)
@@ -90,21 +93,26 @@ impl StreamService {
         &self,
         name: StreamName,
         mut create: Create,
-        location: Option<String>,
         WriteConditions { incarnation, precondition }: WriteConditions,
         body: Bytes,
         class: ClientClass,
-    ) -> Result<Response, Problem> {
-        let admission = self.admit_bytes(body.len()).await;
+        deadline: Deadline,
+    ) -> Result<Outcome, Problem> {
+        let admission = deadline.limit_admission(self.admit_bytes(body.len())).await?;
         create.data = convert_body(MediaType::parse(&create.content_type), body).await?;
         let (byte_count, operation) =
             (create.data.len(), Mutation::Create(create).into_operation(precondition));
         let submit = async || {
-            let write =
-                self.router.submit_conditional_write(name.clone(), operation.clone(), incarnation, class);
+            let write = self.router.submit_write_with_timeout(
+                name.clone(),
+                operation.clone(),
+                incarnation,
+                class,
+                deadline.get_remaining_time(),
+            );
             Ok(write.await.0?)
         };
-        respond_to_creation(self.run_admitted_write(admission, byte_count, submit).await?, location)
+        self.run_admitted_write(admission, byte_count, deadline, submit).await
     }
 
     pub(super) async fn delete_stream(

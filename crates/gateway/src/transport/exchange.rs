@@ -189,7 +189,8 @@ impl Exchange {
 
     fn finish_upload(&mut self, shared: &RequestContext, result: Result<(), Problem>) {
         *self = match (std::mem::replace(self, Self::Vacant), result) {
-            (Self::Receiving(incoming), Ok(())) => {
+            (Self::Receiving(mut incoming), Ok(())) => {
+                incoming.request.queue_time = incoming.upload.get_pause_time();
                 let (body, memory) = incoming.upload.into_body();
                 if (1..=SMALL_BODY_BYTES).contains(&body.len()) {
                     shared.client.worker.scheduler.record_live_work();
@@ -246,7 +247,9 @@ impl Exchange {
                 if let Poll::Ready(total_bytes) = incoming.upload.poll_credit(context) {
                     responder.session.allow_body_bytes(key, total_bytes as u32, responder.output);
                 }
-                Progress::Pending
+                let Err(problem) = incoming.upload.check_pause(context) else { return Progress::Pending };
+                self.finish_upload(shared, Err(problem));
+                self.advance_response(key, shared, context, responder)
             }
             Self::Executing(future) => {
                 let Poll::Ready(Response { mut head, body }) = future.as_mut().poll(context) else {

@@ -3,6 +3,7 @@
 //! A large body is invited in growing steps, so a declared length alone holds no memory. If a step does not fit,
 //! the upload pauses until its whole length is reserved. Partial bodies therefore never wait for each other.
 
+use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tailwater_budget::{PendingReservation, Reservation};
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::{StallCounter, TICKS_PER_TIMEOUT};
 use crate::ClientBudgets;
@@ -20,6 +22,10 @@ use crate::protocol::request::reject_body_size;
 use crate::service::SMALL_BODY_BYTES;
 
 const FIRST_CREDIT_BYTES: usize = 512 << 10;
+/// Credit grows by this much at most, so that a slow upload holds little more than it has sent.
+const MAX_CREDIT_STEP_BYTES: usize = 1 << 20;
+/// An upload that waits this long for memory is refused. The wait counts toward its request's deadline.
+const PAUSE_TIMEOUT: Duration = Duration::from_secs(15);
 /// A body up to this size is covered by [`REQUEST_BYTES`].
 const INCLUDED_BODY_BYTES: usize = 512;
 /// A connection's further incomplete uploads count as bulk.
@@ -34,6 +40,9 @@ pub struct Upload {
     memory: UploadMemory,
     stall: StallCounter,
     age: StallCounter,
+    /// Present while the upload is paused, which happens once at most.
+    pause_timer: Option<Pin<Box<Sleep>>>,
+    pause_time: Duration,
     _token: Rc<()>,
 }
 
@@ -72,6 +81,8 @@ impl Upload {
             memory: UploadMemory { base, credit: None },
             stall: StallCounter::default(),
             age: StallCounter::default(),
+            pause_timer: None,
+            pause_time: Duration::ZERO,
             _token: token,
         })
     }
@@ -99,16 +110,22 @@ impl Upload {
         Ok(())
     }
 
-    /// Doubles the credit once `length` has reached half of it, and returns its size.
+    /// Increases the credit once `length` is near its end, and returns its size.
     fn request_credit(&mut self, length: usize, budgets: &ClientBudgets) -> usize {
         let credit = self.memory.credit.get_or_insert_with(|| {
             let reservation = budgets.upload_credit.create_reservation();
             Box::new(Credit { reservation, whole_length: None, is_announced: true })
         });
         let credit_bytes = credit.reservation.get_byte_count();
-        if credit.whole_length.is_none() && credit_bytes < self.max_length && length >= credit_bytes / 2 {
-            if credit.reservation.try_resize(FIRST_CREDIT_BYTES.max(2 * credit_bytes).min(self.max_length)) {
+        let is_near_end = length + MAX_CREDIT_STEP_BYTES.min(credit_bytes / 2) >= credit_bytes;
+        if credit.whole_length.is_none() && credit_bytes < self.max_length && is_near_end {
+            let step_bytes = credit_bytes.clamp(FIRST_CREDIT_BYTES, MAX_CREDIT_STEP_BYTES);
+            if credit.reservation.try_resize((credit_bytes + step_bytes).min(self.max_length)) {
                 credit.is_announced = false;
+            } else if self.max_length <= MAX_CREDIT_STEP_BYTES
+                && let Some(reservation) = budgets.spare_upload_credit.try_reserve_bytes(self.max_length)
+            {
+                (credit.reservation, credit.is_announced) = (reservation, false);
             } else {
                 credit.whole_length = Some(budgets.queued_uploads.reserve_bytes(self.max_length));
             }
@@ -146,6 +163,27 @@ impl Upload {
         // One byte beyond the limit shows that a body without a declared length is too large.
         let credit_bytes = credit.reservation.get_byte_count();
         Poll::Ready(credit_bytes + usize::from(credit_bytes == self.max_length))
+    }
+
+    /// Fails once the upload has been paused for [`PAUSE_TIMEOUT`]. Call it after [`Self::poll_credit`].
+    pub fn check_pause(&mut self, context: &mut Context<'_>) -> Result<(), Problem> {
+        if self.is_paused() {
+            let timer = self.pause_timer.get_or_insert_with(|| Box::pin(sleep(PAUSE_TIMEOUT)));
+            if timer.as_mut().poll(context).is_ready() {
+                return Err(refuse_upload());
+            }
+        } else {
+            self.pause_time = self.get_pause_time();
+            self.pause_timer = None;
+        }
+        Ok(())
+    }
+
+    /// Returns for how long the upload has waited for memory.
+    pub fn get_pause_time(&self) -> Duration {
+        self.pause_timer
+            .as_ref()
+            .map_or(self.pause_time, |timer| Instant::now() + PAUSE_TIMEOUT - timer.deadline())
     }
 
     /// Performs one periodic check.

@@ -204,3 +204,25 @@ fn abort_longest_stalled_download_when_downloads_exceed_their_budget() {
         },
     );
 }
+
+#[test]
+fn accept_other_large_appends_beside_two_slow_uploads() {
+    run_with_smallest_budgets(async |server| {
+        let (client, metrics) = (server.create_http1_client(), server.gateway.get_metrics());
+        client.create_stream("s", &[TEXT], "").await;
+        let head =
+            format!("POST /v1/stream/s HTTP/1.1\r\nhost: test\r\ncontent-length: {MAX_APPEND_BYTES}\r\n\r\n");
+        let mut sockets = [server.send_raw(&head).await, server.send_raw(&head).await];
+        // First the uploads have just begun, and then they have nearly filled the budgets.
+        for (slow_lengths, append_length) in [([2_200_000, 40_000], 3 << 20), ([4_000_000; 2], 100_000)] {
+            for (socket, length) in sockets.iter_mut().zip(slow_lengths) {
+                let previous_bytes = metrics.budgets.get_request_bytes();
+                socket.write_all(&vec![b'x'; length]).await.unwrap();
+                wait_until(|| metrics.budgets.get_request_bytes() > previous_bytes).await;
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+            client.append_bytes("s", &[TEXT], vec![b'y'; append_length]).await;
+            assert_eq!(metrics.client_errors.get_value(), 0, "a slow upload has timed out");
+        }
+    });
+}

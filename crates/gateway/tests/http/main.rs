@@ -5,6 +5,7 @@ mod backpressure;
 mod batch;
 mod client;
 mod conditions;
+mod deadlines;
 mod flow_control;
 mod limits;
 mod live;

@@ -9,7 +9,7 @@ use crate::server::{ReadLimits, run_test};
 async fn read_all_responses(client: &Client, name: &str) -> Vec<bytes::Bytes> {
     let (mut offset, mut bodies) = (0, Vec::new());
     loop {
-        let reply = client.send_get(&format!("{name}?offset={offset}")).await;
+        let reply = client.send_get(&format!("{name}?offset={offset}&paged=true")).await;
         let is_up_to_date = reply.get_header("stream-up-to-date").is_some();
         assert_eq!(reply.get_header("stream-closed").is_some(), is_up_to_date);
         offset = reply.get_next_offset();
@@ -51,6 +51,11 @@ fn end_large_json_responses_between_messages() {
             bodies.iter().map(|body| serde_json::from_slice(body).unwrap()).collect();
         assert_eq!(arrays.len(), 2);
         assert!(arrays.concat() == messages);
+
+        // The official clients send only one request if `live` is false.
+        let reply = client.send_get("s?offset=-1").await;
+        assert!(reply.get_header("stream-up-to-date").is_some());
+        assert!(serde_json::from_slice::<Vec<String>>(&reply.read_body().await).unwrap() == messages);
     });
 }
 

@@ -47,17 +47,17 @@ impl RouterHandle {
     }
 
     async fn remove_descendants(&self, root: Incarnation) -> Result<()> {
-        let mut path = vec![root];
-        while let Some(source) = path.last() {
+        let mut sources = vec![root];
+        while let Some(source) = sources.last() {
             let query = Query::ListPins { source_id: source.stream_id, limit: PURGE_BATCH_COUNT };
             let forks: Vec<Incarnation> = self.query_stream(&source.name, query).await?;
             if forks.is_empty() {
-                path.pop();
+                sources.pop();
                 continue;
             }
             let soft_deleted =
                 try_join_all(forks.into_iter().map(|fork| self.remove_fork(source, fork))).await?;
-            path.extend(soft_deleted.into_iter().flatten().next());
+            sources.extend(soft_deleted.into_iter().flatten());
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::task::{Context, Poll};
 use rustc_hash::FxHashMap;
 use tailwater_types::{Answer, Outcome, ReadResult, Request};
 
-use super::{Attempt, Completion, Owner, REQUEST_TIMEOUT, RequestTiming, Requests, State};
+use super::{Attempt, Completion, Owner, RequestTiming, Requests, State};
 use crate::RouteError;
 
 /// The results that their futures have not yet taken, by the request's slot.
@@ -108,7 +108,7 @@ impl Requests {
         };
         let entry = self.remove_entry(slot);
         let (leader, sent_at) = entry.last_attempt;
-        let queue_milliseconds = (sent_at + REQUEST_TIMEOUT - entry.deadline) as u32;
+        let queue_milliseconds = (sent_at - entry.submission_time) as u32;
         let commit_microseconds = entry.commit_microseconds;
         Poll::Ready((result, RequestTiming { leader, queue_milliseconds, commit_microseconds }))
     }

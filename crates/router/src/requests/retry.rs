@@ -1,14 +1,20 @@
 //! What follows an attempt: a result or another attempt.
 
+use std::time::Duration;
+
 use tailwater_types::{
-    IncarnationCondition, LeaderFeedback, NodeId, Outcome, Reply, Request, StreamCommand, StreamError,
-    Unavailability,
+    IncarnationCondition, LeaderFeedback, NodeId, Operation, Outcome, Reply, Request, StreamCommand,
+    StreamError, StreamName, Unavailability,
 };
 
 use super::credits::CREDIT_TIMEOUT;
-use super::{Attempt, Entry, MAX_ATTEMPT_TIMEOUT, Owner, Requests, SLOT_BITS, State, build_request_id};
+use super::{
+    Attempt, ClientClass, Entry, MAX_ATTEMPT_TIMEOUT, Owner, RequestTiming, Requests, SLOT_BITS, State,
+    build_request_id,
+};
 use crate::config::Millis;
-use crate::{RouteError, UnavailableCause};
+use crate::futures::ReplyFuture;
+use crate::{RouteError, RouterHandle, UnavailableCause};
 
 const TIMEOUT_CHECK_INTERVAL: Millis = 100;
 /// A table with more slots than this is shrunk when a burst has passed, to keep its scan short.
@@ -24,6 +30,27 @@ fn convert_refusal(refusal: Unavailability) -> RouteError {
         Unavailability::StorageUnavailable => RouteError::Unavailable(UnavailableCause::StorageUnavailable),
         Unavailability::ClusterSuperseded => RouteError::Unavailable(UnavailableCause::ClusterSuperseded),
         Unavailability::StorageCorrupt => RouteError::Corrupt,
+    }
+}
+
+impl RouterHandle {
+    /// Like [`Self::submit_conditional_write`], but retries for `timeout` at most.
+    pub fn submit_write_with_timeout(
+        &self,
+        name: StreamName,
+        operation: Operation,
+        condition: Option<IncarnationCondition>,
+        class: ClientClass,
+        timeout: Duration,
+    ) -> impl Future<Output = (Result<Outcome, RouteError>, RequestTiming)> + Unpin + use<> {
+        let slot = self.update_router(|router| {
+            let slot = router.requests.submit_write(name, operation, condition, class)?;
+            let entry = &mut router.requests.entries[slot];
+            let timeout = Millis::try_from(timeout.as_millis()).unwrap_or(Millis::MAX);
+            entry.deadline = entry.deadline.min(entry.submission_time.saturating_add(timeout));
+            Ok(slot)
+        });
+        ReplyFuture::new(self.clone(), slot)
     }
 }
 

@@ -1,0 +1,73 @@
+//! The one deadline of a request, which covers all its queues and steps.
+
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::time::{Instant, timeout_at};
+
+use crate::protocol::problem::{ErrorCode, Problem};
+
+/// A request is answered within 30 s. The rest is for a delayed refusal and a busy worker. Neither the time
+/// that a client takes to send its body nor a long-poll's wait counts.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(27);
+/// A write leaves the gateway's queues with at least this much time, which outlasts an election.
+const MIN_EXECUTION_TIME: Duration = Duration::from_secs(7);
+
+#[derive(Clone, Copy)]
+pub struct Deadline(Instant);
+
+impl Deadline {
+    /// Returns the deadline of a request that has already waited for `queue_time`.
+    pub fn new(queue_time: Duration) -> Self {
+        Self(Instant::now() + REQUEST_TIMEOUT.saturating_sub(queue_time))
+    }
+
+    pub fn get_remaining_time(self) -> Duration {
+        self.0.saturating_duration_since(Instant::now())
+    }
+
+    /// Returns the time at which a write that is still queued is refused.
+    pub fn get_queue_end(self) -> Instant {
+        self.0 - MIN_EXECUTION_TIME
+    }
+
+    /// Waits for the `admission` of a write.
+    pub async fn limit_admission<T>(self, admission: impl Future<Output = T>) -> Result<T, Problem> {
+        timeout_at(self.get_queue_end(), admission).await.map_err(|_| refuse_queued_write())
+    }
+
+    /// Runs `steps`, which change no stream.
+    pub fn limit_read<T>(
+        self,
+        steps: impl Future<Output = Result<T, Problem>>,
+    ) -> impl Future<Output = Result<T, Problem>> {
+        self.limit_steps(ErrorCode::NoLeader, steps)
+    }
+
+    /// Runs `steps`, which may have had an effect when they are cancelled.
+    pub fn limit_write<T>(
+        self,
+        steps: impl Future<Output = Result<T, Problem>>,
+    ) -> impl Future<Output = Result<T, Problem>> {
+        self.limit_steps(ErrorCode::OutcomeUnknown, steps)
+    }
+
+    fn limit_steps<T>(
+        self,
+        code: ErrorCode,
+        steps: impl Future<Output = Result<T, Problem>>,
+    ) -> impl Future<Output = Result<T, Problem>> {
+        timeout_at(self.0, steps).map(move |result| {
+            result.unwrap_or_else(|_| {
+                Err(Problem::new(
+                    code,
+                    format!("the request did not finish within {REQUEST_TIMEOUT:?}; repeat it"),
+                ))
+            })
+        })
+    }
+}
+
+pub fn refuse_queued_write() -> Problem {
+    Problem::new(ErrorCode::Overloaded, "too many large writes are waiting")
+}

@@ -1,0 +1,170 @@
+//! Requests that wait in queues or take many steps. The clock is paused, so these tests do not take real time.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tailwater_gateway::GatewayConfig;
+use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::{ForkStep, Operation, Request, StreamCommand};
+use tokio::time::{Instant, pause, sleep};
+
+use crate::backpressure::generate_text;
+use crate::client::{Client, JSON, Reply, TEXT};
+use crate::server::{ReadLimits, TestServer, run_test, run_test_with_config};
+
+/// Below the router's first attempt timeout.
+const STORE_LATENCY: Duration = Duration::from_secs(2);
+
+async fn expect_timely_reply(request: impl Future<Output = Reply>) -> Reply {
+    tokio::time::timeout(Duration::from_secs(30), request).await.expect("no answer within 30 s")
+}
+
+async fn send_fork(client: &Client, name: &str, source: &str) -> Reply {
+    client.send("PUT", name, &[("stream-forked-from", &format!("/v1/stream/{source}"))], "").await
+}
+
+fn delay_page_reads(server: &TestServer) {
+    server.set_reply_delay(|request| match request {
+        Request::Read(read) if read.max_bytes > 0 => STORE_LATENCY,
+        _ => Duration::ZERO,
+    });
+}
+
+#[test]
+fn refuse_queued_large_writes_in_time_without_a_leader() {
+    // The writes wait for upload memory, or for the scheduler.
+    for max_buffered_body_bytes in [2 * MAX_APPEND_BYTES, 256 << 20] {
+        run_test_with_config(
+            GatewayConfig { max_buffered_body_bytes, ..Default::default() },
+            async |server| {
+                let (client, body) = (&server.create_http1_client(), "x".repeat(1 << 20));
+                let batch = format!(
+                    "{{\"stream\":\"s\",\"content-type\":\"text/plain\",\"length\":{}}}\n{body}",
+                    body.len()
+                );
+                server.depose_leader();
+                pause();
+                let small_appends = join_all((0..200).map(async |index| {
+                    sleep(Duration::from_millis(100 * index)).await;
+                    client.send("POST", "s", &[TEXT], "x").await
+                }));
+                let requests = [("POST", "s", &body), ("PUT", "s", &body), ("POST", "/v1/batch", &batch)];
+                let large_writes =
+                    join_all(requests.iter().cycle().take(90).map(async |(method, target, body)| {
+                        let start_time = Instant::now();
+                        let result = client.send(method, target, &[TEXT], body).await.read_body().await;
+                        assert!(start_time.elapsed() < Duration::from_secs(30), "{method} {target}");
+                        assert!(str::from_utf8(&result).unwrap().contains("\"status\":503"), "{result:?}");
+                    }));
+                tokio::join!(large_writes, small_appends);
+            },
+        );
+    }
+}
+
+#[test]
+fn answer_long_fork_in_time_and_continue_it_when_repeated() {
+    run_test(async |server| {
+        let (client, text) = (server.create_http1_client(), generate_text(200_000));
+        client.create_stream("s", &[TEXT], &text).await;
+        server.read_limits.set(ReadLimits { max_page_bytes: Some(10_000), max_concurrent_count: None });
+        delay_page_reads(&server);
+        pause();
+        expect_timely_reply(send_fork(&client, "fork", "s"))
+            .await
+            .assert_problem(504, "outcome_unknown")
+            .await;
+        assert_eq!(expect_timely_reply(send_fork(&client, "fork", "s")).await.get_status(), 201);
+        server.set_reply_delay(|_| Duration::ZERO);
+        assert!(client.send_get("fork").await.read_body().await == text);
+    });
+}
+
+#[test]
+fn copy_few_large_forks_at_once_and_let_small_ones_pass() {
+    run_test(async |server| {
+        let (client, begin_count) = (server.create_http1_client(), Rc::new(Cell::new(0)));
+        client.create_stream("large", &[TEXT], generate_text(100_000)).await;
+        client.create_stream("small", &[TEXT], "text").await;
+        let counter = begin_count.clone();
+        server.set_reply_delay(move |request| match request {
+            Request::Read(read) if read.name.as_str() == "large" && read.max_bytes > 0 => STORE_LATENCY,
+            Request::Write(StreamCommand { operation: Operation::Fork(step), .. }) => {
+                counter.set(counter.get() + usize::from(matches!(**step, ForkStep::Begin(_))));
+                Duration::ZERO
+            }
+            _ => Duration::ZERO,
+        });
+        pause();
+        let forks = join_all((0..100).map(async |index| {
+            expect_timely_reply(send_fork(&client, &format!("fork-{index}"), "large")).await.get_status()
+        }));
+        let (statuses, ()) = tokio::join!(forks, async {
+            sleep(STORE_LATENCY / 2).await;
+            assert_eq!(begin_count.get(), 8);
+            assert_eq!(send_fork(&client, "fork", "small").await.get_status(), 201);
+            assert!(begin_count.get() <= 17);
+        });
+        // A refused fork has not begun.
+        assert!(statuses.iter().all(|status| matches!(status, 201 | 503)), "{statuses:?}");
+        assert_eq!(statuses.iter().filter(|&&status| status == 201).count(), begin_count.get() - 1);
+    });
+}
+
+#[test]
+fn purge_two_levels_of_forks_with_a_linear_number_of_requests() {
+    run_test(async |server| {
+        let (client, request_count) = (server.create_http2_client().await, Rc::new(Cell::new(0)));
+        client.create_stream("root", &[TEXT], "x").await;
+        for index in 0..100 {
+            send_fork(&client, &format!("child-{index}"), "root").await;
+            send_fork(&client, &format!("grandchild-{index}"), &format!("child-{index}")).await;
+        }
+        let counter = request_count.clone();
+        server.set_reply_delay(move |_| {
+            counter.set(counter.get() + 1);
+            Duration::ZERO
+        });
+        assert_eq!(client.send("DELETE", "root?purge=true", &[], "").await.get_status(), 204);
+        assert!(request_count.get() < 1000, "{} requests", request_count.get());
+        let listing = client.send_get("/v1/streams").await.read_body().await;
+        assert!(!str::from_utf8(&listing).unwrap().contains("child"), "{listing:?}");
+        client.create_stream("root", &[TEXT], "").await;
+    });
+}
+
+#[test]
+fn answer_long_purge_in_time_and_finish_it_afterwards() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("0", &[TEXT], "x").await;
+        for index in 1..10 {
+            send_fork(&client, &index.to_string(), &(index - 1).to_string()).await;
+        }
+        server.set_reply_delay(|_| STORE_LATENCY);
+        pause();
+        let reply = expect_timely_reply(client.send("DELETE", "0?purge=true", &[], "")).await;
+        reply.assert_problem(504, "outcome_unknown").await;
+        server.set_reply_delay(|_| Duration::ZERO);
+        while client.send_get("0").await.get_status() != 404 {
+            sleep(STORE_LATENCY).await;
+        }
+    });
+}
+
+#[test]
+fn find_end_of_large_cold_message_in_time() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[JSON], "").await;
+        for length in [8_300_000, 8_300_000, 8_300_000, 8] {
+            client.append_bytes("s", &[JSON], format!("\"{}\"", "x".repeat(length))).await;
+        }
+        delay_page_reads(&server);
+        pause();
+        let reply = expect_timely_reply(client.send_get("s?offset=-1&live=long-poll")).await;
+        assert_eq!((reply.get_status(), reply.get_next_offset()), (200, 3 * 8_300_003));
+    });
+}
