@@ -150,3 +150,8 @@ after 4 ms. They were not measured separately. Deferring only after a recent sma
 | `tailwater append` | 512 MiB | 3.3, 3.7, 3.9 | 4.3, 4.3, 4.1 |
 | POSTs of 8 MiB | | 3.2, 3.8, 3.8 | 3.9, 3.4, 3.4 |
 | POSTs of 1 MiB | | 3.6, 3.5, 3.6 | 4.1, 6.3, 4.1 |
+
+## Time slices were reverted
+
+They needed a queue beyond the bound of the router's test, and caused client timeouts. See
+[the bug's entry](bugs/overload-backlog-bound-raised.md). The longer parking of busy clients' appends remains.

@@ -252,3 +252,9 @@ No model that did not write these changes has checked them.
 | `serve_during_outage_after_crash_of_all_processes_and_single_reboots` is now `serve_during_outage_after_resume_and_single_reboots`. It and `write_nothing_while_all_nodes_lack_their_mount` call `cluster resume` first | They required service after a crash of all processes without the bucket, which [let old machines reuse offsets](bugs/old-machines-serve-without-bucket.md). The first now also requires silence before the command. All later assertions remain |
 | `answer_nothing_on_old_machines_after_move` has one more case | It is the combination that the test had excluded |
 | `recover_from_flipped_bit_truncation_or_removal_of_any_file` inverts a bit of the last byte if a file has no byte 20 | The new file `retention` is shorter, and the injection itself failed. All other files get the same fault as before |
+
+## The backlog bound of an overload
+
+Not yet checked by a model that did not make the change. Reverting 499cbac returns `shed_whole_streams_in_turn_and_keep_leader_busy` to its
+original bound of fewer than 2,000 queued writes. The row above that calls the higher bound as strict was wrong. The revert also removes the three tests
+of the time slices themselves.
