@@ -1,16 +1,23 @@
 //! A peer connection, with or without mutual TLS.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::time::Duration;
 
+use futures::future::select_ok;
 use tailwater_tls::{PeerConfig, get_peer_name};
 use tokio::net::TcpStream;
+use tokio::time::sleep;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
 use super::configure_socket;
 use super::resolver::SYSTEM_RESOLVER;
 use crate::credentials::Reloadable;
+
+/// The attempts to connect to a name's addresses start this far apart, or closer so that all start in a second.
+const MAX_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// A write may stay in the TLS buffer until the stream is flushed.
 pub(super) type PeerStream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -21,7 +28,7 @@ pub(crate) struct PeerSecurity(pub Option<Reloadable<PeerConfig>>);
 
 impl PeerSecurity {
     pub(super) async fn connect_stream(&self, address: &str) -> io::Result<PeerStream> {
-        let socket = TcpStream::connect(&*SYSTEM_RESOLVER.resolve_address(address).await?).await?;
+        let socket = connect_to_any(&SYSTEM_RESOLVER.resolve_address(address).await?).await?;
         configure_socket(&socket)?;
         let Some(config) = &self.0 else { return Ok(Either::Left(socket)) };
         let connector = TlsConnector::from(config.read().client.clone());
@@ -37,6 +44,20 @@ impl PeerSecurity {
         let stream = Box::pin(acceptor.accept(socket)).await.map_err(describe_tls_failure)?;
         Ok(Either::Right(Box::new(stream.into())))
     }
+}
+
+/// Returns the first connection to one of `addresses`, which must not be empty. A silent one does not hold up the others.
+async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let delay = MAX_ATTEMPT_DELAY.min(Duration::from_secs(1) / addresses.len() as u32);
+    let attempts = (0..).zip(addresses).map(|(index, address)| {
+        Box::pin(async move {
+            if index > 0 {
+                sleep(delay * index).await;
+            }
+            TcpStream::connect(address).await
+        })
+    });
+    Ok(select_ok(attempts).await?.0)
 }
 
 fn describe_tls_failure(error: io::Error) -> io::Error {
@@ -68,5 +89,30 @@ pub(super) fn delay_acknowledgements(stream: &PeerStream) {
     #[cfg(target_os = "linux")]
     if let Err(error) = socket2::SockRef::from(get_socket(stream)).set_tcp_quickack(false) {
         tracing::debug!(%error, "cannot clear TCP_QUICKACK on a peer connection");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::{TcpListener, TcpSocket};
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn connect_to_second_address_while_first_is_silent() {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        // The kernel drops connection requests while the backlog of a listener is full.
+        let (silent_listener, listener) =
+            (socket.listen(0).unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let addresses = [silent_listener.local_addr().unwrap(), listener.local_addr().unwrap()];
+        let mut queued_connections = Vec::new();
+        while let Ok(connection) = timeout(Duration::from_millis(200), TcpStream::connect(addresses[0])).await
+        {
+            queued_connections.push(connection);
+        }
+        let stream = timeout(Duration::from_secs(20), connect_to_any(&addresses)).await.unwrap().unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
     }
 }
