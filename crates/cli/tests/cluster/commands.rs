@@ -1,8 +1,11 @@
 //! The commands `server`, `cluster` and `bench`.
 
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpListener;
 use std::process::Command;
 
 use serde_json::Value;
+use tailwater_server::ClusterStatus;
 use tailwater_testkit::{PortRange, send_request, wait_until};
 use tempfile::TempDir;
 
@@ -56,5 +59,49 @@ fn time_operations_with_bench() {
         let output = String::from_utf8(run_tailwater(&arguments, b"").expect_success()).unwrap();
         let operations: Vec<_> = output.lines().skip(1).filter_map(|line| line.split(' ').next()).collect();
         assert_eq!(operations, ["Create", "Head", "Read", "List", "Fork", "Trim", "Delete"]);
+    }
+}
+
+/// Returns the URL of a server that answers its first request with `first_status`, and all others with `later_status`.
+fn serve_statuses(first_status: ClusterStatus, later_status: ClusterStatus) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let statuses = std::iter::once(first_status).chain(std::iter::repeat(later_status));
+    std::thread::spawn(move || {
+        for (status, connection) in statuses.zip(listener.incoming()) {
+            let (mut connection, body) = (connection.unwrap(), serde_json::to_string(&status).unwrap());
+            BufReader::new(&connection).lines().find(|line| line.as_ref().unwrap().is_empty());
+            let length = body.len();
+            write!(
+                connection,
+                "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+            )
+            .unwrap();
+            connection.read_to_end(&mut Vec::new()).ok();
+        }
+    });
+    url
+}
+
+#[test]
+fn wait_for_removal_despite_status_that_cannot_show_it() {
+    let status = ClusterStatus {
+        initialized: true,
+        cluster_id: Some("a".into()),
+        map_version: 5,
+        ..Default::default()
+    };
+    let cases = [
+        (ClusterStatus::default(), false),
+        (ClusterStatus { cluster_id: Some("b".into()), ..status.clone() }, false),
+        (ClusterStatus { map_version: 1, ..status.clone() }, false),
+        (ClusterStatus { map_version: 6, ..status.clone() }, true),
+    ];
+    for (later_status, is_finished) in cases {
+        let endpoint = serve_statuses(status.clone(), later_status.clone());
+        let arguments = ["cluster", "remove", "4", "--timeout", "1ms", "--endpoint", &endpoint];
+        let output = Command::new(PROGRAM).args(arguments).output().unwrap();
+        let has_timed_out = String::from_utf8_lossy(&output.stderr).contains("have not finished `remove`");
+        assert_eq!((output.status.success(), has_timed_out), (is_finished, !is_finished), "{later_status:?}");
     }
 }

@@ -25,6 +25,14 @@ pub(super) struct MemberArgs {
     timeout: Duration,
 }
 
+/// Returns whether `status` is of the cluster of `previous`, and at least as new. An empty node, another cluster or
+/// an outdated map can omit a node that still has replicas.
+fn continues_status(previous: &ClusterStatus, status: &ClusterStatus) -> bool {
+    status.initialized
+        && (!previous.initialized || status.cluster_id == previous.cluster_id)
+        && status.map_version >= previous.map_version
+}
+
 impl ClusterClient {
     /// `operation` is the last part of the path. Returns once each node has a final state, or is no longer listed.
     pub(super) fn change_members(
@@ -33,6 +41,7 @@ impl ClusterClient {
         args: &MemberArgs,
         is_final: fn(NodeState) -> bool,
     ) -> anyhow::Result<ClusterStatus> {
+        let mut previous_status = self.get_status()?;
         let url = format!("{}/{operation}", self.base_url);
         let result = self
             .agent
@@ -43,9 +52,12 @@ impl ClusterClient {
         let (start_time, mut progress) = (Instant::now(), Progress::start());
         loop {
             let status = self.get_status()?;
-            let nodes = status.nodes.iter().filter(|node| args.nodes.contains(&node.id));
-            let pending_nodes: Vec<_> =
-                nodes.filter(|node| !is_final(node.state)).map(|node| node.id).collect();
+            let mut pending_nodes = args.nodes.clone();
+            if continues_status(&previous_status, &status) {
+                pending_nodes
+                    .retain(|&id| status.nodes.iter().any(|node| node.id == id && !is_final(node.state)));
+                previous_status = status.clone();
+            }
             if args.no_wait || pending_nodes.is_empty() {
                 return Ok(status);
             }
