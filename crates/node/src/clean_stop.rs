@@ -26,6 +26,7 @@ use crate::NodeError;
 use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
+use crate::run_history::OUTDATED_PATH;
 use crate::store_binding::StoreBinding;
 use crate::wal::SharedWal;
 
@@ -99,9 +100,13 @@ fn decode_stop_position(content: &[u8], url: &str, endpoint: Option<&str>) -> Re
     Ok(position)
 }
 
-/// Call it once a WAL frame of this run has recorded the trust.
-pub(crate) fn remove_stop_record(disk: &dyn Disk) -> Result<(), NodeError> {
-    let result = disk.remove_file(PATH).and_then(|()| disk.sync_directory(""));
+/// Call it once a WAL frame of this run has recorded the trust. A rename saves a lost `claim` even on a full disk.
+pub(crate) fn remove_stop_record(disk: &dyn Disk, claim: StopClaim) -> Result<(), NodeError> {
+    let result = match claim {
+        StopClaim::Lost => disk.rename_file(PATH, OUTDATED_PATH),
+        _ => disk.remove_file(PATH),
+    };
+    let result = result.and_then(|()| disk.sync_directory(""));
     result.map_err(NodeError::wrap_io_error("remove the file `clean-stop`"))
 }
 
@@ -111,10 +116,10 @@ fn save_stop_record(
     disk: &dyn Disk,
     queue: &WalQueue,
     writer: &mut WalWriter,
+    run_id: RunId,
     store_address: (String, Option<String>),
 ) -> io::Result<()> {
-    let mut record =
-        StopRecord { position: WalPosition { sequence: 0, ..writer.get_synced_position() }, store_address };
+    let mut record = StopRecord { position: WalPosition { sequence: 0, run_id }, store_address };
     disk.replace_file(PATH, &FORMAT.encode(&Some(&record)))?;
     let sequence = queue.submit(&encode_empty_batch());
     while writer.get_synced_position().sequence < sequence {
@@ -170,18 +175,17 @@ impl StopClaims {
     }
 
     /// A sole voter verifies itself, but it inherits its serving permit only if it wins the claim.
-    pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) {
+    /// Returns whether the object store has answered.
+    pub(crate) async fn record_clean_stop(&self, wal: &SharedWal, url: &str, endpoint: Option<&str>) -> bool {
         if let Err(cause) = self.create_claim("probe", "", STOP_TIMEOUT).await {
-            return tracing::warn!(
-                %cause,
-                "recording no clean stop; only the freshness marker can verify this disk"
-            );
+            tracing::warn!(%cause, "recording no clean stop; only the freshness marker can verify this disk");
+            return false;
         }
         let (disk, queue) = (self.node.environment.disk.clone(), wal.queue.clone());
-        let store_address = normalize_store_address(url, endpoint);
+        let (run_id, store_address) = (self.node.environment.run_id, normalize_store_address(url, endpoint));
         let (sender, receiver) = oneshot::channel();
         wal.close_writer(move |writer| {
-            match save_stop_record(&*disk, &queue, writer, store_address) {
+            match save_stop_record(&*disk, &queue, writer, run_id, store_address) {
                 Ok(()) => tracing::info!("recorded a clean stop"),
                 Err(error) => tracing::warn!(%error, "cannot record a clean stop"),
             }
@@ -190,6 +194,7 @@ impl StopClaims {
         if timeout(STOP_TIMEOUT, receiver).await.is_err() {
             tracing::warn!("cannot record a clean stop: the WAL writer did not finish in {STOP_TIMEOUT:?}");
         }
+        true
     }
 
     pub(crate) async fn claim_clean_stop(

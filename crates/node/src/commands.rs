@@ -86,6 +86,7 @@ impl Node {
             return false;
         }
         running.directory_check.trust_sole_replicas().await;
+        running.directory_check.accept_unchecked_directories().await;
         true
     }
 
@@ -142,8 +143,10 @@ impl Node {
     /// Closes the WAL and records a clean stop, unless the object store at `url` and `endpoint` would not
     /// accept a claim now. The process must then exit.
     pub async fn record_clean_stop(&self, url: &str, endpoint: Option<&str>) {
-        if let Some((joined, running)) = self.get_joined().zip(self.get_running()) {
-            joined.stop_claims.record_clean_stop(&running.shared.wal, url, endpoint).await;
+        if let Some((joined, running)) = self.get_joined().zip(self.get_running())
+            && joined.stop_claims.record_clean_stop(&running.shared.wal, url, endpoint).await
+        {
+            running.position_publisher.publish_last_position().await;
         }
     }
 }

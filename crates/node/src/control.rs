@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, NodeDescriptor};
+use tailwater_placement::{ClusterDescriptor, MapVersion, MemberChange, MemberState, NodeDescriptor};
 use tailwater_types::{Bytes, ClusterId, GroupId, NodeId, ObjectDescriptor, codec};
 
 use crate::local_node::LocalNode;
@@ -28,31 +28,58 @@ pub trait ControlTransport: Send + Sync {
 
 /// The current peer address of each node: from the cluster map, or as the node has announced it.
 #[derive(Debug, Clone, Default)]
-pub struct AddressBook(Arc<RwLock<BTreeMap<NodeId, String>>>);
+pub struct AddressBook(Arc<RwLock<Addresses>>);
+
+#[derive(Debug, Default)]
+struct Addresses {
+    by_node: BTreeMap<NodeId, String>,
+    /// The members of the map that are not active. A removed node keeps its address, so that it gets replies.
+    inactive_states: BTreeMap<NodeId, MemberState>,
+}
+
+impl Addresses {
+    fn iter_members(&self) -> impl Iterator<Item = (&NodeId, &String)> {
+        self.by_node.iter().filter(|(node, _)| self.inactive_states.get(node) != Some(&MemberState::Removed))
+    }
+}
 
 impl AddressBook {
     /// Returns the `host:port` of `node_id`.
     pub fn find_address(&self, node_id: NodeId) -> Option<String> {
-        self.0.read().get(&node_id).cloned()
+        self.0.read().by_node.get(&node_id).cloned()
     }
 
-    /// Returns the addresses of all nodes but `own_id`.
+    /// Returns the addresses of all members but `own_id`.
     pub(crate) fn list_peer_addresses(&self, own_id: NodeId) -> Vec<String> {
-        self.0.read().iter().filter(|(id, _)| **id != own_id).map(|(_, address)| address.clone()).collect()
+        self.0
+            .read()
+            .iter_members()
+            .filter(|(id, _)| **id != own_id)
+            .map(|(_, address)| address.clone())
+            .collect()
     }
 
-    /// Returns the number of nodes that have an address, including this one.
+    /// Returns the number of members that have an address, including this one.
     pub fn count_nodes(&self) -> usize {
-        self.0.read().len()
+        self.0.read().iter_members().count()
     }
 
     pub(crate) fn list_nodes(&self) -> Vec<NodeId> {
-        self.0.read().keys().copied().collect()
+        self.0.read().iter_members().map(|(node, _)| *node).collect()
+    }
+
+    /// Returns false for a node that is dead, drained or leaving, and so may be stopped for good.
+    pub(crate) fn is_active(&self, node_id: NodeId) -> bool {
+        !self.0.read().inactive_states.contains_key(&node_id)
+    }
+
+    pub(crate) fn set_member_states(&self, states: impl Iterator<Item = (NodeId, MemberState)>) {
+        self.0.write().inactive_states = states.filter(|(_, state)| *state != MemberState::Active).collect();
     }
 
     /// Sets the address of `node_id`.
     pub fn set_address(&self, node_id: NodeId, address: &str) {
-        self.0.write().insert(node_id, address.to_owned());
+        self.0.write().by_node.insert(node_id, address.to_owned());
     }
 }
 
@@ -97,6 +124,8 @@ pub(crate) enum ControlRequest {
     ListGenerations { cluster_id: ClusterId, node: NodeId },
     /// Answered with the number of trusted replicas or a refusal, if the receiver is serving as that node.
     TrustDisk { cluster_id: ClusterId, node: NodeId, evidence: crate::trust_disk::DiskEvidence },
+    /// Lets the receiver's replicas vote although the bucket does not answer. Answered with `()`.
+    WaiveDirectoryCheck(ClusterId),
     /// Answered with a `RecoveryResponse`.
     Recover(crate::forced_recovery::RecoveryRequest),
     /// Answered with an `Option<UncommittedPage>`.

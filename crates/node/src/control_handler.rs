@@ -96,6 +96,12 @@ impl Node {
                     None => None,
                 })
             }
+            ControlRequest::WaiveDirectoryCheck(cluster_id) => {
+                if let Some(running) = find_running(cluster_id) {
+                    running.directory_check.waive_check().await;
+                }
+                Vec::new()
+            }
             ControlRequest::GetReport => {
                 let reporter = running.map(|running| &*running.reporter);
                 codec::encode(&StatusReport::collect_report(&local.config, cluster, reporter).await)

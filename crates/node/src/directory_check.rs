@@ -1,20 +1,22 @@
 //! Compares the data directory with the WAL positions that its node has published in the bucket.
 //!
 //! Other voters fence an old directory. Where they are absent, as with one replica or around a forced recovery,
-//! only the bucket can. [`DirectoryState`] lists the consequences.
+//! or are old copies themselves, only the bucket can. [`DirectoryState`] and [`VoteRestriction`] list the consequences.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tailwater_replication::DirectoryState;
+use tailwater_replication::{DirectoryState, VoteRestriction};
 use tailwater_tiering::{OwnerRecords, TieringContext};
 use tokio::time::{sleep, timeout};
 
 use crate::JoinedNode;
 use crate::cluster::{BucketOwnership, ClusterView, ServingPermit, retry_request};
+use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
-use crate::run_history::{PositionRecords, RunHistory};
+use crate::run_history::{PositionRecord, PositionRecords, RunHistory};
 use crate::worker_request::WorkerRequest;
 
 /// Verified sole voters wait this long for the bucket, and then campaign without its answer.
@@ -31,6 +33,11 @@ pub(crate) struct DirectoryCheck {
     run_history: Arc<RunHistory>,
     /// The state, and whether it keeps sole voters from campaigning.
     progress: Mutex<(DirectoryState, bool)>,
+    /// Whether a coordinator has announced in this run that the cluster is superseded. It then refuses all
+    /// requests until `cluster claim-bucket` accepts its disks, which needs leaders.
+    was_superseded: AtomicBool,
+    /// Whether `cluster resume` has stated that the directory needs no answer of the bucket.
+    is_check_waived: AtomicBool,
 }
 
 impl DirectoryCheck {
@@ -47,31 +54,45 @@ impl DirectoryCheck {
             tiering: tiering.clone(),
             run_history: run_history.clone(),
             progress: Mutex::default(),
+            was_superseded: AtomicBool::new(false),
+            is_check_waived: AtomicBool::new(false),
         }
     }
 
     /// Returns once the directory is current, or no replica depends on that.
     pub(crate) async fn check_directory(&self) {
-        let mut state = DirectoryState::Unchecked;
-        while self.set_state(state).await > 0 {
-            let (max_duration, default_state) = match state {
-                DirectoryState::Unchecked => (FIRST_ANSWER_TIMEOUT, DirectoryState::Unknown),
-                _ => (LATER_ANSWER_TIMEOUT, state),
+        let (mut state, mut restriction) = (DirectoryState::Unchecked, VoteRestriction::All);
+        while self.set_state(state, &restriction).await > 0 {
+            let max_duration =
+                if state == DirectoryState::Unchecked { FIRST_ANSWER_TIMEOUT } else { LATER_ANSWER_TIMEOUT };
+            let previous_state = state;
+            let check = async {
+                let records;
+                (state, records) = self.find_state().await;
+                let generations = self.position_records.load_generations(&records).await;
+                restriction =
+                    generations.map_or(VoteRestriction::All, |all| VoteRestriction::UpTo(all.into()));
             };
-            let result = timeout(max_duration, self.find_state()).await;
-            let previous_state = std::mem::replace(&mut state, result.unwrap_or(default_state));
+            if timeout(max_duration, check).await.is_err() && state == DirectoryState::Unchecked {
+                state = if self.is_outdated() { DirectoryState::Outdated } else { DirectoryState::Unknown };
+            }
             if state == previous_state {
                 sleep(POLL_INTERVAL).await;
             } else if state == DirectoryState::Outdated {
                 tracing::warn!("this node has served from a later data directory");
+                self.run_history.save_outdated(&self.node, true).await;
             }
         }
+        self.run_history.save_outdated(&self.node, false).await;
     }
 
     /// Returns the number of replicas that `state` applies to.
-    async fn set_state(&self, state: DirectoryState) -> usize {
-        let counts =
-            self.node.workers.call_all(|sender| WorkerRequest::SetDirectoryState(state, sender)).await;
+    async fn set_state(&self, state: DirectoryState, restriction: &VoteRestriction) -> usize {
+        let is_waived = state == DirectoryState::Unknown && self.is_check_waived.load(Ordering::Relaxed);
+        let restriction =
+            if self.was_superseded() || is_waived { &VoteRestriction::None } else { restriction };
+        let build_request = |sender| WorkerRequest::SetDirectoryState(state, restriction.clone(), sender);
+        let counts = self.node.workers.call_all(build_request).await;
         let replica_count = counts.iter().map(|counts| counts.replica_count).sum();
         let state = if replica_count > 0 { state } else { DirectoryState::Current };
         *self.progress.lock() = (state, counts.iter().any(|counts| counts.suspended_count > 0));
@@ -83,32 +104,63 @@ impl DirectoryCheck {
         matches!(self.progress.lock().0, DirectoryState::Unchecked | DirectoryState::Unknown)
     }
 
-    /// Waits until the bucket answers.
+    /// Returns whether a replica depends on a directory that is known to be outdated.
+    pub(crate) fn is_outdated(&self) -> bool {
+        self.run_history.is_outdated()
+    }
+
+    fn was_superseded(&self) -> bool {
+        let is_superseded = self.ownership.get_serving_permit() == ServingPermit::Denied;
+        self.was_superseded.fetch_or(is_superseded, Ordering::Relaxed) || is_superseded
+    }
+
+    /// Waits until the bucket answers. Also returns the positions that the directory lacks.
     ///
     /// Another copy of the cluster publishes positions too. They stop counting once a coordinator has announced a
     /// heartbeat that lacks their branch, which a superseded cluster does only after `cluster claim-bucket`.
-    async fn find_state(&self) -> DirectoryState {
+    async fn find_state(&self) -> (DirectoryState, Vec<PositionRecord>) {
         let (node, run_id) = (self.node.config.node_id, self.node.environment.run_id);
         let mut records = retry_request(|| self.position_records.list_published_positions(node)).await;
         records.retain(|record| self.run_history.lacks_position(run_id, record.position));
+        // The winner of a lost claim may have published nothing. Only the end of its whole copy then discards it.
+        let is_claimed =
+            self.was_superseded() && self.ownership.get_serving_permit() == ServingPermit::Granted;
+        let has_unpublished_successor = self.is_outdated() && records.is_empty() && !is_claimed;
         if let Some(heartbeat) = self.ownership.get_announced_heartbeat().filter(|_| !records.is_empty())
             && let Ok((lineage, _)) = OwnerRecords::new(&self.tiering).load_heartbeat(heartbeat).await
         {
             records.retain(|record| lineage.history.contains_branch(record.branch_id));
         }
-        if records.is_empty() { DirectoryState::Current } else { DirectoryState::Outdated }
+        let is_current = records.is_empty() && !has_unpublished_successor;
+        (if is_current { DirectoryState::Current } else { DirectoryState::Outdated }, records)
     }
 
-    /// Returns whether this node has no serving permit, and the bucket shows that its directory is outdated.
+    /// Returns whether this node has no serving permit, and there is evidence that its directory is outdated.
     pub(crate) async fn is_outdated_without_permit(&self) -> bool {
         self.ownership.get_serving_permit() != ServingPermit::Granted
-            && timeout(FIRST_ANSWER_TIMEOUT, self.find_state()).await == Ok(DirectoryState::Outdated)
+            && (timeout(FIRST_ANSWER_TIMEOUT, self.find_state()).await)
+                .map_or(self.is_outdated(), |(state, _)| state == DirectoryState::Outdated)
     }
 
     /// With one replica, `cluster resume` also vouches for this node's directory.
     pub(crate) async fn trust_sole_replicas(&self) {
         if !self.cluster.has_other_replicas() {
             self.node.workers.call_all(WorkerRequest::TrustDisk).await;
+        }
+    }
+
+    /// For `cluster resume`, lets the replicas of all reachable nodes vote without an answer of the bucket.
+    pub(crate) async fn accept_unchecked_directories(&self) {
+        self.waive_check().await;
+        let peers = self.node.addresses.list_peer_addresses(self.node.config.node_id);
+        let request = ControlRequest::WaiveDirectoryCheck(self.cluster.descriptor.cluster_id);
+        self.node.call_nodes::<()>(&peers, &request).await;
+    }
+
+    pub(crate) async fn waive_check(&self) {
+        self.is_check_waived.store(true, Ordering::Relaxed);
+        if self.progress.lock().0 == DirectoryState::Unknown {
+            self.set_state(DirectoryState::Unknown, &VoteRestriction::None).await;
         }
     }
 
@@ -124,6 +176,13 @@ impl DirectoryCheck {
                  outdated. If the object store stays unavailable, and node {id} runs on its latest data, run \
                  `tailwater cluster trust-disk {id} --skip-bucket-check`."
             )),
+            (DirectoryState::Unknown, false) if !self.is_check_waived.load(Ordering::Relaxed) => {
+                Some(format!(
+                    "Only the bucket can show whether the directory of node {id} is outdated, so groups with a majority of \
+                 such nodes wait for it. If the object store stays unavailable, and all nodes run on their latest data, \
+                 run `tailwater cluster resume`."
+                ))
+            }
             _ => None,
         }
     }

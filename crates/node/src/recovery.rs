@@ -1,7 +1,6 @@
 //! Startup: loads the last checkpoint, replays the WAL, and decides whether the disk is trusted.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use tailwater_placement::ClusterMap;
 use tailwater_replica_store::{
@@ -17,7 +16,7 @@ use tailwater_types::{LogIndex, Trust};
 use crate::clean_stop::remove_stop_record;
 use crate::cluster::RejoinProgress;
 use crate::identity::Identity;
-use crate::run_history::RunHistory;
+use crate::run_history::{RunHistory, set_flag_file};
 use crate::service::{Service, Shared};
 use crate::wal::SharedWal;
 use crate::{JoinedNode, NodeError, RunningNode, StopClaim, WalCommitter, WorkerParts};
@@ -97,7 +96,6 @@ impl JoinedNode {
             mailboxes: self.node.workers.mailboxes.clone(),
         };
         let (shared, tasks) = Shared::create_with_tasks(&self.node, &identity.descriptor, store, wal);
-        shared.has_lost_claim.store(claim == StopClaim::Lost, Ordering::Relaxed);
         let node = RunningNode::new(self, shared, rejoin_progress, run_history);
         let services = tasks.into_iter().map(|task| Service::new(self, &node, task)).collect();
         let mut workers: Vec<_> =
@@ -182,6 +180,12 @@ impl JoinedNode {
             replayed_batch_count = outcome.replayed_batch_count,
             "recovered the WAL"
         );
+        let was_rejoining = (self.node.environment.disk.read_file(RejoinProgress::PATH))
+            .map_err(NodeError::wrap_io_error("read the file `rejoining`"))?
+            .is_some();
+        if trust != Trust::Verified && !was_rejoining {
+            set_flag_file(&*self.node.environment.disk, RejoinProgress::PATH, true);
+        }
         // Syncing this batch also updates the freshness marker, so an initial voter needs it too.
         // It also moves the end of the log out of a corrupt file, before the node counts as repaired.
         // The previous run may have ended between a checkpoint that replaces a replica and its WAL record.
@@ -203,7 +207,10 @@ impl JoinedNode {
             }
         }
         if claim != StopClaim::Absent {
-            remove_stop_record(&*self.node.environment.disk)?;
+            remove_stop_record(&*self.node.environment.disk, claim)?;
+        }
+        if claim == StopClaim::Lost {
+            run_history.mark_outdated();
         }
         if queue.has_found_corruption() {
             queue.maintain_files().map_err(NodeError::wrap_io_error("remove damaged WAL files"))?;
@@ -212,7 +219,7 @@ impl JoinedNode {
         // A restart during a rejoin finds a verified WAL, but the cached map may still be outdated.
         let mut trusts = groups.iter().filter_map(RecoveredGroup::get_trust).peekable();
         let has_rejoined = trusts.peek().is_some() && trusts.all(|trust| trust == Trust::Verified);
-        let may_be_rejoining = !outcome.is_new && !has_rejoined;
+        let may_be_rejoining = was_rejoining || (!outcome.is_new && !has_rejoined);
         let rejoin_progress = if trust != Trust::Verified || may_be_rejoining {
             RejoinProgress::AwaitingCoordinator
         } else {

@@ -2,20 +2,22 @@
 //!
 //! A serving node publishes its WAL position as a key in `<cluster ID>/positions/`, and then deletes its
 //! other keys. The file `runs` holds the last position of each earlier run of the directory. A directory that
-//! lacks a published position is outdated.
+//! lacks a published position is outdated. The key's object lists the generations of the node's replicas, which
+//! show whether a replica of such a directory has rejoined since.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use tailwater_placement::MemberState;
+use tailwater_replication::ReplicaGenerations;
 use tailwater_storage::{Disk, FileFormat, WalPosition};
 use tailwater_tiering::{BranchId, WriteAccess, get_transfer_timeout};
-use tailwater_types::{NodeId, RunId, Trust};
+use tailwater_types::{NodeId, Priority, RunId, Trust};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::JoinedNode;
@@ -23,9 +25,15 @@ use crate::cluster::{BucketOwnership, ClusterView};
 use crate::local_node::LocalNode;
 use crate::service::Shared;
 use crate::store_binding::StoreBinding;
+use crate::worker_request::WorkerRequest;
 
 const PATH: &str = "runs";
 const FORMAT: FileFormat = FileFormat { magic: *b"TWRH", version: 1, corruption_message: "it is damaged" };
+/// Exists from a lost claim or the discovery of a later position until no replica depends on the directory.
+pub(crate) const OUTDATED_PATH: &str = "outdated";
+const GENERATIONS_FORMAT: FileFormat = FileFormat { magic: *b"TWRG", ..FORMAT };
+/// No directory has this position, so it shows that all directories of a removed node are outdated.
+const REMOVAL_POSITION: WalPosition = WalPosition { run_id: RunId(0), sequence: u64::MAX };
 /// Exceeds the runs of a crash loop, which publish no position.
 const MAX_RUN_COUNT: usize = 4096;
 /// A [`FORMAT`] value of two fixed-width numbers.
@@ -39,9 +47,26 @@ const PUBLICATION_INTERVAL_PER_NODE: Duration = Duration::from_secs(5);
 /// An idle node publishes too, which deletes the key of a late PUT.
 const IDLE_PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
+const LAST_PUBLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The last WAL position of each earlier run of the data directory.
-pub(crate) struct RunHistory(Vec<WalPosition>);
+/// What the data directory records about its earlier runs.
+pub(crate) struct RunHistory {
+    /// The last WAL position of each.
+    tips: Vec<WalPosition>,
+    /// Whether [`OUTDATED_PATH`] exists, or should.
+    is_outdated: AtomicBool,
+}
+
+/// Creates or durably removes the empty file `path`. Blocks on disk. A node must run on a full disk, so it only logs errors.
+pub(crate) fn set_flag_file(disk: &dyn Disk, path: &str, is_set: bool) {
+    let result = match is_set {
+        true => disk.replace_file(path, &[]),
+        false => disk.remove_file(path).and_then(|()| disk.sync_directory("")),
+    };
+    if let Some(error) = result.err().filter(|error| error.kind() != io::ErrorKind::NotFound) {
+        tracing::warn!(%error, "cannot update the file `{path}`");
+    }
+}
 
 fn encode_slot(tip: WalPosition) -> Vec<u8> {
     FORMAT.encode(&[tip.run_id.0, tip.sequence].map(u64::to_le_bytes))
@@ -69,8 +94,9 @@ impl RunHistory {
                 vec![None; MAX_RUN_COUNT]
             }
         };
+        let is_outdated = disk.read_file(OUTDATED_PATH)?.is_some().into();
         if tip.sequence == 0 {
-            return Ok(Self(Vec::new()));
+            return Ok(Self { tips: Vec::new(), is_outdated });
         }
         // The slot of the same run, else an unused one, else the oldest.
         let get_rank = |&index: &usize| match slots[index] {
@@ -81,13 +107,32 @@ impl RunHistory {
         let index = (0..MAX_RUN_COUNT).min_by_key(get_rank).expect("the file has slots");
         disk.open_file(PATH)?.write_and_sync(&encode_slot(tip), (index * SLOT_BYTES) as u64)?;
         slots[index] = Some(tip);
-        Ok(Self(slots.into_iter().flatten().collect()))
+        Ok(Self { tips: slots.into_iter().flatten().collect(), is_outdated })
+    }
+
+    /// Returns whether this run or an earlier one has found evidence of a later directory, which still matters.
+    pub fn is_outdated(&self) -> bool {
+        self.is_outdated.load(Ordering::Relaxed)
+    }
+
+    /// Notes that the caller has created [`OUTDATED_PATH`].
+    pub fn mark_outdated(&self) {
+        self.is_outdated.store(true, Ordering::Relaxed);
+    }
+
+    /// Saves the result of [`Self::is_outdated`] for later runs.
+    pub async fn save_outdated(&self, node: &LocalNode, is_outdated: bool) {
+        if self.is_outdated.swap(is_outdated, Ordering::Relaxed) != is_outdated {
+            let disk = node.environment.disk.clone();
+            let save = move || set_flag_file(&*disk, OUTDATED_PATH, is_outdated);
+            node.environment.executor.run(Priority::Checkpoint, save).await;
+        }
     }
 
     /// Returns whether `position` is neither of the current `run_id` nor in an earlier run of this directory.
     pub fn lacks_position(&self, run_id: RunId, position: WalPosition) -> bool {
         position.run_id != run_id
-            && !self.0.iter().any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
+            && !self.tips.iter().any(|tip| tip.run_id == position.run_id && tip.sequence >= position.sequence)
     }
 }
 
@@ -110,7 +155,9 @@ impl PositionRecord {
     }
 
     fn is_replaced(&self, records: &[Self]) -> bool {
-        records.iter().any(|other| other.position.run_id == self.position.run_id && other.path > self.path)
+        let is_same_run =
+            |other: &Self| (other.node, other.position.run_id) == (self.node, self.position.run_id);
+        records.iter().any(|other| is_same_run(other) && other.path > self.path)
     }
 }
 
@@ -135,28 +182,69 @@ impl PositionRecords {
         Path::from(format!("{cluster_id}/positions"))
     }
 
-    /// `attempt` keeps a retry from reusing a key.
-    async fn publish_position(
+    /// The random suffix keeps a retry from reusing a key.
+    async fn put_position(
         &self,
-        sequence: u64,
+        node: NodeId,
+        WalPosition { run_id, sequence }: WalPosition,
         branch_id: BranchId,
-        attempt: u64,
-    ) -> object_store::Result<()> {
-        let (node, run_id, store) =
-            (self.node.config.node_id, self.node.environment.run_id, &self.node.environment.object_store);
+        content: PutPayload,
+    ) -> object_store::Result<Path> {
+        let suffix = self.node.generate_random_number();
         let path = self
             .build_position_prefix()
             .join(node.to_string())
-            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{attempt:016x}", run_id.0));
-        store.put(&path, PutPayload::new()).await?;
-        let (records, map) = (self.list_position_records().await?, self.cluster.get_map());
-        let is_removed = |node| map.get_member_state(node) == MemberState::Removed;
+            .join(format!("{:016x}-{sequence:016x}-{branch_id}-{suffix:016x}", run_id.0));
+        self.node.environment.object_store.put(&path, content).await?;
+        Ok(path)
+    }
+
+    async fn put_own_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<Path> {
+        let shards = self.node.workers.call_all(WorkerRequest::ListOwnGenerations).await;
+        let content =
+            GENERATIONS_FORMAT.encode(&shards.into_iter().flatten().collect::<ReplicaGenerations>());
+        let position = WalPosition { run_id: self.node.environment.run_id, sequence };
+        self.put_position(self.node.config.node_id, position, branch_id, content.into()).await
+    }
+
+    /// Also replaces the positions of each removed node with [`REMOVAL_POSITION`].
+    async fn publish_position(&self, sequence: u64, branch_id: BranchId) -> object_store::Result<()> {
+        let path = self.put_own_position(sequence, branch_id).await?;
+        let (mut records, map) = (self.list_position_records().await?, self.cluster.get_map());
+        let is_removed =
+            |node| map.members.get(&node).is_some_and(|member| member.state == MemberState::Removed);
+        for &node in map.members.keys().filter(|&&node| is_removed(node)) {
+            if !records.iter().any(|record| (record.node, record.position) == (node, REMOVAL_POSITION)) {
+                let path = self.put_position(node, REMOVAL_POSITION, branch_id, PutPayload::new()).await?;
+                records.extend(PositionRecord::parse_path(path));
+            }
+        }
         for record in records.iter().filter(|record| record.path != path) {
-            if record.node == node || is_removed(record.node) || record.is_replaced(&records) {
-                store.delete(&record.path).await?;
+            let is_replaced = match is_removed(record.node) {
+                true => record.position != REMOVAL_POSITION,
+                false => record.node == self.node.config.node_id,
+            };
+            if is_replaced || record.is_replaced(&records) {
+                self.node.environment.object_store.delete(&record.path).await?;
             }
         }
         Ok(())
+    }
+
+    /// Returns the highest generation of each replica in `records`, unless one is unreadable. Those of removed
+    /// nodes and of earlier releases are empty.
+    pub(crate) async fn load_generations(&self, records: &[PositionRecord]) -> Option<ReplicaGenerations> {
+        let mut highest_generations = ReplicaGenerations::new();
+        for record in records {
+            let response = self.node.environment.object_store.get(&record.path).await.ok()?;
+            let generations: ReplicaGenerations =
+                GENERATIONS_FORMAT.decode(&response.bytes().await.ok()?).ok()?;
+            for (group, generation) in generations {
+                let highest = highest_generations.entry(group).or_default();
+                *highest = generation.max(*highest);
+            }
+        }
+        Some(highest_generations)
     }
 
     async fn list_position_records(&self) -> object_store::Result<Vec<PositionRecord>> {
@@ -183,6 +271,8 @@ pub(crate) struct PositionPublisher {
     ownership: Arc<BucketOwnership>,
     position_records: Arc<PositionRecords>,
     shared: Arc<Shared>,
+    /// Whether this run has tried to publish a position.
+    has_voted: AtomicBool,
 }
 
 impl PositionPublisher {
@@ -192,41 +282,54 @@ impl PositionPublisher {
             ownership: joined.ownership.clone(),
             position_records: joined.position_records.clone(),
             shared: shared.clone(),
+            has_voted: AtomicBool::new(false),
         }
     }
 
     /// An old directory looks verified until a leader refuses it, so the node must be voting in two polls.
     pub(crate) async fn publish_wal_positions(&self) {
         let (mut published, mut was_voting) = ((self.shared.wal.recovered_sequence, Instant::now()), false);
-        for poll_index in 0u64.. {
+        loop {
             sleep(POLL_INTERVAL).await;
             let sequence = self.shared.wal.synced_sequence.load(Ordering::Acquire);
             let is_voting = (sequence > published.0 || published.1.elapsed() >= IDLE_PUBLICATION_INTERVAL)
                 && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
                 && self.is_voting().await;
-            if std::mem::replace(&mut was_voting, is_voting)
-                && is_voting
-                && let Ok(Ok(())) = timeout(
-                    get_transfer_timeout(0),
-                    self.position_records.publish_position(
-                        sequence,
-                        self.ownership.get_branch_id().unwrap_or_default(),
-                        poll_index,
-                    ),
-                )
-                .await
-            {
+            if !std::mem::replace(&mut was_voting, is_voting) || !is_voting {
+                continue;
+            }
+            self.has_voted.store(true, Ordering::Relaxed);
+            let branch_id = self.ownership.get_branch_id().unwrap_or_default();
+            let publication = self.position_records.publish_position(sequence, branch_id);
+            if let Ok(Ok(())) = timeout(get_transfer_timeout(0), publication).await {
                 (published, was_voting) = ((sequence, Instant::now()), false);
                 sleep(PUBLICATION_INTERVAL_PER_NODE * self.node.addresses.count_nodes() as u32).await;
             }
         }
     }
 
+    /// Publishes the end of the closed WAL, which reveals every copy from before a clean stop.
+    pub(crate) async fn publish_last_position(&self) {
+        if self.has_voted.load(Ordering::Relaxed)
+            && self.ownership.get_write_access(Duration::MAX) > WriteAccess::None
+        {
+            let sequence = self.shared.wal.synced_sequence.load(Ordering::Acquire);
+            let branch_id = self.ownership.get_branch_id().unwrap_or_default();
+            let put = self.position_records.put_own_position(sequence, branch_id);
+            if !matches!(timeout(LAST_PUBLICATION_TIMEOUT, put).await, Ok(Ok(_))) {
+                tracing::warn!("cannot publish the last WAL position");
+            }
+        }
+    }
+
+    /// A drained node counts too, so that its position reveals the copies that still have replicas.
     async fn is_voting(&self) -> bool {
         let statuses = self.node.workers.list_group_statuses().await;
-        statuses
-            .iter()
-            .any(|status| status.trust == Trust::Verified && (status.is_available || status.has_live_leader))
+        let state = self.position_records.cluster.get_map().get_member_state(self.node.config.node_id);
+        (statuses.is_empty() && state == MemberState::Draining)
+            || statuses.iter().any(|status| {
+                status.trust == Trust::Verified && (status.is_available || status.has_live_leader)
+            })
     }
 }
 

@@ -56,7 +56,7 @@ impl RunningNode {
             forced_recovery: ForcedRecovery::new(joined, &shared.tiering, &directory_check),
             store_monitor: StoreMonitor::new(joined, &shared),
             disk_monitor: DiskMonitor::new(joined, &shared),
-            disk_trust: DiskTrust::new(joined, &shared, &run_history),
+            disk_trust: DiskTrust::new(joined, &run_history),
             position_publisher: PositionPublisher::new(joined, &shared),
             retention: RetentionAgreement::new(joined),
             directory_check,

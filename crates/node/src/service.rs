@@ -35,8 +35,6 @@ pub(crate) struct Shared {
     pub maintenance_jobs: UnboundedSender<MaintenanceJob>,
     pub cluster_messages: Sender<(NodeId, Bytes)>,
     pub incumbents: crate::duplicates::Incumbents,
-    /// Whether another process has claimed the clean stop that this run started from.
-    pub has_lost_claim: AtomicBool,
     pub is_disk_full: AtomicBool,
     pub disk_health: crate::repair::DiskHealth,
     pub is_cut_off_from_store: AtomicBool,
@@ -82,7 +80,6 @@ impl Shared {
             tiering: create_tiering_context(node, descriptor, store.clone()),
             checkpoints: CheckpointState::default(),
             is_disk_full: AtomicBool::new(false),
-            has_lost_claim: AtomicBool::new(false),
             incumbents: Default::default(),
             disk_health: Default::default(),
             is_cut_off_from_store: AtomicBool::new(false),

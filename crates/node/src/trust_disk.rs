@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use serde::{Deserialize, Serialize};
+use tailwater_placement::GroupPlacement;
 use tailwater_storage::WalPosition;
 use tailwater_types::{GroupId, MemberGeneration, NodeId};
 
@@ -15,7 +15,6 @@ use crate::cluster::ClusterView;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
 use crate::run_history::{PositionRecords, RunHistory};
-use crate::service::Shared;
 use crate::worker_request::WorkerRequest;
 use crate::{JoinedNode, NodeStatus};
 
@@ -100,13 +99,12 @@ impl TrustRequester {
 /// Answers a [`TrustRequester`] from this node's replicas.
 pub(crate) struct DiskTrust {
     node: Arc<LocalNode>,
-    shared: Arc<Shared>,
     run_history: Arc<RunHistory>,
 }
 
 impl DiskTrust {
-    pub(crate) fn new(joined: &JoinedNode, shared: &Arc<Shared>, run_history: &Arc<RunHistory>) -> Self {
-        Self { node: joined.node.clone(), shared: shared.clone(), run_history: run_history.clone() }
+    pub(crate) fn new(joined: &JoinedNode, run_history: &Arc<RunHistory>) -> Self {
+        Self { node: joined.node.clone(), run_history: run_history.clone() }
     }
 
     /// Returns the generation of `node` in each of this node's logs.
@@ -125,15 +123,20 @@ impl DiskTrust {
 
     /// Returns the number of trusted replicas, or the evidence that this directory is outdated.
     pub(crate) async fn trust_own_disk(&self, evidence: DiskEvidence) -> Result<usize, String> {
-        if self.shared.has_lost_claim.load(Ordering::Relaxed) {
-            return Err("another process has claimed its clean stop".into());
-        }
         let is_foreign =
             |position: &WalPosition| self.run_history.lacks_position(self.node.environment.run_id, *position);
-        if let Some(WalPosition { sequence, run_id }) =
-            evidence.published_positions.into_iter().find(is_foreign)
-        {
-            return Err(format!("it lacks WAL batch {sequence} of run {run_id}, which the bucket records"));
+        let position = evidence.published_positions.into_iter().find(is_foreign);
+        let mut causes = Vec::from_iter(position.map(|WalPosition { sequence, run_id }| {
+            format!("it lacks WAL batch {sequence} of run {run_id}, which the bucket records")
+        }));
+        if self.run_history.is_outdated() {
+            causes.push(
+                "a start has found that another process claimed its clean stop or published a later position"
+                    .into(),
+            );
+        }
+        if !causes.is_empty() {
+            return Err(causes.join(", and "));
         }
         let mut members = BTreeMap::<usize, Vec<_>>::new();
         for (group, member) in evidence.generations {
@@ -183,4 +186,28 @@ pub(crate) fn list_remedies(nodes: &[NodeStatus]) -> Vec<String> {
         }
     }
     remedies
+}
+
+/// Returns the remedy if unreachable nodes and lost replicas are a majority in one of `leaderless_groups`.
+pub(crate) fn describe_lost_majority<'a>(
+    nodes: &[NodeStatus],
+    mut leaderless_groups: impl Iterator<Item = &'a GroupPlacement>,
+) -> Option<String> {
+    let list_ids = |is_listed: fn(&NodeStatus) -> bool| -> Vec<u32> {
+        nodes.iter().filter(|node| is_listed(node)).map(|node| node.id).collect()
+    };
+    let (unreachable_ids, lost_ids) =
+        (list_ids(|node| !node.is_reachable), list_ids(|node| node.lost_replica_count > 0));
+    let is_missing = |node: &&NodeId| unreachable_ids.contains(&node.0) || lost_ids.contains(&node.0);
+    leaderless_groups
+        .find(|group| 2 * group.voters.iter().filter(is_missing).count() > group.voters.len())?;
+    let cause = match lost_ids.is_empty() {
+        true => format!(
+            "Groups lack a majority without the unreachable nodes {unreachable_ids:?}. Start or reconnect them"
+        ),
+        false => format!(
+            "Groups lack a majority, because the nodes {lost_ids:?} have empty, damaged or outdated disks. Start them on their latest data"
+        ),
+    };
+    Some(format!("{cause}. If that is impossible, run `tailwater cluster recover`."))
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use futures::channel::oneshot::{self, Sender};
 use tailwater_placement::ClusterMap;
 use tailwater_replication::{
-    DependentCounts, DirectoryState, GroupStatus, ReplicaReport, ShardHealth, ShardStats, UncommittedPage,
-    ZoneMap,
+    DependentCounts, DirectoryState, GroupStatus, ReplicaGenerations, ReplicaReport, ShardHealth, ShardStats,
+    UncommittedPage, VoteRestriction, ZoneMap,
 };
 use tailwater_router::RouterStats;
 use tailwater_streams::{ClusterMetadata, Command, GroupTime};
@@ -41,7 +41,8 @@ pub enum WorkerRequest {
     ListGenerations(NodeId, Sender<Vec<(GroupId, MemberGeneration)>>),
     FindSupersededGroup(Vec<(GroupId, MemberGeneration)>, Sender<Option<GroupId>>),
     TrustDisk(Sender<usize>),
-    SetDirectoryState(DirectoryState, Sender<DependentCounts>),
+    SetDirectoryState(DirectoryState, VoteRestriction, Sender<DependentCounts>),
+    ListOwnGenerations(Sender<ReplicaGenerations>),
 
     FindLedClusterMetadata(Sender<Option<(Term, ClusterMetadata)>>),
     ReportLedGroups(Sender<LedGroupReport>),
@@ -92,7 +93,10 @@ impl WorkerRequest {
                 send_reply(sender, shard.find_superseded_group(&members))
             }
             Self::TrustDisk(sender) => send_reply(sender, shard.trust_disk()),
-            Self::SetDirectoryState(state, sender) => send_reply(sender, shard.set_directory_state(state)),
+            Self::SetDirectoryState(state, restriction, sender) => {
+                send_reply(sender, shard.set_directory_state(state, restriction))
+            }
+            Self::ListOwnGenerations(sender) => send_reply(sender, shard.list_own_generations()),
 
             Self::FindLedClusterMetadata(sender) => send_reply(sender, shard.find_led_cluster_metadata()),
             Self::ReportLedGroups(sender) => send_reply(sender, report_led_groups(context)),

@@ -1,11 +1,11 @@
 //! The planner's knowledge from reports. None of it is stored: a new leader collects it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tailwater_types::{GroupId, NodeId};
 
-use crate::{ClusterMap, GroupReport, MapVersion, NodeReport, get_report_interval};
+use crate::{ClusterMap, GroupReport, MapVersion, MemberState, NodeReport, get_report_interval};
 
 /// A node is down, and a report is outdated, after this many report intervals.
 const MISSED_REPORT_COUNT: u32 = 3;
@@ -38,6 +38,8 @@ pub(crate) struct Observations {
     now: Duration,
     silence_timeout: Duration,
     nodes: BTreeMap<NodeId, NodeObservation>,
+    /// They have no replicas, so only an old copy of their directory can report a group.
+    removed_nodes: BTreeSet<NodeId>,
     /// Indexed by group ID.
     groups: Vec<Option<GroupObservation>>,
 }
@@ -49,6 +51,8 @@ impl Observations {
         self.silence_timeout = MISSED_REPORT_COUNT * get_report_interval(map.iter_members().count());
         self.groups.resize(map.groups.len(), None);
         self.nodes.retain(|node, _| map.members.contains_key(node));
+        let removed_members = map.members.iter().filter(|(_, member)| member.state == MemberState::Removed);
+        self.removed_nodes = removed_members.map(|(&node, _)| node).collect();
         for &node in map.members.keys() {
             let unobserved = NodeObservation { last_contact_at: now, up_since: None, report: None };
             let observation = self.nodes.entry(node).or_insert(unobserved);
@@ -62,6 +66,9 @@ impl Observations {
     pub fn add_report(&mut self, leader: NodeId, mut report: NodeReport, now: Duration) {
         self.now = now;
         self.note_contact(leader);
+        if self.removed_nodes.contains(&leader) {
+            report.groups.clear();
+        }
         for group in std::mem::take(&mut report.groups) {
             for &node in group.voters.iter().filter(|node| !group.unhealthy_voters.contains(node)) {
                 self.note_contact(node);

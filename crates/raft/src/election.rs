@@ -66,12 +66,21 @@ impl Replica {
         self.role = Role::Candidate(Box::new(Election { phase, grants: SmallVec::new() }));
         self.request_votes(phase, environment);
         // The own grant is a message too, so that it counts only after the new term is durable.
-        let body = self.build_vote_response(phase, true, self.run_id);
+        let body = self.build_vote_response(phase, true, self.run_id, environment);
         environment.send(self.node, RaftMessage { term: self.get_election_term(phase), body });
     }
 
-    fn build_vote_response(&self, phase: VotePhase, is_granted: bool, run_id: RunId) -> RaftBody {
-        let (generation, rejoin) = (self.hard_state.generation, self.get_rejoin());
+    fn build_vote_response(
+        &self,
+        phase: VotePhase,
+        is_granted: bool,
+        run_id: RunId,
+        environment: &impl Environment,
+    ) -> RaftBody {
+        let (generation, mut rejoin) = (self.hard_state.generation, self.get_rejoin());
+        if let Some(rejoin) = rejoin.as_mut().filter(|rejoin| !rejoin.is_trusted) {
+            rejoin.is_lost |= environment.is_disk_suspected(&self.hard_state);
+        }
         RaftBody::VoteResponse { phase, is_granted, run_id, generation, rejoin }
     }
 
@@ -113,7 +122,7 @@ impl Replica {
             self.update_hard_state(|hard_state| hard_state.has_voted = true);
             self.role = Role::Follower { leader: None };
         }
-        let body = self.build_vote_response(phase, is_granted, run_id);
+        let body = self.build_vote_response(phase, is_granted, run_id, environment);
         environment
             .send(candidate, RaftMessage { term: if is_granted { term } else { self.get_term() }, body });
     }

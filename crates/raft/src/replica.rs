@@ -29,6 +29,12 @@ pub trait Environment {
     /// true for entries that earlier calls could not send.
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool;
 
+    /// Returns whether the owner suspects that the replica with `hard_state` is outdated. If so, an unverified
+    /// replica votes as [`Trust::Lost`].
+    fn is_disk_suspected(&self, _hard_state: &HardState) -> bool {
+        false
+    }
+
     /// Returns the size up to which an append holds more than one entry.
     fn get_max_append_bytes(&self) -> usize {
         DEFAULT_MAX_APPEND_BYTES

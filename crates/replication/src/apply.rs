@@ -26,6 +26,8 @@ pub(crate) struct ApplyProgress {
     applied_index: LogIndex,
     /// The commit index in the last append from a leader.
     leader_commit_index: LogIndex,
+    /// Whether the replica has lacked committed entries after every append of this run. `None` before the first.
+    lags_since_start: Option<bool>,
     /// The last entry whose rows were requested ahead of its application.
     prefetched_index: LogIndex,
     /// Whether the leader's last append had entries. Its next heartbeat has none.
@@ -64,6 +66,18 @@ impl Group {
         (self.is_leader_alive(context.now) || self.is_frozen())
             && (commit_index < self.apply.leader_commit_index
                 || commit_index > self.apply.applied_index + MAX_UNAPPLIED_ENTRY_COUNT)
+    }
+
+    /// Runs after the replica has handled an append of its leader.
+    pub(crate) fn update_initial_lag(&mut self) {
+        let is_lagging = self.replica.get_commit_index() < self.apply.leader_commit_index;
+        *self.apply.lags_since_start.get_or_insert(true) &= is_lagging;
+    }
+
+    /// Returns whether this follower has not caught up in this run. One that hears no leader counts only at first.
+    pub(crate) fn has_initial_lag(&self, context: &Context) -> bool {
+        !self.replica.is_leader()
+            && self.apply.lags_since_start.unwrap_or(context.now < crate::config::GROUP_TIMEOUT)
     }
 
     /// No request waits for a follower's state, so it applies in batches, at the latest on the leader's

@@ -2,9 +2,12 @@
 //!
 //! Those are the unverified ones, and each *sole voter*, which is a quorum by itself.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use rustc_hash::FxHashSet;
-use tailwater_raft::has_quorum;
-use tailwater_types::{GroupId, Trust};
+use tailwater_raft::{HardState, get_epoch, has_quorum};
+use tailwater_types::{Generation, GroupId, Trust};
 
 use crate::Shard;
 use crate::group::{Context, Group};
@@ -23,6 +26,25 @@ pub enum DirectoryState {
     Current,
 }
 
+/// The epoch and generation of each replica and tombstone of one directory. They order a node's directories.
+pub type ReplicaGenerations = BTreeMap<GroupId, (u32, Generation)>;
+
+/// Which unverified replicas vote as lost, so that a majority of outdated ones cannot win a unanimous election.
+#[derive(Debug, Clone, Default)]
+pub enum VoteRestriction {
+    /// The bucket has not shown which of them are current.
+    #[default]
+    All,
+    /// Those that have not rejoined since another directory had these generations.
+    UpTo(Arc<ReplicaGenerations>),
+    /// None does.
+    None,
+}
+
+fn get_generation(hard_state: &HardState) -> (u32, Generation) {
+    (get_epoch(hard_state.term), hard_state.generation)
+}
+
 /// Counts the replicas that a [`DirectoryState`] still applies to.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct DependentCounts {
@@ -37,6 +59,22 @@ pub(crate) struct DirectoryDependents {
     /// The groups whose replica has depended on the directory since the start of this run.
     pub(crate) groups: FxHashSet<GroupId>,
     state: DirectoryState,
+    vote_restriction: VoteRestriction,
+}
+
+impl Context {
+    /// Applies the [`VoteRestriction`]. The metadata group is exempt, because only its leader can detect and
+    /// accept a copy of the whole cluster.
+    pub(crate) fn is_replica_suspected(&self, group: GroupId, hard_state: &HardState) -> bool {
+        let is_restricted = match &self.directory.vote_restriction {
+            VoteRestriction::All => true,
+            VoteRestriction::UpTo(generations) => {
+                generations.get(&group) >= Some(&get_generation(hard_state))
+            }
+            VoteRestriction::None => false,
+        };
+        is_restricted && group.0 < self.config.group_count && self.directory.groups.contains(&group)
+    }
 }
 
 impl Group {
@@ -77,13 +115,22 @@ impl Shard {
     pub fn require_directory_check(&mut self, exempt_group: Option<GroupId>) {
         let ids = self.groups.iter().map(|group| group.id);
         self.context.directory.groups = ids.filter(|&id| Some(id) != exempt_group).collect();
-        self.set_directory_state(DirectoryState::Unchecked);
+        self.set_directory_state(DirectoryState::Unchecked, VoteRestriction::All);
+    }
+
+    /// Returns this shard's part of the directory's generations.
+    pub fn list_own_generations(&self) -> ReplicaGenerations {
+        self.groups.iter().map(|group| (group.id, get_generation(group.replica.get_hard_state()))).collect()
     }
 
     /// Records the result of a check.
-    pub fn set_directory_state(&mut self, state: DirectoryState) -> DependentCounts {
+    pub fn set_directory_state(
+        &mut self,
+        state: DirectoryState,
+        vote_restriction: VoteRestriction,
+    ) -> DependentCounts {
         let context = &mut self.context;
-        context.directory.state = state;
+        (context.directory.state, context.directory.vote_restriction) = (state, vote_restriction);
         let is_dependent = |group: &&Group| group.get_directory_state(context) != DirectoryState::Current;
         let ids: Vec<_> = self.groups.iter().filter(is_dependent).map(|group| group.id).collect();
         context.directory.groups = ids.iter().copied().collect();

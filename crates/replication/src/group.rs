@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, Replica};
+use tailwater_raft::{DEFAULT_MAX_APPEND_BYTES, Environment, HardState, Replica};
 use tailwater_streams::{MachineConfig, StateMachines};
 use tailwater_types::{Fitness, GroupId, NodeId, RaftMessage, Reply};
 
@@ -113,6 +113,10 @@ impl Environment for ReplicaEnvironment<'_> {
     fn reserve_send_bytes(&mut self, node: NodeId, byte_count: usize, is_catch_up: bool) -> bool {
         self.context.health.is_up(node)
             && (!is_catch_up || self.context.catch_up_budget.reserve_bytes(node, byte_count))
+    }
+
+    fn is_disk_suspected(&self, hard_state: &HardState) -> bool {
+        self.context.is_replica_suspected(self.group, hard_state)
     }
 
     fn get_max_append_bytes(&self) -> usize {

@@ -139,10 +139,14 @@ impl Group {
             }
             _ => {}
         }
+        let is_current_append = is_current && matches!(message.body, RaftBody::Append { .. });
         let previous_state = *self.replica.get_hard_state();
         self.call_replica(context, |replica, environment| {
             replica.receive_message(from, message, environment)
         });
+        if is_current_append {
+            self.update_initial_lag();
+        }
         let state = self.replica.get_hard_state();
         if state.removed_at.is_some() && previous_state.removed_at.is_none() {
             return self.begin_removal(context);

@@ -129,6 +129,15 @@ impl Shard {
         })
     }
 
+    /// Counts the voters of stream groups that have not caught up with a leader since this node started.
+    pub fn count_initially_lagging_voters(&self) -> usize {
+        let own_node = self.context.config.node_id;
+        self.iter_stream_groups()
+            .filter(|group| is_voter(group.replica.get_log().get_membership(), own_node))
+            .filter(|group| group.has_initial_lag(&self.context))
+            .count()
+    }
+
     /// Iterates over the stream groups that this shard leads and in which it has applied all earlier terms.
     pub fn iter_led_groups(&self) -> impl Iterator<Item = LedGroup> {
         self.iter_stream_groups().filter_map(|group| {

@@ -62,6 +62,7 @@ impl ClusterView {
         let cached = Arc::new(map.unwrap_or_else(|| CachedMap::new(ClusterMap::create_initial(descriptor))));
         cached.map.members.iter().for_each(|(&id, member)| node.addresses.set_address(id, &member.address));
         node.addresses.set_address(node.config.node_id, &node.config.address);
+        node.addresses.set_member_states(cached.map.members.iter().map(|(&id, member)| (id, member.state)));
         let map_changed = Notify::new();
         map_changed.notify_one();
         Self {
@@ -97,6 +98,7 @@ impl ClusterView {
                 self.node.addresses.set_address(node, &member.address);
             }
         }
+        self.node.addresses.set_member_states(map.members.iter().map(|(&id, member)| (id, member.state)));
         *current = Arc::new(cached);
         self.map_changed.notify_one();
         // Workers read the whole map when they start. The lock keeps these calls in order.

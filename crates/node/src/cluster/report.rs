@@ -2,19 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tailwater_placement::{ClusterMap, GroupPlacement, GroupReport, MemberState, NodeReport, NodeUsage};
 use tailwater_replication::GroupStatus;
-use tailwater_types::{GroupId, NodeId, SegmentId, Trust};
+use tailwater_types::{GroupId, NodeId, Priority, SegmentId, Trust};
 use tokio::time::Instant;
 
 use super::{BucketOwnership, ClusterView, ServingPermit};
 use crate::JoinedNode;
 use crate::directory_check::DirectoryCheck;
-use crate::health::HealthMonitor;
+use crate::health::{HealthMonitor, Impairment};
 use crate::local_node::LocalNode;
+use crate::run_history::set_flag_file;
 use crate::service::Shared;
 use crate::worker::ShardContext;
 use crate::worker_request::WorkerRequest;
@@ -60,6 +62,11 @@ pub(crate) enum RejoinProgress {
     Verifying(BTreeSet<GroupId>),
 }
 
+impl RejoinProgress {
+    /// Exists until the rejoin has finished. The replicas cannot show that, because some may be missing.
+    pub(crate) const PATH: &str = "rejoining";
+}
+
 /// One shard's share of a report.
 #[derive(Default)]
 pub struct ShardSummary {
@@ -70,6 +77,7 @@ pub struct ShardSummary {
     replica_count: usize,
     unverified_replica_count: usize,
     lost_replica_count: usize,
+    initially_lagging_count: usize,
     upload_backlog_segments: u64,
     first_uncommitted_segments: Vec<(GroupId, SegmentId)>,
 }
@@ -87,6 +95,7 @@ pub(crate) fn summarize_shard(context: &mut ShardContext) -> ShardSummary {
             .extend((status.is_available || status.has_live_leader).then_some(status.group));
         summary.led_groups.extend(status.is_available.then_some(status));
     }
+    summary.initially_lagging_count = context.shard.count_initially_lagging_voters();
     summary.upload_backlog_segments = crate::status::count_backlog_segments(context);
     summary.first_uncommitted_segments = context
         .shard
@@ -135,6 +144,8 @@ pub(crate) struct Reporter {
     health: Arc<HealthMonitor>,
     directory_check: Arc<DirectoryCheck>,
     rejoin_progress: Mutex<RejoinProgress>,
+    /// Whether every voter has caught up once. Until then, stopping another node can stop a group.
+    has_caught_up: AtomicBool,
     load_meter: Mutex<LoadMeter>,
 }
 
@@ -154,6 +165,7 @@ impl Reporter {
             health: health.clone(),
             directory_check: directory_check.clone(),
             rejoin_progress: Mutex::new(rejoin_progress),
+            has_caught_up: AtomicBool::new(false),
             load_meter: Mutex::default(),
         }
     }
@@ -181,14 +193,22 @@ impl Reporter {
             !is_verified[group.0 as usize] && placement.is_lasting_voter(node_id)
         };
         let missing_count = map.iter_groups().filter(is_missing).count();
-        match &mut *self.rejoin_progress.lock() {
+        let mut progress = self.rejoin_progress.lock();
+        match &mut *progress {
             RejoinProgress::Finished => missing_count,
             RejoinProgress::AwaitingCoordinator => missing_count.max(1),
             RejoinProgress::Verifying(groups) => {
                 groups.retain(|&group| {
                     !is_verified[group.0 as usize] && map.get_group(group).list_nodes().contains(&node_id)
                 });
-                missing_count.max(groups.len())
+                let unverified_count = groups.len();
+                if unverified_count == 0 {
+                    *progress = RejoinProgress::Finished;
+                    let (environment, disk) = (&self.node.environment, self.node.environment.disk.clone());
+                    let remove_file = move || set_flag_file(&*disk, RejoinProgress::PATH, false);
+                    environment.executor.spawn(Priority::Checkpoint, Box::new(remove_file));
+                }
+                missing_count.max(unverified_count)
             }
         }
     }
@@ -199,22 +219,38 @@ impl Reporter {
         self.count_missing_voters(&self.cluster.get_map(), &summaries)
     }
 
-    fn describe_unreadiness(&self, map: &ClusterMap, missing_voter_count: usize) -> Option<String> {
+    fn describe_unreadiness(&self, map: &ClusterMap, summaries: &[ShardSummary]) -> Option<String> {
+        let missing_voter_count = self.count_missing_voters(map, summaries);
+        let lagging_count: usize = summaries.iter().map(|summary| summary.initially_lagging_count).sum();
+        self.has_caught_up.fetch_or(missing_voter_count + lagging_count == 0, Ordering::Relaxed);
+        let is_catching_up = !self.has_caught_up.load(Ordering::Relaxed);
         match map.get_member_state(self.node.config.node_id) {
             MemberState::Draining | MemberState::Removing => Some("the node is being drained".into()),
             MemberState::Removed => Some("the node is not a member of the cluster".into()),
             _ if self.health.is_stopping() => Some("the node is shutting down".into()),
+            // Without the bucket, unverified replicas wait for the same cause as the permit.
+            _ if self.health.get_impairment() == Some(Impairment::AwaitingPermit) => {
+                Some(Impairment::AwaitingPermit.to_string())
+            }
             MemberState::Active | MemberState::Dead => (missing_voter_count > 0)
                 .then(|| format!("{missing_voter_count} replicas are not verified yet"))
-                .or_else(|| Some(self.health.get_impairment()?.to_string())),
+                .or_else(|| {
+                    Some(
+                        self.health
+                            .get_impairment()
+                            .or(is_catching_up.then_some(Impairment::CatchingUp))?
+                            .to_string(),
+                    )
+                }),
         }
     }
 
     /// Returns why a load balancer should not send requests to this node, if there is a cause.
     pub(crate) async fn find_unready_cause(&self) -> Option<String> {
-        let missing_voter_count = self.get_missing_voter_count().await;
+        let map = self.cluster.get_map();
+        let summaries = self.node.workers.call_all(WorkerRequest::SummarizeShard).await;
         self.health.assess_health().await;
-        self.describe_unreadiness(&self.cluster.get_map(), missing_voter_count)
+        self.describe_unreadiness(&map, &summaries)
     }
 
     pub(crate) async fn build_report(&self) -> NodeReport {
@@ -226,11 +262,11 @@ impl Reporter {
         let mut unverified_replica_count: usize =
             summaries.iter().map(|summary| summary.unverified_replica_count).sum();
         let mut lost_replica_count: usize = summaries.iter().map(|summary| summary.lost_replica_count).sum();
-        if shared.has_lost_claim.load(std::sync::atomic::Ordering::Relaxed) {
+        if self.directory_check.is_outdated() {
             lost_replica_count += std::mem::take(&mut unverified_replica_count);
         }
         let usage = NodeUsage {
-            is_ready: self.describe_unreadiness(&map, self.count_missing_voters(&map, &summaries)).is_none(),
+            is_ready: self.describe_unreadiness(&map, &summaries).is_none(),
             awaits_permit: self.ownership.get_serving_permit() == ServingPermit::Pending,
             worker_count: summaries.len(),
             replica_count: summaries.iter().map(|summary| summary.replica_count).sum(),

@@ -13,7 +13,7 @@ use super::{BucketOwnership, ClusterView, Reporter};
 use crate::NodeConfig;
 use crate::control::ControlRequest;
 use crate::local_node::LocalNode;
-use crate::trust_disk::list_remedies;
+use crate::trust_disk::{describe_lost_majority, list_remedies};
 
 /// Up to this many nodes are asked directly. A larger cluster is described from the coordinator's
 /// last reports, if there is a coordinator.
@@ -252,6 +252,11 @@ impl StatusCollector {
         let is_available = leaders.len() == stream_groups.len() && coordinator.is_some();
         let mut remedies = if is_available { Vec::new() } else { list_remedies(&nodes) };
         remedies.extend(reports.values().filter_map(|report| report.remedy.clone()));
+        if remedies.is_empty() {
+            let groups = unavailable_ids.iter().chain(&unknown_ids).map(|&id| GroupId(id));
+            let groups = groups.chain(coordinator.is_none().then_some(metadata_group));
+            remedies.extend(describe_lost_majority(&nodes, groups.map(|group| map.get_group(group))));
+        }
         remedies.extend((!waiting_groups.is_empty()).then(|| PENDING_PERMIT_REMEDY.into()));
         let missing_objects = reports.values().map(|report| report.usage.missing_object_count).sum();
         if missing_objects > 0 {

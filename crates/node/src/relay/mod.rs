@@ -19,7 +19,7 @@ use self::path::{Path, PathAction};
 use crate::local_node::LocalNode;
 use crate::{AddressBook, Dispatcher, Event, Mailboxes, PeerSender};
 
-/// A node relays only through this many nodes, which follow it in the order of IDs. Otherwise slow
+/// A node relays only through this many nodes, which follow it in the order of IDs, active ones first. Otherwise slow
 /// paths, and each search for a dead node, would open connections to the whole cluster.
 const MAX_CANDIDATE_COUNT: usize = 8;
 /// In a larger cluster, the timers of all paths slow down in proportion. A node that stalls is probed
@@ -223,6 +223,7 @@ impl<S: PeerSender> RelayingSender<S> {
         if nodes.len() > MAX_CANDIDATE_COUNT {
             let first_index = nodes.partition_point(|&node| node < self.node_id);
             nodes.rotate_left(first_index);
+            nodes.sort_by_cached_key(|&node| !self.addresses.is_active(node));
             nodes.truncate(MAX_CANDIDATE_COUNT);
         }
         let (working_nodes, other_nodes): (Vec<_>, Vec<_>) = nodes.into_iter().partition(is_working);

@@ -130,7 +130,7 @@ fn verify_only_first_successor_of_clean_stop() {
             // The second round restarts each after a crash.
             for _ in 0..2 {
                 assert_eq!(get_startup_trust(&mut launcher, &successors[0]).await, Trust::Verified);
-                assert_eq!(get_startup_trust(&mut launcher, &successors[1]).await, Trust::Unverified);
+                assert_eq!(get_startup_trust(&mut launcher, &successors[1]).await, Trust::Lost);
             }
         });
     }

@@ -66,7 +66,7 @@ fn verify_interrupted_stop_with_its_marker() {
             drop(processes);
             let (original, copy) = (machines[1].copy_disk(), copy_to_new_machine(&machines[1]));
             assert_eq!(get_startup_trust(&mut launcher, &original).await, Trust::Verified, "{sync_count}");
-            assert_eq!(get_startup_trust(&mut launcher, &copy).await, Trust::Unverified, "{sync_count}");
+            assert_ne!(get_startup_trust(&mut launcher, &copy).await, Trust::Verified, "{sync_count}");
         });
     }
 }

@@ -13,7 +13,10 @@ use crate::{build_name, check_streams, create_streams};
 const GROUP_COUNT: u32 = 8;
 
 /// Bootstraps three nodes, adds more, and waits until their replicas have arrived.
-async fn grow_cluster(launcher: &mut Launcher, node_count: u32) -> (Vec<Machine>, BTreeMap<u32, Process>) {
+pub async fn grow_cluster(
+    launcher: &mut Launcher,
+    node_count: u32,
+) -> (Vec<Machine>, BTreeMap<u32, Process>) {
     let (machines, processes) = launcher.create_cluster().await;
     let (mut machines, mut processes) = (machines.to_vec(), (1..).zip(processes).collect::<BTreeMap<_, _>>());
     create_streams(&processes[&1], 0..40).await;
@@ -182,5 +185,20 @@ fn keep_serving_when_another_cluster_reuses_the_seed_addresses() {
         sleep(Duration::from_secs(10)).await;
         assert!(processes.iter().all(|process| !process.task.is_finished()));
         create_streams(&processes[2], 0..20).await;
+    });
+}
+
+#[test]
+fn relay_through_member_after_many_removals() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        processes.extend((4..=11).map(|id| launcher.start_node(id, &Machine::default()).unwrap()));
+        wait_until(async || processes[0].node.get_cluster_status().await.nodes.len() == 11).await;
+        processes[0].node.change_members(MemberChange::Remove((4..=11).map(NodeId).collect())).await.unwrap();
+        wait_until(async || processes[2].node.get_cluster_status().await.nodes.len() == 3).await;
+        processes.truncate(3);
+        sleep(Duration::from_secs(5)).await;
+        launcher.add_faults(|faults| faults.cut_links.extend([(1, 3), (3, 1)]));
+        create_streams(&processes[2], 0..40).await;
     });
 }

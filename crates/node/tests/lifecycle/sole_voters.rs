@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_node::RecoveryError;
+use tailwater_node::{MemberChange, RecoveryError};
 use tailwater_tiering::Ownership;
 use tailwater_types::{CloseReason, NodeId};
 use tokio::time::sleep;
@@ -155,5 +155,54 @@ fn rejoin_with_old_directory_of_survivor() {
         let [first, _second] = others;
         drop(first);
         check_streams(&copy, 2 * STREAM_COUNT).await;
+    });
+}
+
+#[test]
+fn lead_no_group_after_lost_claim() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        processes[index].node.record_clean_stop(launcher.store_url, None).await;
+        let winner = copy_to_new_machine(&machines[index]);
+        restart_node(&mut launcher, &mut processes, index, &winner);
+        processes[index].wait_for_router().await;
+        // The winner has published no position yet.
+        for _ in 0..2 {
+            restart_node(&mut launcher, &mut processes, index, &machines[index]);
+            assert_no_quorum(&[&processes[index]]).await;
+        }
+        restart_node(&mut launcher, &mut processes, index, &winner);
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
+}
+
+/// The copy is newer than its node's last position from before the removal.
+#[test]
+fn lead_no_group_on_old_directory_of_removed_node() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let (id, backup) = (index as u32 + 1, copy_to_new_machine(&machines[index]));
+        processes[0].node.change_members(MemberChange::Remove(vec![NodeId(id)])).await.unwrap();
+        wait_until(async || processes[(index + 1) % 3].node.get_cluster_status().await.nodes.len() == 2)
+            .await;
+        processes.remove(index);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        sleep(PUBLICATION_DELAY).await;
+
+        launcher.switch_to_new_network();
+        assert_no_quorum(&[&launcher.start_node(id, &backup).unwrap()]).await;
+    });
+}
+
+/// Expected to fail. See journal/bugs/copy-after-last-publication.md.
+#[test]
+#[should_panic(expected = "is_available: true")]
+fn lead_no_group_on_copy_from_after_last_publication() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes, index) = create_unreplicated_cluster(&mut launcher).await;
+        let backup = copy_to_new_machine(&machines[index]);
+        create_streams(&processes[0], STREAM_COUNT..2 * STREAM_COUNT).await;
+        restart_node(&mut launcher, &mut processes, index, &backup);
+        assert_no_quorum(&[&processes[index]]).await;
     });
 }

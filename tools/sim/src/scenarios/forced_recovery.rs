@@ -264,8 +264,10 @@ pub(super) async fn run_forced_recovery(copies_survivor: bool) {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }
     let keeps_disks = move |name: &str| {
-        !["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"].iter().any(|word| name.contains(word))
-            && !(copies_survivor && name.contains("duplicate"))
+        let mut words = ["corrupt_file", "corrupt_hot_files", "roll_back", "wipe"]
+            .into_iter()
+            .chain(copies_survivor.then_some("duplicate"));
+        !words.any(|word| name.contains(word))
     };
     cluster.spawn_fault(inject_matching_faults(cluster.clone(), keeps_disks));
     sleep(draw_duration(500, 5000)).await;

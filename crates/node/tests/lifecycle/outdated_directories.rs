@@ -1,0 +1,128 @@
+//! Evidence that a data directory is outdated, and the copies that leave none.
+
+use std::time::Duration;
+
+use tailwater_types::NodeId;
+use tokio::time::sleep;
+
+use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
+use crate::identity::{assert_no_quorum, copy_to_new_machine};
+use crate::membership::grow_cluster;
+use crate::ownership::{copy_machines, disconnect_store};
+use crate::{build_name, check_streams, create_streams};
+
+/// The third voter stops at the time of the backups, so no voter has the later entries. The metadata group is intact.
+#[test]
+fn elect_no_leader_with_majority_of_outdated_directories() {
+    for is_store_down in [false, true] {
+        run_test(async |mut launcher| {
+            let (machines, mut processes) = grow_cluster(&mut launcher, 5).await;
+            let map = processes[&1].node.get_cluster_map().unwrap();
+            let get_voters = |index| &map.get_group(build_name(index).get_group(8)).voters;
+            let has_both_nodes =
+                |&index: &usize| [4, 5].iter().all(|&id| get_voters(index).contains(&NodeId(id)));
+            let index = (40..140).find(has_both_nodes).unwrap();
+            let third_id = get_voters(index).iter().min().unwrap().0;
+            processes.remove(&third_id);
+            let backups = [4, 5].map(|id| (id, copy_to_new_machine(&machines[id as usize - 1])));
+            create_streams(&processes[&4], index..index + 1).await;
+            sleep(Duration::from_secs(30)).await;
+
+            processes.retain(|&id, _| id < 4);
+            let store = disconnect_store(&mut launcher);
+            store.state.lock().is_down = is_store_down;
+            launcher.node_stores.extend([4, 5].map(|id| (id, store.clone() as _)));
+            processes
+                .insert(third_id, launcher.start_node(third_id, &machines[third_id as usize - 1]).unwrap());
+            processes.extend(backups.map(|(id, backup)| (id, launcher.start_node(id, &backup).unwrap())));
+            sleep(Duration::from_secs(15)).await;
+            let status = processes[&1].node.get_cluster_status().await;
+            assert!(status.unavailable_group_ids.contains(&build_name(index).get_group(8).0), "{status:?}");
+            let expected_remedy = if is_store_down { "cluster resume" } else { "on their latest data" };
+            assert!(status.remedies.concat().contains(expected_remedy), "{status:?}");
+        });
+    }
+}
+
+/// The bucket still has the position of node 1's replaced disk when node 2 loses its own.
+#[test]
+fn elect_leaders_with_rebuilt_directory_that_has_not_published() {
+    for is_backup in [false, true] {
+        run_test(async |mut launcher| {
+            let (mut machines, mut processes) = launcher.create_cluster().await;
+            sleep(Duration::from_secs(5)).await;
+            let [replacement, ..] = if is_backup { copy_machines(&machines) } else { Default::default() };
+            create_streams(&processes[0], 0..20).await;
+            sleep(Duration::from_secs(20)).await;
+            disconnect_store(&mut launcher);
+            drop(processes.remove(0));
+            let process = launcher.start_node(1, &replacement).unwrap();
+            wait_until(async || process.is_ready().await).await;
+            sleep(Duration::from_millis(50)).await;
+            drop((process, processes));
+
+            replacement.marker.clear_position();
+            (machines[0], machines[1]) = (replacement, Machine::default());
+            launcher.node_stores.clear();
+            let processes = launcher.start_nodes(&machines);
+            wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+            check_streams(&processes[0], 20).await;
+        });
+    }
+}
+
+/// Starts node 2 on `machine` beside node 3, and returns them and whether `cluster trust-disk 2` succeeds.
+async fn trust_node_2(launcher: &mut Launcher, machine: &Machine, third: &Machine) -> ([Process; 2], bool) {
+    let processes = [(2, machine), (3, third)].map(|(id, machine)| launcher.start_node(id, machine).unwrap());
+    sleep(Duration::from_secs(5)).await;
+    let is_trusted = processes[1].node.trust_disk(NodeId(2), true).await.is_ok();
+    (processes, is_trusted)
+}
+
+#[test]
+fn refuse_to_trust_loser_of_claim_after_restart() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+        drop(processes);
+        launcher.start_node(2, &copy_to_new_machine(&machines[1])).unwrap().wait_for_router().await;
+        for start_index in 0..2 {
+            assert!(!trust_node_2(&mut launcher, &machines[1], &machines[2]).await.1, "start {start_index}");
+        }
+    });
+}
+
+/// Returns the machines, and a copy of node 2 from between its last periodic publication and 20 new streams.
+async fn copy_after_publication(launcher: &mut Launcher, stops_cleanly: bool) -> ([Machine; 3], Machine) {
+    let (machines, mut processes) = launcher.create_cluster().await;
+    sleep(Duration::from_secs(3)).await;
+    processes.pop();
+    let copy = copy_to_new_machine(&machines[1]);
+    create_streams(&processes[0], 0..20).await;
+    if stops_cleanly {
+        processes[1].node.record_clean_stop(launcher.store_url, None).await;
+    }
+    (machines, copy)
+}
+
+#[test]
+fn refuse_to_trust_copy_from_before_clean_stop() {
+    run_test(async |mut launcher| {
+        let (machines, copy) = copy_after_publication(&mut launcher, true).await;
+        assert!(!trust_node_2(&mut launcher, &copy, &machines[2]).await.1);
+        // The first start has saved its evidence.
+        disconnect_store(&mut launcher);
+        assert!(!trust_node_2(&mut launcher, &copy, &machines[2]).await.1);
+    });
+}
+
+/// Expected to fail. See journal/bugs/copy-after-last-publication.md.
+#[test]
+#[should_panic(expected = "is_available: true")]
+fn refuse_to_trust_copy_from_before_crash() {
+    run_test(async |mut launcher| {
+        let (machines, copy) = copy_after_publication(&mut launcher, false).await;
+        let ([second, third], _) = trust_node_2(&mut launcher, &copy, &machines[2]).await;
+        assert_no_quorum(&[&second, &third]).await;
+    });
+}

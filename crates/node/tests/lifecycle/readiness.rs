@@ -1,0 +1,93 @@
+//! What readiness and the cluster's status tell an operator who is about to stop the next node.
+
+use std::time::Duration;
+
+use tailwater_node::MemberChange;
+use tailwater_storage::Disk;
+use tailwater_types::{GroupId, NodeId, Trust};
+use tokio::time::sleep;
+
+use crate::cluster::{Machine, run_test, wait_until};
+use crate::create_streams;
+use crate::identity::copy_to_new_machine;
+
+#[test]
+fn stay_unready_until_each_replica_has_caught_up() {
+    run_test(async |mut launcher| {
+        let machines = Default::default();
+        let mut processes = launcher.start_nodes(&machines);
+        processes[0].node.initialize_cluster(128, None).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        processes[2].node.hand_over_leadership().await;
+        sleep(Duration::from_secs(6)).await;
+        processes.pop();
+        // After their restart, the other voters can send this one stream's group only as a snapshot.
+        create_streams(&processes[0], 0..1).await;
+        sleep(Duration::from_secs(10)).await;
+        processes.clear();
+        processes.extend([1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap()));
+        sleep(Duration::from_secs(5)).await;
+        let process = launcher.start_node(3, &machines[2]).unwrap();
+        process.wait_for_router().await;
+        launcher.add_faults(|faults| faults.hung_checkpoint_nodes.extend([3]));
+        sleep(Duration::from_secs(5)).await;
+        assert!((1..=2).contains(&crate::disk_faults::count_snapshots(&process).await));
+        assert!(process.node.find_unready_cause().await.is_some());
+        launcher.clear_faults();
+        wait_until(async || process.node.find_unready_cause().await.is_none()).await;
+    });
+}
+
+/// The backup and its map lack a replica that the node has received since.
+#[test]
+fn stay_unready_after_crash_between_rejoins_of_two_groups() {
+    run_test(async |mut launcher| {
+        let machines: [Machine; 6] = Default::default();
+        let mut processes: Vec<_> =
+            (1..).zip(&machines).map(|(id, machine)| launcher.start_node(id, machine).unwrap()).collect();
+        let first_node = processes[0].node.clone();
+        first_node.initialize_cluster(2, None).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        let backups = machines.each_ref().map(copy_to_new_machine);
+        first_node.change_members(MemberChange::Remove(vec![NodeId(3)])).await.unwrap();
+        sleep(Duration::from_secs(30)).await;
+        let map = first_node.get_cluster_map().unwrap();
+        let is_in_both_groups =
+            |id: &u32| (0..2).all(|group| map.get_group(GroupId(group)).voters.contains(&NodeId(*id)));
+        let id = (4..=6).find(is_in_both_groups).unwrap();
+        let backup = &backups[id as usize - 1];
+        let old_map = backup.disk.read_file("cluster-map").unwrap().unwrap();
+
+        processes.remove(id as usize - 1);
+        processes.drain(..3);
+        let process = launcher.start_node(id, backup).unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let statuses = process.node.list_group_statuses().await;
+        assert!(matches!(&statuses[..], [status] if status.trust == Trust::Verified), "{statuses:?}");
+        drop((process, processes));
+        backup.disk.replace_file("cluster-map", &old_map).unwrap();
+        assert!(!launcher.start_node(id, backup).unwrap().is_ready().await);
+    });
+}
+
+#[test]
+fn name_remedy_for_dead_and_for_empty_majority() {
+    run_test(async |mut launcher| {
+        let (_machines, mut processes) = launcher.create_cluster().await;
+        for (node_count, expected_cause) in
+            [(2, None), (1, Some("unreachable nodes [2, 3]")), (3, Some("nodes [2, 3] have empty"))]
+        {
+            processes.truncate(node_count);
+            let empty_ids = processes.len() as u32 + 1..=node_count as u32;
+            processes.extend(empty_ids.map(|id| launcher.start_node(id, &Machine::default()).unwrap()));
+            sleep(Duration::from_secs(10)).await;
+            let remedies = processes[0].node.get_cluster_status().await.remedies.concat();
+            match expected_cause {
+                Some(cause) => {
+                    assert!(remedies.contains(cause) && remedies.contains("cluster recover"), "{remedies}")
+                }
+                None => assert_eq!(remedies, ""),
+            }
+        }
+    });
+}
