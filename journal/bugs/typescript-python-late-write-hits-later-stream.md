@@ -23,6 +23,9 @@ producer wrote into the replacement. Since 2276154 the first producer after a cr
 incarnation that its first request finds: its construction sends nothing synchronously, so no client can tell whether a replacement came just before
 or just after it.
 
+The same holds for a `delete`, `close` or `trim` whose first request waits in a node while another client replaces the stream. It then applies to the
+replacement, which is linearizable, because the calls overlap. A lookup before each write would not help, since it can wait just as long.
+
 **Tests.** The cases of late writes, creations and retried deletions in `clients/typescript/test/incarnations.test.js` and
 `clients/python/tests/test_incarnations.py` fail with the earlier clients. The testers' scripts pass with a pause, a lost response, packet loss and
 HAProxy.
