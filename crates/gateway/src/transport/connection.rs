@@ -429,3 +429,59 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Connection<S> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tailwater_http::frame;
+    use tailwater_http::hpack::RequestEncoder;
+    use tailwater_router::{RouterConfig, RouterHandle};
+    use tailwater_types::NodeId;
+
+    use super::*;
+    use crate::GatewayConfig;
+    use crate::service::StreamService;
+
+    #[tokio::test(start_paused = true)]
+    async fn release_slots_of_burst_while_one_request_continues() {
+        const BURST_COUNT: u32 = 2000;
+        let (mut input, mut encoder) = (frame::PREFACE.to_vec(), RequestEncoder::default());
+        frame::write_settings(&mut input, &[]);
+        for index in 0..=BURST_COUNT {
+            frame::write_headers(&mut input, 2 * index + 1, true, |output| {
+                for (name, value) in [(":method", "GET"), (":scheme", "http"), (":path", "/pending")] {
+                    encoder.encode_field(name, value.as_bytes(), output);
+                }
+            });
+        }
+        (0..BURST_COUNT).for_each(|index| frame::write_reset(&mut input, 2 * index + 1, frame::CANCEL));
+        let (_client_socket, open_input) = tokio::io::duplex(1);
+        let socket =
+            tokio::io::join(tokio::io::AsyncReadExt::chain(&input[..], open_input), tokio::io::sink());
+
+        let config = RouterConfig {
+            node_id: NodeId(1),
+            worker: 0,
+            group_count: 1,
+            seed: 1,
+            memory_budget_bytes: 1 << 20,
+        };
+        let service = StreamService::new(RouterHandle::new(config), GatewayConfig::default());
+        let worker = service.worker.clone();
+        let dispatcher = Dispatcher { service, admin: Box::new(|_| std::future::pending().boxed_local()) };
+        let mut connection = Connection::new(socket, Rc::new(dispatcher), false);
+        let backlog = Backlog::new(&worker.metrics.budgets.backlog, || ());
+        let (mut buffers, mut max_slot_count) = (SharedBuffers::new(backlog.clone(), backlog), 0);
+        for _ in 0..100 {
+            let (context, options) = (
+                &mut Context::from_waker(Waker::noop()),
+                TurnOptions { idle_tick_limit: None, is_draining: false },
+            );
+            assert!(connection.run_turn(context, &mut buffers, &worker, options).is_pending());
+            max_slot_count = max_slot_count.max(connection.exchanges.get_slot_count());
+        }
+        assert!(max_slot_count > BURST_COUNT as usize);
+        assert_eq!(connection.exchanges.get_request_count(), 1);
+        assert!(connection.exchanges.get_slot_count() < BURST_COUNT as usize / 4);
+    }
+}

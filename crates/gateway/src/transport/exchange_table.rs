@@ -83,6 +83,11 @@ impl ExchangeTable {
         self.read_run_length >= MIN_READ_RUN_LENGTH
     }
 
+    #[cfg(test)]
+    pub fn get_slot_count(&self) -> usize {
+        self.slots.capacity()
+    }
+
     pub fn get_request_count(&self) -> usize {
         self.active_count as usize
     }
