@@ -1,5 +1,6 @@
 //! Refuses writes during overload, before their bodies are collected.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tailwater_router::ClientClass;
@@ -17,8 +18,9 @@ const QUIET_CLIENT_WRITE_COUNT: usize = 64;
 pub(super) const MIN_REFUSAL_DELAY: Duration = Duration::from_millis(200);
 /// The refusal of a shed write waits for its stream's next turn, but at most this long.
 const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(2);
-/// While the process is nearly out of memory, busy clients may fill this much of the router.
-const RESTRICTED_REQUEST_BYTES: usize = 2 << 20;
+/// While the process is nearly out of memory, the router's writes in this range refuse none to all of the streams
+/// of busy clients. Refusing at random would leave gaps, behind which the admitted appends would hold that memory.
+const RESTRICTED_WRITE_BYTES: Range<u64> = 2 << 20..3 << 20;
 
 /// Classifies a request with `item_count` writes. Its connection's `write_count` others are taken to be as large.
 pub(super) fn classify_client(write_count: usize, item_count: usize) -> ClientClass {
@@ -49,7 +51,7 @@ impl StreamService {
     fn shed_write(&self, name: &StreamName, class: ClientClass) -> Option<Duration> {
         let lacks_memory = class == ClientClass::Busy
             && self.metrics.budgets.is_restricted()
-            && self.router.get_stats().request_bytes > RESTRICTED_REQUEST_BYTES;
+            && self.router.exceeds_write_share(name, RESTRICTED_WRITE_BYTES);
         let delay = self.router.check_shedding(name, class).or(lacks_memory.then_some(Duration::ZERO))?;
         self.metrics.shed_writes.add(1);
         self.router.record_refusal(name);

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use tailwater_gateway::GatewayConfig;
 use tailwater_http::frame;
 use tailwater_types::limits::MAX_APPEND_BYTES;
+use tailwater_types::{ReadRequest, ReadStart, Request, StreamCommand, StreamName};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -209,5 +211,46 @@ fn let_event_source_reconnect_at_connection_limit() {
         assert!(response.contains("access-control-allow-origin: http://page\r\n"), "{response}");
         assert!(response.contains("\r\n\r\nretry:1000\n:{\"code\":\"overloaded\""), "{response}");
         server.create_http1_client().send("PUT", "s", &[], "").await.assert_problem(503, "overloaded").await;
+    });
+}
+
+#[test]
+fn refuse_whole_streams_and_only_for_writes_while_the_process_is_nearly_out_of_memory() {
+    run_test(async |server| {
+        let client = server.create_http1_client();
+        client.create_stream("s", &[TEXT], "text").await;
+        server.gateway.get_metrics().budgets.set_restricted(true);
+        server.set_reply_delay(|request| match request {
+            Request::Read(ReadRequest { name, .. }) | Request::Write(StreamCommand { name, .. })
+                if name.as_str() == "s" =>
+            {
+                Duration::from_secs(600)
+            }
+            _ => Duration::ZERO,
+        });
+        let build_item =
+            |name: &str| format!("{{\"stream\":\"{name}\",\"content-type\":\"text/plain\",\"length\":1}}\nx");
+        let count_refusals = async || {
+            let batch: String = (0..100).map(|index| build_item(&format!("other-{index}"))).collect();
+            let results = client.send("POST", "/v1/batch", &[], batch).await.read_body().await;
+            str::from_utf8(&results).unwrap().lines().filter(|line| line.contains("\"status\":503")).count()
+        };
+        let name = StreamName::parse("s").unwrap();
+        let read = ReadRequest {
+            name,
+            start: ReadStart::Beginning,
+            max_bytes: 1 << 20,
+            renews_ttl: false,
+            subscribes: false,
+        };
+        let reads: Vec<_> = (0..4).map(|_| server.router.submit_read(read.clone())).collect();
+        assert_eq!(count_refusals().await, 0);
+        drop(reads);
+
+        let refusal_count = tokio::select! {
+            _ = client.send("POST", "s", &[TEXT], vec![b'x'; 5 << 19]) => panic!("the append is not delayed"),
+            count = wait_until(|| server.router.get_stats().request_bytes > 2 << 20).then(|()| count_refusals()) => count,
+        };
+        assert!((20..80).contains(&refusal_count), "{refusal_count} streams are refused");
     });
 }

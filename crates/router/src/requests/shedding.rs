@@ -14,6 +14,7 @@ use tailwater_types::StreamName;
 use super::credits::MAX_CREDIT_WAIT;
 use super::route::Route;
 use super::{ClientClass, Requests};
+use crate::RouterHandle;
 use crate::config::Millis;
 
 /// Shedding begins once a write has waited this long for credit, so a burst only causes delay.
@@ -120,7 +121,24 @@ pub(super) fn hash_name(name: &StreamName) -> u64 {
     FxBuildHasher.hash_one(name.as_str())
 }
 
+impl RouterHandle {
+    /// Returns whether the memory of writes exceeds the limit that the rank of `name` selects from `limits`.
+    pub fn exceeds_write_share(&self, name: &StreamName, limits: Range<u64>) -> bool {
+        self.inspect_router(|router| {
+            router.requests.exceeds_write_share(router.requests.compute_rank(name), limits)
+        })
+    }
+}
+
 impl Requests {
+    fn compute_rank(&self, name: &StreamName) -> Millis {
+        hash_name(name).wrapping_sub(self.wall_time.0) % ROTATION_PERIOD
+    }
+
+    fn exceeds_write_share(&self, rank: Millis, limits: Range<u64>) -> bool {
+        (self.reserved_bytes - self.read_bytes) as u64 > interpolate_rank(rank, 0..ROTATION_PERIOD, limits)
+    }
+
     /// Returns `None` to admit a write to `name`. Otherwise returns the time until the stream's next turn.
     ///
     /// The last quarter of the memory for waiting requests is not for a hot group, and the last eighth is only
@@ -133,10 +151,9 @@ impl Requests {
         }
         let route = &self.routes[self.get_group(name).ok()?.0 as usize];
         let is_hot_group = is_hot_group(route, self.write_count);
-        let rank = hash_name(name).wrapping_sub(self.wall_time.0) % ROTATION_PERIOD;
+        let rank = self.compute_rank(name);
         let exceeds_busy_share = self.reserved_bytes as u64 > 7 * eighth_bytes
-            || (self.reserved_bytes - self.read_bytes) as u64
-                > interpolate_rank(rank, 0..ROTATION_PERIOD, 6 * eighth_bytes..7 * eighth_bytes);
+            || self.exceeds_write_share(rank, 6 * eighth_bytes..7 * eighth_bytes);
         let queue = route.leader.and_then(|leader| self.credits.find_queue(leader, class));
         let is_shed = (is_memory_low && is_hot_group)
             || (class == ClientClass::Busy && exceeds_busy_share)
