@@ -74,7 +74,7 @@ impl Node {
                 })
             }
             ControlRequest::CheckOutdated(cluster_id) => codec::encode(&match find_running(cluster_id) {
-                Some(running) => running.directory_check.is_outdated_without_permit().await,
+                Some(running) => running.ownership_service.is_outdated_copy().await,
                 None => false,
             }),
             ControlRequest::GetRetention(cluster_id) => {

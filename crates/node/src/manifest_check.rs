@@ -72,6 +72,20 @@ impl ManifestCheck<'_> {
         Ok(results.into_iter().flatten().collect())
     }
 
+    /// Returns a group whose replica on the given node has not finished its restore.
+    pub async fn find_unrestored_replica(
+        &self,
+        replicas: Vec<(GroupId, NodeId)>,
+    ) -> Result<Option<(GroupId, NodeId)>, String> {
+        for (group, node) in replicas {
+            let page = self.fetch_page(node, group, SegmentId(u64::MAX)).await;
+            if !page.ok_or_else(|| format!("node {node} did not return group {group}"))?.is_restored {
+                return Ok(Some((group, node)));
+            }
+        }
+        Ok(None)
+    }
+
     async fn check_group(
         &self,
         group: GroupId,

@@ -29,6 +29,8 @@ const OBJECTS_PER_PAGE: usize = 4096;
 pub struct ManifestPage {
     /// Grows with each change of the manifest.
     pub version: (u32, u64, SegmentId),
+    /// Whether the replica has finished a restore.
+    pub is_restored: bool,
     /// The entries.
     pub objects: Vec<ObjectDescriptor>,
     /// Where the next page starts. Absent at the end.
@@ -108,11 +110,13 @@ impl TieringContext {
     pub async fn read_manifest_page(&self, group: GroupId, first_segment: SegmentId) -> Option<ManifestPage> {
         let view = self.replicas.open_view(group);
         let status = view.get_header().map(GroupHeader::get_tiering_status).unwrap_or_default();
+        let is_restored = view.get_header().is_some_and(|header| header.restore.used_epoch_count.is_some());
         let read_page = move || list_objects(&view, first_segment, OBJECTS_PER_PAGE);
         let objects = self.executor.run(Priority::Foreground, read_page).await.ok()?;
         Some(ManifestPage {
             version: (status.epoch, status.manifest_version, status.first_uncommitted_segment),
             next_segment: objects.get(OBJECTS_PER_PAGE - 1).map(|last| SegmentId(last.last_segment.0 + 1)),
+            is_restored,
             objects,
         })
     }

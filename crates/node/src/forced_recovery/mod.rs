@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tailwater_raft::get_epoch;
 use tailwater_replication::ReplicaReport;
 use tailwater_streams::MAX_EPOCH;
-use tailwater_tiering::{TieringContext, retry_with_limit};
+use tailwater_tiering::{TieringContext, find_catalog, get_transfer_timeout, retry_with_limit};
 use tailwater_types::{ClusterId, EpochStart, GroupId, LogIndex, NodeId};
 use tokio::time::{Instant, sleep};
 
@@ -66,6 +66,12 @@ pub enum RecoveryError {
          this copy its own bucket (release 0.1 counts as running for 10 flush intervals after an upload)"
     )]
     BucketInUse,
+    /// The group would never serve. Nothing was done.
+    #[error(
+        "node {0} stopped before group {1} was restored, and the source of that restore is deleted; stop all nodes \
+         and run `tailwater cluster restore` on empty ones, or recover without node {0}"
+    )]
+    UnrestoredSurvivor(NodeId, GroupId),
     /// A survivor or the bucket did not answer. Retry.
     #[error("cannot check that the bucket has the survivors' objects: {0}")]
     Unchecked(String),
@@ -157,10 +163,35 @@ impl ForcedRecovery {
         plan.unreachable_nodes.extend(unknown_nodes);
         let cluster_id = self.cluster.descriptor.cluster_id;
         let check = ManifestCheck { node: &self.node, cluster_id, tiering: &self.tiering };
+        self.require_restored_survivors(&plan, &check).await?;
         let survivors = plan.groups.iter().map(|planned| (planned.group, vec![planned.survivor])).collect();
         let missing_objects =
             check.find_missing_objects(survivors).await.map_err(RecoveryError::Unchecked)?;
         Ok(RecoveryPlan { missing_objects, ..plan })
+    }
+
+    /// A survivor with an unfinished restore continues it, and so needs its source.
+    async fn require_restored_survivors(
+        &self,
+        plan: &RecoveryPlan,
+        check: &ManifestCheck<'_>,
+    ) -> Result<(), RecoveryError> {
+        let descriptor = &self.cluster.descriptor;
+        let Some(source) = descriptor.restore_source else { return Ok(()) };
+        let survivors = (plan.groups.iter())
+            .filter(|planned| {
+                planned.group.0 < descriptor.group_count && planned.last_entry.index > LogIndex::ZERO
+            })
+            .map(|planned| (planned.group, planned.survivor));
+        let unrestored = check.find_unrestored_replica(survivors.collect()).await;
+        let Some((group, node)) = unrestored.map_err(RecoveryError::Unchecked)? else { return Ok(()) };
+        match find_catalog(&*self.node.environment.object_store, source.cluster_id, get_transfer_timeout(0))
+            .await
+        {
+            Some(true) => Ok(()),
+            Some(false) => Err(RecoveryError::UnrestoredSurvivor(node, group)),
+            None => Err(RecoveryError::Unchecked(format!("cannot read {}/cluster.json", source.cluster_id))),
+        }
     }
 
     /// Returns the plan without its `missing_objects`.

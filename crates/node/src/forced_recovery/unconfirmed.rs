@@ -16,8 +16,8 @@ use tailwater_replication::UncommittedPage;
 use tailwater_storage::FileFormat;
 use tailwater_tiering::{TieringContext, retry_with_limit};
 use tailwater_types::{
-    Append, CloseReason, ClusterId, Create, ForkStep, GroupId, LogIndex, LogPosition, MediaType, Mutation,
-    NodeId, Operation, StreamCommand,
+    Append, CloseReason, ClusterId, Create, ForkStep, GroupId, IncarnationCondition, LogIndex, LogPosition,
+    MediaType, Mutation, NodeId, Operation, StreamCommand,
 };
 
 use super::plan::Reports;
@@ -85,6 +85,14 @@ fn format_operation(group: GroupId, position: LogPosition, command: &StreamComma
         Operation::CheckTimer => json!({ "operation": "timeout" }),
         Operation::FenceProducer(fence) => json!({ "operation": "fence", "producer": fence }),
     };
+    let client_condition = match command.condition {
+        Some(IncarnationCondition::Equals(id)) => Some(("incarnation", id)),
+        Some(IncarnationCondition::CreationToken(id)) => Some(("creation_token", id)),
+        Some(IncarnationCondition::NotRemovedAfter(_)) | None => None,
+    };
+    if let Some((field, id)) = client_condition {
+        (line[field], line["conditional"]) = (id.0.to_string().into(), true.into());
+    }
     line["stream"] = command.name.as_str().into();
     line["entry"] = format!("{group}-{}-{}", position.term, position.index).into();
     line["request"] = command.session.map(|tag| format!("{:x}-{}", tag.session_id, tag.sequence)).into();
@@ -241,5 +249,26 @@ impl ForcedRecovery {
             .workers
             .call_owner(group, |sender| WorkerRequest::ReadUncommittedPage(group, after_index, sender))
             .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tailwater_types::{StreamId, StreamName};
+
+    use super::*;
+
+    #[test]
+    fn export_incarnation_conditions() {
+        for (condition, field) in [
+            (IncarnationCondition::Equals(StreamId(7)), "incarnation"),
+            (IncarnationCondition::CreationToken(StreamId(7)), "creation_token"),
+        ] {
+            let (name, condition) = (StreamName::parse("chat").unwrap(), Some(condition));
+            let command = StreamCommand { name, session: None, condition, operation: Operation::Delete };
+            let line = format_operation(GroupId(0), LogPosition::default(), &command);
+            let line: serde_json::Value = serde_json::from_str(&line).unwrap();
+            assert_eq!((&line[field], &line["conditional"]), (&"7".into(), &true.into()));
+        }
     }
 }

@@ -36,7 +36,7 @@ pub async fn check_suffixes(process: &Process, indexes: std::ops::Range<usize>, 
     }
 }
 
-async fn put_objects(launcher: &Launcher, objects: BTreeMap<Path, Bytes>) {
+pub async fn put_objects(launcher: &Launcher, objects: BTreeMap<Path, Bytes>) {
     for (path, bytes) in objects {
         launcher.object_store.put(&path, bytes.into()).await.unwrap();
     }

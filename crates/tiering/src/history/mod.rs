@@ -119,8 +119,12 @@ impl UploadHistory {
         self.current.conflict_depth = self.current.ancestry.len();
     }
 
-    /// Takes the branches that a forced recovery of the metadata group has discarded from `later`.
+    /// Takes the branches that a forced recovery of the metadata group has discarded from `later`, and the fact that
+    /// a group has been available.
     pub fn recover_branches(&mut self, later: Self) {
+        for &group in later.current.progress.keys() {
+            self.current.progress.entry(group).or_default();
+        }
         if later.current.ancestry.starts_with(&self.current.ancestry) {
             self.current.ancestry = later.current.ancestry;
             self.current.conflict_depth = self.current.conflict_depth.max(later.current.conflict_depth);

@@ -118,12 +118,9 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let records = OwnerRecords::new(self.context);
         let last_heartbeat = records.list_records().await?.heartbeats.into_iter().max();
-        // A recovery of the metadata group can discard the reports.
-        let may_have_served = match last_heartbeat.filter(|heartbeat| heartbeat.epoch == 0) {
-            Some(heartbeat) => records.load_heartbeat(heartbeat).await?.0.history.has_group(group),
-            None => true,
-        };
-        if !may_have_served {
+        // A listing can miss both a heartbeat and its replacement.
+        let (lineage, _) = records.load_heartbeat(last_heartbeat.ok_or(MaintenanceError::Outdated)?).await?;
+        if !lineage.history.has_group(group) {
             return Ok(false);
         }
         // An earlier attempt may have started the restore, in entries that the checkpoint lacks.

@@ -124,14 +124,18 @@ impl OwnershipService {
         let voters = &map.get_group(map.get_metadata_group()).voters;
         let peers = voters.iter().filter(|&&node| node != own_node);
         let addresses: Vec<_> = peers.filter_map(|&node| self.node.addresses.find_address(node)).collect();
-        let (is_outdated, peer_count) = futures::join!(
-            self.directory_check.is_outdated_without_permit(),
-            self.count_outdated_nodes(&addresses)
-        );
+        let (is_outdated, peer_count) =
+            futures::join!(self.is_outdated_copy(), self.count_outdated_nodes(&addresses));
         2 * (usize::from(is_outdated) + peer_count) > voters.len()
     }
 
-    /// Counts the nodes at `addresses` that have no permit, and whose directory the bucket shows to be outdated.
+    /// Returns whether this node has no permit, and runs on an earlier state of a directory. An empty replacement
+    /// lacks its node's positions too, and keeps lacking them after its catch-up until it has a permit.
+    pub(crate) async fn is_outdated_copy(&self) -> bool {
+        self.binding.has_saved_heartbeat().await && self.directory_check.is_outdated_without_permit().await
+    }
+
+    /// Counts the nodes at `addresses` for which [`Self::is_outdated_copy`] holds.
     async fn count_outdated_nodes(&self, addresses: &[String]) -> usize {
         let request = ControlRequest::CheckOutdated(self.cluster.descriptor.cluster_id);
         let results = self.node.call_nodes(addresses, &request).await;

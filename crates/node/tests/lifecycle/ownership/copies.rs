@@ -10,7 +10,7 @@ use tailwater_types::GroupId;
 use tokio::time::sleep;
 
 use super::{
-    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats,
+    STREAM_COUNT, assert_no_answer, copy_machines, create_groups_without_heartbeats, disconnect_store,
     put_legacy_object_in_group, wait_for_ownership,
 };
 use crate::cluster::{Launcher, Machine, Process, run_test};
@@ -89,7 +89,9 @@ fn delete_nothing_soon_after_claim_beside_cluster_without_store() {
 #[test]
 fn refuse_resume_through_node_that_later_copy_did_not_use() {
     run_test(async |mut launcher| {
-        let (machines, _) = launcher.create_cluster().await;
+        let (machines, processes) = launcher.create_cluster().await;
+        wait_for_ownership(&processes, Ownership::Owner).await;
+        drop(processes);
         let snapshots = copy_machines(&machines);
         let later_processes = [1, 3].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
         create_streams(&later_processes[0], 0..STREAM_COUNT).await;
@@ -134,4 +136,26 @@ fn notice_one_upload_of_release_0_1_among_many_groups() {
             assert_eq!(processes[0].node.get_bucket_ownership(), Some(Ownership::Unclaimed), "group {group}");
         });
     }
+}
+
+#[test]
+fn own_bucket_after_two_disks_were_replaced_without_permit() {
+    run_test(async |mut launcher| {
+        let (machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..STREAM_COUNT).await;
+        sleep(Duration::from_secs(5)).await;
+        drop(processes);
+        let store = disconnect_store(&mut launcher);
+        let mut processes = launcher.start_nodes(&machines);
+        for id in [2, 3] {
+            sleep(Duration::from_secs(10)).await;
+            processes.remove(1);
+            processes.push(launcher.start_node(id, &Machine::default()).unwrap());
+        }
+        sleep(Duration::from_secs(10)).await;
+        // Only the coordinator can now grant a permit.
+        processes.remove(0);
+        store.state.lock().is_down = false;
+        check_streams(&processes[0], STREAM_COUNT).await;
+    });
 }

@@ -1,11 +1,15 @@
 //! Sequences of `cluster recover` and `cluster restore`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use rand::rngs::StdRng;
 use rand::{RngCore, SeedableRng};
+use tailwater_node::RecoveryError;
 use tailwater_tiering::RestoreOptions;
-use tailwater_types::Operation;
+use tailwater_types::{Bytes, Operation};
 use tokio::time::sleep;
 
 use super::{
@@ -15,7 +19,10 @@ use super::{
 use crate::cluster::{Launcher, Machine, Process, run_test, wait_until};
 use crate::failover::build_append;
 use crate::forced_recovery::{STREAM_COUNT, lose_majority, recover_groups, restore_cluster};
-use crate::restore_branches::{append_and_upload, check_suffixes, run_restore, take_snapshots_before_merge};
+use crate::restore_branches::{
+    append_and_upload, check_suffixes, put_objects, run_restore, take_snapshots_before_merge,
+};
+use crate::store_binding::wait_until_trimmed;
 use crate::{build_name, check_streams, create_streams};
 
 const NEW_INDEXES: std::ops::Range<usize> = 2 * STREAM_COUNT..4 * STREAM_COUNT;
@@ -26,6 +33,14 @@ async fn start_and_recover(launcher: &mut Launcher, id: u32, machine: &Machine) 
     let plan = survivor.node.plan_recovery().await.unwrap();
     survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
     survivor
+}
+
+/// Uploads an object that is too large to merge with small ones.
+async fn append_large_record(process: &Process, index: usize) {
+    let mut data = vec![0; 100_000];
+    StdRng::seed_from_u64(1).fill_bytes(&mut data);
+    process.wait_for_router().await.submit_write(build_name(index), build_append(data)).await.unwrap();
+    sleep(2 * UPLOAD_DELAY).await;
 }
 
 async fn create_cluster_with_one_group(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
@@ -168,11 +183,8 @@ fn restore_bytes_whose_erasure_a_recovery_has_discarded() {
         launcher.lifecycle.compaction_interval = Duration::from_secs(1);
         let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
         create_streams(&processes[0], 0..3).await;
-        // The object is too large to merge with the next one.
-        let (router, mut data) = (processes[0].wait_for_router().await, vec![0; 100_000]);
-        StdRng::seed_from_u64(1).fill_bytes(&mut data);
-        router.submit_write(build_name(2), build_append(data)).await.unwrap();
-        sleep(2 * UPLOAD_DELAY).await;
+        append_large_record(&processes[0], 2).await;
+        let router = processes[0].wait_for_router().await;
         processes.pop();
         router.submit_write(build_name(0), Operation::Delete).await.unwrap();
         sleep(2 * UPLOAD_DELAY).await;
@@ -186,36 +198,31 @@ fn restore_bytes_whose_erasure_a_recovery_has_discarded() {
 #[test]
 fn restore_from_two_merged_objects_that_survivor_did_not_know() {
     run_test(async |mut launcher| {
-        // One merge has at most 64 inputs.
-        const OBJECT_COUNT: usize = 70;
-        launcher.flush_interval = Duration::from_millis(200);
         launcher.lifecycle.compaction_interval = Duration::from_hours(5);
         let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
         let router = processes[0].wait_for_router().await;
-        let append_objects = async |count: usize| {
-            for _ in 0..count {
-                let object_count = copy_objects(&launcher, 0).await.len();
-                router.submit_write(build_name(0), build_append("+")).await.unwrap();
-                wait_until(async || copy_objects(&launcher, 0).await.len() > object_count).await;
-            }
-        };
         create_streams(&processes[0], 1..2).await;
         sleep(UPLOAD_DELAY).await;
-        // After a removal, the recovered group replaces a reference list with other gaps than its own.
         create_streams(&processes[0], 0..1).await;
-        create_streams(&processes[0], 2..3).await;
-        router.submit_write(build_name(2), Operation::Delete).await.unwrap();
-        append_objects(OBJECT_COUNT).await;
         sleep(UPLOAD_DELAY).await;
+        // After a removal, the recovered group replaces a reference list with other gaps than its own.
+        create_streams(&processes[0], 2..4).await;
+        router.submit_write(build_name(2), Operation::Delete).await.unwrap();
+        sleep(UPLOAD_DELAY).await;
+        append_and_upload(&processes[0], 0..1, "-first").await;
+        append_large_record(&processes[0], 3).await;
+        append_and_upload(&processes[0], 0..1, "-second").await;
+        wait_until_trimmed(&processes).await;
         processes.pop();
         router.submit_write(build_name(1), Operation::Delete).await.unwrap();
-        append_objects(2).await;
+        append_and_upload(&processes[0], 0..1, "-discarded").await;
         drop(processes);
 
         enable_frequent_erasure(&mut launcher);
         let lost_processes = [1, 2].map(|id| launcher.start_node(id, &machines[id as usize - 1]).unwrap());
-        wait_until(async || copy_objects(&launcher, 0).await.len() == 2).await;
-        sleep(UPLOAD_DELAY).await;
+        sleep(3 * UPLOAD_DELAY).await;
+        // The large object separates two merged ones.
+        assert_eq!(copy_objects(&launcher, 0).await.len(), 3);
         drop(lost_processes);
         let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
         survivor.wait_for_router().await.submit_write(build_name(0), build_append("refused")).await.unwrap();
@@ -224,7 +231,7 @@ fn restore_from_two_merged_objects_that_survivor_did_not_know() {
 
         let options = RestoreOptions { accepts_loss: true, ..Default::default() };
         let processes = run_restore(&mut launcher, options).await.unwrap();
-        check_suffixes(&processes[0], 0..1, &"+".repeat(OBJECT_COUNT)).await;
+        check_suffixes(&processes[0], 0..1, "-first-second").await;
     });
 }
 
@@ -245,5 +252,53 @@ fn restore_object_of_earlier_branch_that_only_a_discarded_merge_overlaps() {
         launcher.lifecycle = Default::default();
         upload_new_streams(&start_and_recover(&mut launcher, 3, &machines[2]).await).await;
         check_streams(&restore_cluster(&mut launcher).await[0], STREAM_COUNT).await;
+    });
+}
+
+/// Starts a restore that cannot finish until the returned objects are back in the bucket.
+async fn start_blocked_restore(
+    launcher: &mut Launcher,
+    replica_count: u8,
+) -> ([Machine; 3], Vec<Process>, BTreeMap<Path, Bytes>) {
+    let objects = copy_objects(launcher, 0).await;
+    for path in objects.keys() {
+        launcher.object_store.put(path, "corrupt".into()).await.unwrap();
+    }
+    let (machines, processes) = create_restored_cluster(launcher, replica_count).await;
+    (machines, processes, objects)
+}
+
+#[test]
+fn continue_restore_of_emptied_groups_after_recovery_of_metadata_group() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let (_machines, mut processes, objects) = start_blocked_restore(&mut launcher, 1).await;
+        let coordinator = processes[0].node.get_cluster_status().await.coordinator.unwrap();
+        processes.retain(|process| process.node.get_config().node_id.0 == coordinator % 3 + 1);
+        let node = &processes[0].node;
+        node.force_recovery(&node.plan_recovery().await.unwrap().plan_id, false).await.unwrap();
+        sleep(2 * UPLOAD_DELAY).await;
+        put_objects(&launcher, objects).await;
+        wait_until(async || node.get_cluster_status().await.groups_available == 8).await;
+        check_suffixes(&processes[0], 0..STREAM_COUNT, "moremore").await;
+    });
+}
+
+#[test]
+fn refuse_recovery_from_survivor_whose_restore_has_lost_its_source() {
+    run_test(async |mut launcher| {
+        upload_three_objects(&mut launcher).await;
+        let source_id = find_source_id(&launcher).await;
+        let (machines, mut processes, objects) = start_blocked_restore(&mut launcher, 3).await;
+        processes.pop();
+        put_objects(&launcher, objects).await;
+        wait_until(async || processes[0].node.get_cluster_status().await.groups_available == 8).await;
+        drop(processes);
+        let survivor = launcher.start_node(3, &machines[2]).unwrap();
+        sleep(Duration::from_secs(2)).await;
+        survivor.node.plan_recovery().await.unwrap();
+        delete_objects(&launcher, &format!("{source_id}/")).await;
+        let result = survivor.node.plan_recovery().await;
+        assert!(matches!(result, Err(RecoveryError::UnrestoredSurvivor(..))), "{result:?}");
     });
 }
