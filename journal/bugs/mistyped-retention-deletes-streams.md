@@ -1,0 +1,15 @@
+# One mistyped `streams.retention` deleted streams for good
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** With one replica, a typo on one node deleted 16 of 48 streams. With three, a typo on two nodes deleted all while the
+third was down.
+
+**Cause.** The longest value applied only among running nodes that share a group.
+
+**Fix** (37d78af). A node saves the value in effect, and lowers it only after every member has reported its setting. A node without a saved
+value expires nothing by retention until all members have answered, or one that has a value.
+
+**Cost.** A shorter value waits for each stopped member to return or be removed. A typo on all nodes cannot be told from an intended change.
+
+**Tests.** Both tests of `crates/node/tests/lifecycle/retention.rs` fail on d012c53.

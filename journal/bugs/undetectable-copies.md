@@ -1,0 +1,42 @@
+# Copies and recoveries that still lose appends
+
+**Found by** earlier reviews by models, which called all of these cases undetectable. A model that did not write that argument checked it case by
+case. Each case below has an expected failure in `crates/node/tests/lifecycle/ownership/undetected.rs`.
+
+## What could be closed
+
+| Claim | Result |
+|---|---|
+| Old machines that restart without the bucket look like a crash in an outage | True, but such a crash [can wait](old-machines-serve-without-bucket.md) |
+| Snapshots as new as the last heartbeat look like a power loss | False for those that [lack a published position](snapshots-newer-than-heartbeat.md) |
+| A running majority never learns of a recovery | False [once it reaches the bucket](old-voters-serve-after-recovery.md) |
+| The upgrade can miss a copy that runs release 0.1 | [Narrowed](upgrade-samples-64-groups.md) |
+
+## What cannot
+
+A node decides from its memory, its disk, its peers' messages and the bucket's answers. If two executions agree in all four, it acts alike in both.
+Each row pairs the harmful execution with one in which the system must act as it does.
+
+| Harmful execution | Identical required one | Why they agree |
+|---|---|---|
+| Old machines keep running, cut off from the bucket and from their successors, and acknowledge appends | A cluster accepts appends during an outage of the store | Copying a disk changes nothing on its machine. A lease from the bucket would stop the required execution too |
+| Snapshots of all disks start, and the original has written nothing to the bucket since they were taken. They reuse its later offsets | All machines lose power at the time of the snapshots, and return | The disks and the bucket are equal. An append would have to wait for a PUT, which an outage forbids |
+| Those snapshots delete the original's objects after `tiering.takeover_delay` | The cluster that lost power erases by its deadline | The same. A longer delay moves the loss, and postpones erasure |
+| `cluster claim-bucket` runs on a copy beside an idle cluster of release 0.1 | It runs after that cluster has moved | An idle 0.1 cluster sends no request to the bucket, and its code cannot change |
+| `cluster recover` runs on a copy of one node while the original is stopped, which is fenced afterwards | The other nodes were lost, the survivor moved, and its old machine returns with them | The recovered cluster has told clients that each stream is closed, so the old voters must not append. The original keeps its logs, and a second recovery returns its committed bytes |
+| A recovery cuts an acknowledged append that the survivor holds without knowing of its commit | The lost majority replaced that entry, and clients read other bytes at its offset | The survivor's log is equal in both. A leader would have to make each commit durable on every voter before its answer, so one dead node would stop all appends. The entry is exported instead |
+
+The first two rows also cover a survivor of a recovery whose disk was rolled back to a point after its last published position.
+
+The second row could be turned into a refusal, by making every power loss of all nodes wait for an operator. That was rejected: the operator would
+have no evidence either, and the documented return after a power loss would end.
+
+## What is open without a proof
+
+Neither case was reproduced on real processes, and no fix was built.
+
+- **A snapshot with the machines' memory** continues the coordinator's session. Both copies then write heartbeats under the same keys, and each takes the
+  other's for its own. Randomness that the hypervisor renews, drawn for each heartbeat, could reveal it; the node's generator is in the copied memory.
+- **Copies that reach the original's nodes** can receive its announcement, split off, and delete until their next check, for at most 30 s. Deleting only
+  after a challenge by each new coordinator would narrow that. This case has no test of its own.
+- The search for recent uploads of release 0.1 ends after a million objects.
