@@ -93,7 +93,8 @@ impl Dispatcher {
                 item_count += 1;
             }
             let admission = self.service.worker.scheduler.admit_bulk_write(byte_count);
-            let admission = deadline.limit_admission(admission).await.ok();
+            let names = items.as_slice().iter().flatten().map(|(head, _)| &head.name);
+            let admission = self.service.report_delays(names, deadline.limit_admission(admission)).await.ok();
             let mut part = Vec::with_capacity(item_count);
             for item in items.by_ref().take(item_count) {
                 let item =

@@ -148,6 +148,13 @@ impl Dispatcher {
         }
     }
 
+    /// Tells the leader that `request`, if it is an append, waits or is refused for lack of upload memory.
+    pub fn report_delay(&self, request: &ParsedRequest) {
+        if let Ok(Route::Stream(StreamRequest::Append(head))) = &request.route {
+            self.service.router.record_refusal(&head.name);
+        }
+    }
+
     /// Answers `request`. `body` is the complete body with the guard of its memory, or why it was not received.
     pub fn start_response<Guard: 'static>(
         self: &Rc<Self>,
@@ -163,6 +170,9 @@ impl Dispatcher {
                 response.head.needs_refusal_delay = false;
                 response
             });
+        }
+        if body.as_ref().is_err_and(Problem::is_overload) {
+            self.report_delay(&request);
         }
         if let Ok(Route::Stream(StreamRequest::Append(head))) = &mut request.route {
             head.trace = request.trace.take();

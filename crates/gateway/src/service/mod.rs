@@ -30,6 +30,7 @@ use tailwater_router::{ClientClass, RouterHandle};
 pub use tailwater_types::limits::SMALL_BODY_BYTES;
 
 use self::batch::BatchResults;
+pub use self::bulk_write::DELAY_REPORT_INTERVAL;
 use self::deadline::Deadline;
 pub use self::event_stream::EventStream;
 use self::page_stream::PageStream;

@@ -247,7 +247,10 @@ impl Exchange {
                 if let Poll::Ready(total_bytes) = incoming.upload.poll_credit(context) {
                     responder.session.allow_body_bytes(key, total_bytes as u32, responder.output);
                 }
-                let Err(problem) = incoming.upload.check_pause(context) else { return Progress::Pending };
+                let report_delay = || shared.dispatcher.report_delay(&incoming.request);
+                let Err(problem) = incoming.upload.check_pause(context, report_delay) else {
+                    return Progress::Pending;
+                };
                 self.finish_upload(shared, Err(problem));
                 self.advance_response(key, shared, context, responder)
             }

@@ -19,7 +19,7 @@ use crate::budgets::REQUEST_BYTES;
 use crate::client::Client;
 use crate::protocol::problem::{ErrorCode, Problem};
 use crate::protocol::request::reject_body_size;
-use crate::service::SMALL_BODY_BYTES;
+use crate::service::{DELAY_REPORT_INTERVAL, SMALL_BODY_BYTES};
 
 const FIRST_CREDIT_BYTES: usize = 512 << 10;
 /// Credit grows by this much at most, so that a slow upload holds little more than it has sent.
@@ -40,8 +40,8 @@ pub struct Upload {
     memory: UploadMemory,
     stall: StallCounter,
     age: StallCounter,
-    /// Present while the upload is paused, which happens once at most.
-    pause_timer: Option<Pin<Box<Sleep>>>,
+    /// The start and the timer of the current pause. An upload has one at most.
+    pause: Option<(Instant, Pin<Box<Sleep>>)>,
     pause_time: Duration,
     _token: Rc<()>,
 }
@@ -81,7 +81,7 @@ impl Upload {
             memory: UploadMemory { base, credit: None },
             stall: StallCounter::default(),
             age: StallCounter::default(),
-            pause_timer: None,
+            pause: None,
             pause_time: Duration::ZERO,
             _token: token,
         })
@@ -165,25 +165,28 @@ impl Upload {
         Poll::Ready(credit_bytes + usize::from(credit_bytes == self.max_length))
     }
 
-    /// Fails once the upload has been paused for [`PAUSE_TIMEOUT`]. Call it after [`Self::poll_credit`].
-    pub fn check_pause(&mut self, context: &mut Context<'_>) -> Result<(), Problem> {
-        if self.is_paused() {
-            let timer = self.pause_timer.get_or_insert_with(|| Box::pin(sleep(PAUSE_TIMEOUT)));
-            if timer.as_mut().poll(context).is_ready() {
+    /// Calls `report_delay` at intervals while the upload is paused, and fails after [`PAUSE_TIMEOUT`]. Call it after
+    /// [`Self::poll_credit`].
+    pub fn check_pause(&mut self, context: &mut Context<'_>, report_delay: impl Fn()) -> Result<(), Problem> {
+        if !self.is_paused() {
+            (self.pause_time, self.pause) = (self.get_pause_time(), None);
+            return Ok(());
+        }
+        let (start_time, timer) =
+            self.pause.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(DELAY_REPORT_INTERVAL))));
+        while timer.as_mut().poll(context).is_ready() {
+            if start_time.elapsed() >= PAUSE_TIMEOUT {
                 return Err(refuse_upload());
             }
-        } else {
-            self.pause_time = self.get_pause_time();
-            self.pause_timer = None;
+            report_delay();
+            timer.as_mut().reset(Instant::now() + DELAY_REPORT_INTERVAL);
         }
         Ok(())
     }
 
     /// Returns for how long the upload has waited for memory.
     pub fn get_pause_time(&self) -> Duration {
-        self.pause_timer
-            .as_ref()
-            .map_or(self.pause_time, |timer| Instant::now() + PAUSE_TIMEOUT - timer.deadline())
+        self.pause.as_ref().map_or(self.pause_time, |(start_time, _)| start_time.elapsed())
     }
 
     /// Performs one periodic check.

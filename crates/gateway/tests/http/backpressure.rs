@@ -7,7 +7,7 @@ use futures::future::join_all;
 use h2::client::SendRequest;
 use tailwater_gateway::GatewayConfig;
 use tailwater_types::limits::MAX_APPEND_BYTES;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
 use crate::client::{CLOSED, JSON, TEXT, read_until_closed};
 use crate::server::{TestServer, run_test_with_config, wait_until};
@@ -30,6 +30,13 @@ pub fn generate_text(length: usize) -> String {
 pub async fn connect_with_window(server: &TestServer, window_bytes: u32) -> SendRequest<Bytes> {
     let socket = server.send_raw("").await;
     socket.set_nodelay(true).unwrap();
+    start_http2(socket, window_bytes).await
+}
+
+pub async fn start_http2(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    window_bytes: u32,
+) -> SendRequest<Bytes> {
     let mut builder = h2::client::Builder::new();
     builder.initial_window_size(window_bytes).initial_connection_window_size(1 << 30);
     let (sender, connection) = builder.handshake(socket).await.unwrap();

@@ -5,8 +5,9 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::client::conn::{http1, http2};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use tailwater_gateway::Gateway;
 use tailwater_types::OffsetToken;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::net::TcpStream;
 
 use crate::server::TestServer;
@@ -21,11 +22,32 @@ pub type Headers<'a> = &'a [(&'a str, &'a str)];
 pub struct Client {
     address: std::net::SocketAddr,
     http2: Option<http2::SendRequest<Full<Bytes>>>,
+    /// Present if the connections are in memory.
+    gateway: Option<Gateway>,
+}
+
+/// Opens a connection without a socket. A paused clock would advance while the kernel delays a packet.
+pub fn connect_in_memory(gateway: &Gateway) -> DuplexStream {
+    let (client_end, server_end) = tokio::io::duplex(256 << 10);
+    tokio::task::spawn_local(gateway.clone().serve_tls_connection(server_end));
+    client_end
+}
+
+async fn start_http1(
+    socket: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+) -> http1::SendRequest<Full<Bytes>> {
+    let (sender, connection) = http1::handshake(TokioIo::new(socket)).await.unwrap();
+    tokio::spawn(connection);
+    sender
 }
 
 impl TestServer {
     pub fn create_http1_client(&self) -> Client {
-        Client { address: self.address, http2: None }
+        Client { address: self.address, http2: None, gateway: None }
+    }
+
+    pub fn create_memory_client(&self) -> Client {
+        Client { gateway: Some(self.gateway.clone()), ..self.create_http1_client() }
     }
 
     pub async fn create_http2_client(&self) -> Client {
@@ -34,7 +56,7 @@ impl TestServer {
         let (sender, connection) =
             http2::handshake(TokioExecutor::new(), TokioIo::new(socket)).await.unwrap();
         tokio::spawn(connection);
-        Client { address: self.address, http2: Some(sender) }
+        Client { address: self.address, http2: Some(sender), gateway: None }
     }
 
     pub async fn send_raw(&self, bytes: impl AsRef<[u8]>) -> TcpStream {
@@ -69,9 +91,10 @@ impl Client {
         let response = if let Some(sender) = &self.http2 {
             sender.clone().send_request(builder.uri(format!("http://test{path}")).body(body).unwrap()).await
         } else {
-            let socket = TokioIo::new(TcpStream::connect(self.address).await.unwrap());
-            let (mut sender, connection) = http1::handshake(socket).await.unwrap();
-            tokio::spawn(connection);
+            let mut sender = match &self.gateway {
+                Some(gateway) => start_http1(connect_in_memory(gateway)).await,
+                None => start_http1(TcpStream::connect(self.address).await.unwrap()).await,
+            };
             sender.send_request(builder.uri(path).header("host", "test").body(body).unwrap()).await
         };
         Reply { response: response.unwrap(), unread_events: Vec::new() }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, pause, sleep};
 
 use crate::backpressure::generate_text;
 use crate::client::{Client, JSON, Reply, TEXT};
-use crate::server::{ReadLimits, TestServer, run_test, run_test_with_config};
+use crate::server::{ReadLimits, TestServer, run_test, run_test_with_config, wait_until};
 
 /// Below the router's first attempt timeout.
 const STORE_LATENCY: Duration = Duration::from_secs(2);
@@ -39,7 +39,7 @@ fn refuse_queued_large_writes_in_time_without_a_leader() {
         run_test_with_config(
             GatewayConfig { max_buffered_body_bytes, ..Default::default() },
             async |server| {
-                let (client, body) = (&server.create_http1_client(), "x".repeat(1 << 20));
+                let (client, body) = (&server.create_memory_client(), "x".repeat(1 << 20));
                 let batch = format!(
                     "{{\"stream\":\"s\",\"content-type\":\"text/plain\",\"length\":{}}}\n{body}",
                     body.len()
@@ -67,7 +67,7 @@ fn refuse_queued_large_writes_in_time_without_a_leader() {
 #[test]
 fn answer_long_fork_in_time_and_continue_it_when_repeated() {
     run_test(async |server| {
-        let (client, text) = (server.create_http1_client(), generate_text(200_000));
+        let (client, text) = (server.create_memory_client(), generate_text(200_000));
         client.create_stream("s", &[TEXT], &text).await;
         server.read_limits.set(ReadLimits { max_page_bytes: Some(10_000), max_concurrent_count: None });
         delay_page_reads(&server);
@@ -85,7 +85,7 @@ fn answer_long_fork_in_time_and_continue_it_when_repeated() {
 #[test]
 fn copy_few_large_forks_at_once_and_let_small_ones_pass() {
     run_test(async |server| {
-        let (client, begin_count) = (server.create_http1_client(), Rc::new(Cell::new(0)));
+        let (client, begin_count) = (server.create_memory_client(), Rc::new(Cell::new(0)));
         client.create_stream("large", &[TEXT], generate_text(100_000)).await;
         client.create_stream("small", &[TEXT], "text").await;
         let counter = begin_count.clone();
@@ -138,7 +138,7 @@ fn purge_two_levels_of_forks_with_a_linear_number_of_requests() {
 #[test]
 fn answer_long_purge_in_time_and_finish_it_afterwards() {
     run_test(async |server| {
-        let client = server.create_http1_client();
+        let client = server.create_memory_client();
         client.create_stream("0", &[TEXT], "x").await;
         for index in 1..10 {
             send_fork(&client, &index.to_string(), &(index - 1).to_string()).await;
@@ -157,7 +157,7 @@ fn answer_long_purge_in_time_and_finish_it_afterwards() {
 #[test]
 fn find_end_of_large_cold_message_in_time() {
     run_test(async |server| {
-        let client = server.create_http1_client();
+        let client = server.create_memory_client();
         client.create_stream("s", &[JSON], "").await;
         for length in [8_300_000, 8_300_000, 8_300_000, 8] {
             client.append_bytes("s", &[JSON], format!("\"{}\"", "x".repeat(length))).await;
@@ -167,4 +167,45 @@ fn find_end_of_large_cold_message_in_time() {
         let reply = expect_timely_reply(client.send_get("s?offset=-1&live=long-poll")).await;
         assert_eq!((reply.get_status(), reply.get_next_offset()), (200, 3 * 8_300_003));
     });
+}
+
+/// Otherwise the leader would take their streams for idle, and let their timers fire.
+#[test]
+fn report_appends_that_wait_for_upload_memory_or_for_the_scheduler() {
+    for max_buffered_body_bytes in [2 * MAX_APPEND_BYTES, 256 << 20] {
+        run_test_with_config(
+            GatewayConfig { max_buffered_body_bytes, ..Default::default() },
+            async |server| {
+                let (client, metrics) = (&server.create_memory_client(), server.gateway.get_metrics());
+                let body = "x".repeat(1 << 20);
+                let batch = format!("{{\"stream\":\"item\",\"length\":{}}}\n{body}", body.len());
+                server.depose_leader();
+                pause();
+                let small_appends = join_all((0..200).map(async |index| {
+                    sleep(Duration::from_millis(100 * index)).await;
+                    client.send("POST", "other", &[TEXT], "x").await
+                }));
+                let earlier_appends = join_all((0..30).map(|_| client.send("POST", "other", &[TEXT], &body)));
+                let check_reports = async {
+                    wait_until(|| metrics.budgets.get_request_bytes() > 12 << 20).await;
+                    sleep(Duration::from_secs(1)).await;
+                    let later_appends = join_all([
+                        client.send("POST", "s", &[TEXT], &body),
+                        client.send("POST", "/v1/batch", &[], &batch),
+                    ]);
+                    assert!(tokio::time::timeout(Duration::from_secs(3), later_appends).await.is_err());
+                    assert!(server.is_reported_as_delayed("s"));
+                    // A batch's names are known only once its body has arrived.
+                    assert!(
+                        server.is_reported_as_delayed("item")
+                            || max_buffered_body_bytes == 2 * MAX_APPEND_BYTES
+                    );
+                };
+                tokio::select! {
+                    _ = futures::future::join(small_appends, earlier_appends) => panic!("no append is waiting"),
+                    () = check_reports => {}
+                }
+            },
+        );
+    }
 }

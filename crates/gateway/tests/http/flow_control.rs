@@ -9,15 +9,19 @@ use tailwater_router::TailPolicy;
 use tailwater_types::Request;
 use tokio::io::AsyncWriteExt;
 
-use crate::backpressure::{connect_with_window, generate_text, open_body, read_text};
-use crate::client::{JSON, TEXT};
+use crate::backpressure::{connect_with_window, generate_text, open_body, read_text, start_http2};
+use crate::client::{JSON, TEXT, connect_in_memory};
 use crate::server::{TestServer, run_test, run_test_with_config, wait_until};
 
 /// Starts to replay 4 MB of JSON messages, so that nearly every part ends inside an event.
 async fn open_json_replay(server: &TestServer, message_bytes: usize) -> h2::RecvStream {
     let messages = vec![format!("\"{}\"", generate_text(message_bytes)); 4_000_000 / message_bytes];
     server.create_http1_client().create_stream("s", &[JSON], format!("[{}]", messages.join(","))).await;
-    open_body(&mut connect_with_window(server, 100_000).await, "s?offset=-1&live=sse&heartbeat=1").await
+    open_body(
+        &mut start_http2(connect_in_memory(&server.gateway), 100_000).await,
+        "s?offset=-1&live=sse&heartbeat=1",
+    )
+    .await
 }
 
 #[test]
@@ -108,7 +112,8 @@ fn resume_hot_stream_beside_cold_replays_on_the_same_connection() {
             }
             _ => Duration::ZERO,
         });
-        let (mut sender, mut replays) = (connect_with_window(&server, 1 << 20).await, Vec::new());
+        let (mut sender, mut replays) =
+            (start_http2(connect_in_memory(&server.gateway), 1 << 20).await, Vec::new());
         for _ in 0..40 {
             replays.push(open_body(&mut sender, "cold?offset=-1&live=sse").await);
         }

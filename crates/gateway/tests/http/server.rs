@@ -35,6 +35,8 @@ struct Hooks {
     filter_read: Box<dyn FnMut(ReadResult) -> ReadResult>,
     get_reply_delay: Box<dyn FnMut(&Request) -> Duration>,
     has_leader: bool,
+    /// The streams whose requests the router has reported as delayed.
+    delayed_names: Vec<StreamName>,
 }
 
 impl TestServer {
@@ -46,6 +48,10 @@ impl TestServer {
     /// Holds back the reply to each later request for the result of `get_delay`.
     pub fn set_reply_delay(&self, get_delay: impl FnMut(&Request) -> Duration + 'static) {
         self.hooks.borrow_mut().get_reply_delay = Box::new(get_delay);
+    }
+
+    pub fn is_reported_as_delayed(&self, name: &str) -> bool {
+        self.hooks.borrow().delayed_names.iter().any(|delayed_name| delayed_name.as_str() == name)
     }
 
     /// Leaves the group without a leader.
@@ -95,6 +101,7 @@ async fn start_server(config: GatewayConfig) -> TestServer {
         filter_read: Box::new(|result| result),
         get_reply_delay: Box::new(|_| Duration::ZERO),
         has_leader: true,
+        delayed_names: Vec::new(),
     }));
     spawn_local(run_leader(router.clone(), refusal.clone(), read_limits.clone(), hooks.clone()));
     let echo_body = |request: AdminRequest| {
@@ -201,6 +208,7 @@ impl Leader {
                     _ => self.delayed_output.push((Instant::now() + delay, message)),
                 }
             }
+            Message::DelayedRequests { names, .. } => self.hooks.borrow_mut().delayed_names.extend(names),
             Message::Ping { worker } => self.output.push(Message::Pong { worker, run_id: RunId(1) }),
             _ => {}
         }
