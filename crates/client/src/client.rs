@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use http::header::AUTHORIZATION;
 use http::{HeaderValue, Uri};
-use http_body_util::{BodyExt, Full, Limited};
+use http_body_util::{BodyExt, Limited};
 use hyper::body::{Body, Incoming};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::{self, connect::HttpConnector};
@@ -23,8 +23,11 @@ use crate::message::{Request, Response};
 use crate::retry::AttemptFailure;
 use crate::routes::Routes;
 use crate::stream::Stream;
+use crate::upload::{MAX_UNSENT_BYTES, UploadBody, UploadConnector};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Keeps the deadlines of HTTP/2 pings representable with any `attempt_timeout`.
+const MAX_CONNECTION_SILENCE: Duration = Duration::from_secs(3600);
 /// Above a server's largest page: 16 MiB, extended to the end of a message of up to 8 MiB.
 const MAX_RESPONSE_BYTES: usize = 64 << 20;
 
@@ -70,7 +73,7 @@ pub struct Client(pub(crate) Arc<ClientState>);
 
 #[derive(Debug)]
 pub(crate) struct ClientState {
-    pool: legacy::Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pool: legacy::Client<HttpsConnector<UploadConnector>, UploadBody>,
     /// Marked as sensitive, so that `Debug` omits it.
     authorization: RwLock<Option<HeaderValue>>,
     pub routes: Routes,
@@ -124,9 +127,15 @@ impl Client {
             ClientError::InvalidArgument(format!("invalid certificate authorities: {error}"))
         })?;
         tls_config.alpn_protocols = vec![if config.uses_http2 { "h2" } else { "http/1.1" }.into()];
-        let connector = HttpsConnector::from((connector, tls_config));
+        let connector = HttpsConnector::from((UploadConnector(connector), tls_config));
+        // A timeout cancels only an HTTP/2 stream, so an unanswered ping must close a dead connection.
+        let ping_interval = config.attempt_timeout.min(MAX_CONNECTION_SILENCE) / 3;
         let pool = legacy::Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
+            .timer(TokioTimer::new())
+            .http2_keep_alive_interval(ping_interval)
+            .http2_keep_alive_timeout(2 * ping_interval)
+            .http2_max_send_buf_size(MAX_UNSENT_BYTES)
             .http2_only(config.uses_http2)
             .build(connector);
         let (authorization, has_connected, background_fence_lock) = Default::default();
@@ -165,9 +174,9 @@ impl ClientState {
         &self,
         endpoint: &Endpoint,
         request: &Request,
-    ) -> Result<http::Request<Full<Bytes>>, ClientError> {
+    ) -> Result<http::Request<UploadBody>, ClientError> {
         let url = format!("{}{}", endpoint.url, request.target);
-        let mut http_request = http::Request::new(Full::new(request.body.clone()));
+        let mut http_request = http::Request::new(UploadBody::new(request.body.clone()));
         *http_request.uri_mut() = url
             .parse()
             .map_err(|error| ClientError::InvalidArgument(format!("URL {url:?} is invalid: {error}")))?;
@@ -182,7 +191,7 @@ impl ClientState {
     pub async fn send_alone(
         &self,
         endpoint: &Endpoint,
-        request: http::Request<Full<Bytes>>,
+        request: http::Request<UploadBody>,
     ) -> Result<Response, AttemptFailure> {
         self.receive_response(self.open_response(endpoint, request).await?).await
     }
@@ -191,10 +200,15 @@ impl ClientState {
     pub async fn open_response(
         &self,
         endpoint: &Endpoint,
-        request: http::Request<Full<Bytes>>,
+        request: http::Request<UploadBody>,
     ) -> Result<http::Response<Incoming>, AttemptFailure> {
         let send_time = Instant::now();
-        let result = timeout(self.config.attempt_timeout, self.pool.request(request)).await;
+        let stall = request.body().wait_for_stall(self.config.attempt_timeout);
+        let result = tokio::select! {
+            biased;
+            result = self.pool.request(request) => Ok(result),
+            error = stall => Err(error),
+        };
         if let Ok(Err(error)) = &result
             && error.is_connect()
         {

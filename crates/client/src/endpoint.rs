@@ -9,8 +9,8 @@ use std::time::Duration;
 use http::Method;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::batch::BatchQueue;
 use crate::client::ClientState;
@@ -115,21 +115,53 @@ impl Endpoint {
         }
     }
 
-    /// Updates `is_suspended`, and returns whether the probe has passed.
-    async fn send_probe(&self, state: &ClientState) -> bool {
+    /// Returns whether the endpoint is ready.
+    async fn check_readiness(&self, state: &ClientState) -> bool {
         let Ok(request) = state.build_http_request(self, &Request::new(Method::GET, "/readyz")) else {
             return true;
         };
-        let round_trip = self.health.lock().min_response_time.unwrap_or(MAX_PROBE_TIMEOUT);
-        let probe_timeout = (round_trip * PROBE_ROUND_TRIPS).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
-        let result = timeout(probe_timeout, state.send_alone(self, request)).await;
-        let mut health = self.health.lock();
-        if result.is_err() {
-            // The round trip may have grown, so the next probe waits longer.
-            health.min_response_time = Some(probe_timeout);
+        state.send_alone(self, request).await.is_ok_and(|response| !response.status.is_server_error())
+    }
+
+    /// Before the endpoint's first response, returns the response time of the first other one that is ready.
+    async fn estimate_round_trip(self: &Arc<Self>, state: &Arc<ClientState>) -> Duration {
+        if let Some(round_trip) = self.health.lock().min_response_time {
+            return round_trip;
         }
-        health.is_suspended = !matches!(result, Ok(Ok(response)) if !response.status.is_server_error());
+        let (start_time, mut probes) = (Instant::now(), JoinSet::new());
+        for other in state.routes.configured_endpoints.iter().filter(|other| !Arc::ptr_eq(other, self)) {
+            let (other, state) = (other.clone(), state.clone());
+            probes.spawn(timeout(MAX_PROBE_TIMEOUT, async move { other.check_readiness(&state).await }));
+        }
+        while let Some(result) = probes.join_next().await {
+            if matches!(result, Ok(Ok(true))) {
+                return start_time.elapsed();
+            }
+        }
+        MAX_PROBE_TIMEOUT
+    }
+
+    /// Updates `is_suspended`, and returns whether the probe has passed.
+    async fn send_probe(self: &Arc<Self>, state: &Arc<ClientState>) -> bool {
+        let start_time = Instant::now();
+        let wait_for_timeout = async {
+            let round_trip = self.estimate_round_trip(state).await;
+            let probe_timeout = (round_trip * PROBE_ROUND_TRIPS).clamp(MIN_PROBE_TIMEOUT, MAX_PROBE_TIMEOUT);
+            sleep_until(start_time + probe_timeout).await;
+            probe_timeout
+        };
+        let is_ready = tokio::select! {
+            biased;
+            is_ready = self.check_readiness(state) => is_ready,
+            probe_timeout = wait_for_timeout => {
+                // The round trip may have grown, so the next probe waits longer.
+                self.health.lock().min_response_time = Some(probe_timeout);
+                false
+            }
+        };
+        let mut health = self.health.lock();
+        health.is_suspended = !is_ready;
         health.next_probe_time = Some(Instant::now() + PROBE_INTERVAL);
-        !health.is_suspended
+        is_ready
     }
 }

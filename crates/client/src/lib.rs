@@ -36,6 +36,7 @@ mod retry;
 mod routes;
 mod settlement;
 mod stream;
+mod upload;
 
 pub use client::{Client, ClientConfig, Credentials};
 pub use error::ClientError;

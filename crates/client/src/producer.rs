@@ -87,13 +87,20 @@ impl AppendSender {
         self.progress.subscribe().wait_for(is_reached).await.expect("self has the sender").clone()
     }
 
+    /// Calls must not overlap.
+    async fn bind_incarnation(&self) -> Result<Incarnation, ClientError> {
+        if let Some(incarnation) = self.progress.borrow().incarnation.clone() {
+            return Ok(incarnation);
+        }
+        let incarnation = self.stream.fetch_incarnation().await?;
+        self.progress.send_modify(|progress| progress.incarnation = Some(incarnation.clone()));
+        Ok(incarnation)
+    }
+
     /// Never returns if a predecessor has failed.
     async fn send_append(&self, sequence: u64, request: &Request) -> Result<OffsetToken, ClientError> {
         if sequence == 0 {
-            if self.progress.borrow().incarnation.is_none() {
-                let incarnation = self.stream.fetch_incarnation().await?;
-                self.progress.send_modify(|progress| progress.incarnation = Some(incarnation));
-            }
+            self.bind_incarnation().await?;
             self.stream.fence_dropped_producers().await?;
         }
         let mut progress = self.wait_for_progress(|progress| progress.incarnation.is_some()).await;
@@ -151,7 +158,7 @@ impl Drop for Producer {
 
 impl Producer {
     /// Creates a producer that starts at sequence number zero. `epoch` must be higher than any that `id`
-    /// has used on `stream`; its first append fences those. See also [`Stream::open_producer`].
+    /// has used on `stream`; its first append or flush fences those. See also [`Stream::open_producer`].
     ///
     /// It appends to the incarnation that the handle `stream` has last seen, or else to that of its first append.
     pub fn new(stream: Stream, content_type: String, id: String, epoch: u64) -> Self {
@@ -225,7 +232,13 @@ impl Producer {
     }
 
     /// Waits until all appends are durable, and returns the position after the last, if there was one.
+    ///
+    /// Before the first append, it fences the earlier epochs, so that a read shows all that they have stored.
     pub async fn flush_appends(&mut self) -> Result<Option<OffsetToken>, ClientError> {
+        if let Some(earlier_epoch) = self.epoch.checked_sub(1).filter(|_| self.next_sequence == 0) {
+            let incarnation = self.sender.bind_incarnation().await?;
+            self.sender.stream.send_to_incarnation(&self.build_fence(earlier_epoch)?, &incarnation).await?;
+        }
         self.acknowledge_while(|_| true).await?;
         Ok(self.last_end)
     }
@@ -287,8 +300,7 @@ impl Producer {
             return None;
         }
         let stream = self.sender.stream.clone();
-        let mut fence = stream.build_request(Method::POST).add_condition(INCARNATION_HEADER, &condition);
-        self.set_identity(&mut fence).and(fence.set_header("producer-fence", true)).ok()?;
+        let fence = self.build_fence(self.epoch).ok()?.add_condition(INCARNATION_HEADER, &condition);
         Some(Settlement { stream, fence, appends, has_random_id: self.has_random_id })
     }
 
@@ -299,9 +311,16 @@ impl Producer {
         }
     }
 
-    fn set_identity(&self, request: &mut Request) -> Result<(), ClientError> {
+    fn build_fence(&self, epoch: u64) -> Result<Request, ClientError> {
+        let mut request = self.sender.stream.build_request(Method::POST);
+        request.set_header("producer-fence", true)?;
+        self.set_identity(&mut request, epoch)?;
+        Ok(request)
+    }
+
+    fn set_identity(&self, request: &mut Request, epoch: u64) -> Result<(), ClientError> {
         request.set_header("producer-id", &self.id)?;
-        request.set_header("producer-epoch", self.epoch)
+        request.set_header("producer-epoch", epoch)
     }
 
     fn check_pending_appends(&self) -> Result<(), ClientError> {
@@ -323,7 +342,7 @@ impl Producer {
         }
         let mut request = self.sender.stream.build_append(data);
         request.set_header("content-type", &self.content_type)?;
-        self.set_identity(&mut request)?;
+        self.set_identity(&mut request, self.epoch)?;
         request.set_header("producer-seq", self.next_sequence)?;
         if let Some(reason) = close {
             request.set_close_reason(reason);

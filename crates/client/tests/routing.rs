@@ -27,6 +27,7 @@ struct MockCluster {
     urls: Vec<String>,
     fault: Mutex<Fault>,
     request_counts: Mutex<[usize; 2]>,
+    first_paths: Mutex<[Option<String>; 2]>,
 }
 
 impl MockCluster {
@@ -35,8 +36,12 @@ impl MockCluster {
         let listeners = [bind_listener().await, bind_listener().await];
         let urls =
             listeners.iter().map(|listener| format!("http://{}", listener.local_addr().unwrap())).collect();
-        let cluster =
-            Arc::new(Self { urls, fault: Mutex::new(Fault::None), request_counts: Mutex::default() });
+        let cluster = Arc::new(Self {
+            urls,
+            fault: Mutex::new(Fault::None),
+            request_counts: Mutex::default(),
+            first_paths: Mutex::default(),
+        });
         for (index, listener) in listeners.into_iter().enumerate() {
             tokio::spawn(cluster.clone().accept_connections(index, listener));
         }
@@ -62,6 +67,7 @@ impl MockCluster {
         path: String,
     ) -> Result<http::Response<String>, Infallible> {
         self.request_counts.lock()[index] += 1;
+        self.first_paths.lock()[index].get_or_insert_with(|| path.clone());
         let faults = [Fault::None, *self.fault.lock()];
         let nodes = [0, 1].map(|index| {
             json!({"id": index + 1, "url": self.urls[index], "zone": "a", "ready": faults[index] != Fault::Unready})
@@ -148,4 +154,14 @@ async fn choose_names_that_preferred_nodes_lead() {
     assert!(client.choose_stream_name("chat/", |_| false).await.is_ok());
     let result = client.choose_stream_name(&"a".repeat(5000), |_| true).await;
     assert!(matches!(result, Err(ClientError::InvalidArgument(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn probe_other_endpoints_while_the_first_has_never_answered() {
+    let cluster = MockCluster::start().await;
+    *cluster.fault.lock() = Fault::Silent;
+    let stream =
+        get_stream_of_second_node(&create_client(&[cluster.urls[1].clone(), cluster.urls[0].clone()]));
+    assert_eq!(timeout(TEST_TIMEOUT, stream.delete()).await, Ok(Ok(())));
+    assert_eq!(cluster.first_paths.lock()[0].as_deref(), Some("/readyz"));
 }

@@ -207,3 +207,18 @@ fn refuse_a_closure_that_duplicates_an_append_of_a_reused_epoch() {
         }
     });
 }
+
+#[test]
+fn fence_earlier_epochs_with_a_flush() {
+    let proxy = RecordingProxy::start();
+    run_async(async {
+        let stream = open_stream(&proxy.url, "takeover");
+        stream.create(&CreateOptions::default()).await.unwrap();
+        let content_type = CreateOptions::default().content_type;
+        let mut successor = Producer::new(stream.clone(), content_type, "writer".into(), 1);
+        assert_eq!(successor.flush_appends().await, Ok(None));
+        let result = create_producer(&stream).append_bytes("late").await;
+        assert!(matches!(result, Err(ClientError::Rejected { status: 403, .. })), "{result:?}");
+        assert_eq!(successor.append_bytes("new").await.unwrap().offset.0, 3);
+    });
+}
