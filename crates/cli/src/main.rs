@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod credentials;
 mod progress;
+mod standard_descriptors;
 
 use std::io::Write;
 use std::process::ExitCode;

@@ -161,3 +161,18 @@ fn address_listed_names_that_end_with_a_slash() {
     assert_eq!(run(&["purge", "--prefix", "user/7/"]).lines().count(), 3);
     assert_eq!(run(&["list"]), "user/7\n");
 }
+
+#[test]
+fn refuse_closed_standard_input_and_output() {
+    for (arguments, expected_text) in [
+        ("read chat >&-", "standard output is closed"),
+        ("list >&-", "standard output is closed"),
+        ("append chat --close <&-", "standard input is closed"),
+    ] {
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", &format!("exec \"$0\" {arguments}"), PROGRAM])
+            .env("TAILWATER_ENDPOINT", "invalid");
+        expect_failure(command.output().unwrap(), expected_text);
+    }
+}

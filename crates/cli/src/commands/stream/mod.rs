@@ -15,6 +15,7 @@ use tailwater_client::{
 use tailwater_types::UnixMillis;
 
 use crate::credentials::CredentialArgs;
+use crate::standard_descriptors::{require_open_input, require_open_output};
 
 /// The commands that operate on streams.
 #[derive(clap::Subcommand)]
@@ -205,6 +206,13 @@ fn print_offset(offset: OffsetToken) -> anyhow::Result<()> {
 
 /// Runs the subcommand.
 pub fn run_stream_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Append(_) => require_open_input()?,
+        Command::Read(_) | Command::Tail(_) | Command::List(_) | Command::Inspect(_) => {
+            require_open_output()?
+        }
+        _ => {}
+    }
     match command {
         Command::Create(CreateArgs { stream, content_type, lifetime }) => {
             let options = CreateOptions {
