@@ -64,6 +64,7 @@ fn require_exactly_the_documented_action_for_each_request() {
     let producer = [("producer-id", "p"), ("producer-epoch", "0"), ("producer-seq", "0")];
     let requests: &[(&str, Headers<'_>, &str, &[&str])] = &[
         ("PUT /v1/stream/chat/1", &[], "", &["write"]),
+        ("PUT /v1/stream/chat/closed", &[CLOSE], "", &[]),
         ("POST /v1/stream/chat/1", &producer, "a", &["write"]),
         ("HEAD /v1/stream/chat/1", &[], "", &["read", "write"]),
         ("GET /v1/stream/chat/1", &[], "", &["read"]),
@@ -124,6 +125,11 @@ fn reveal_node_urls_only_to_a_token_that_allows_routes() {
 fn keep_forks_listings_and_purges_within_the_token() {
     let cluster = TokenCluster::start();
     let source = ("stream-forked-from", "/v1/stream/chat/1");
+    for (actions, expected_status) in [("read,write", 401), ("read,write,close", 201)] {
+        let token = cluster.keys.sign_token(&format!("--all --allow {actions}"));
+        let response = cluster.send_with_token(&token, "PUT /v1/stream/closed", &[source, CLOSE], "");
+        assert_eq!(response.status, expected_status, "{actions}");
+    }
     for (scopes, expected_status) in [
         ("--prefix chat/ --allow write", 401),
         ("--prefix chat/ --allow read", 401),

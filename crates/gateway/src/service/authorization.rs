@@ -62,11 +62,16 @@ fn authorize_append(grant: &Grant, head: &mut AppendHead) -> Result<(), Denial> 
     grant.authorize_action(head.name.as_str(), Action::Close)
 }
 
+fn authorize_creation(grant: &Grant, name: &str, is_closed: bool) -> Result<(), Denial> {
+    grant.authorize_action(name, Action::Write)?;
+    if is_closed { grant.authorize_action(name, Action::Close) } else { Ok(()) }
+}
+
 fn authorize_stream_request(grant: &Grant, request: &mut StreamRequest) -> Result<(), Denial> {
     match request {
         StreamRequest::Append(head) => authorize_append(grant, head),
-        StreamRequest::Create { name, create: _, location: _, conditions: _ } => {
-            grant.authorize_action(name.as_str(), Action::Write)
+        StreamRequest::Create { name, create, location: _, conditions: _ } => {
+            authorize_creation(grant, name.as_str(), create.close.is_some())
         }
         StreamRequest::Delete(name, _) => grant.authorize_action(name.as_str(), Action::Delete),
         // A producer needs the content type, and its appends reveal the rest.
@@ -86,7 +91,7 @@ fn authorize_extended_request(grant: &Grant, request: &ExtendedRequest) -> Resul
     match request {
         ExtendedRequest::Fork { request, location: _ } => {
             grant.authorize_action(request.source.as_str(), Action::Read)?;
-            grant.authorize_action(request.name.as_str(), Action::Write)
+            authorize_creation(grant, request.name.as_str(), request.close.is_some())
         }
         ExtendedRequest::Trim { name, stream_id: _, end: _ } => {
             grant.authorize_action(name.as_str(), Action::Delete)
