@@ -27,6 +27,8 @@ pub(crate) struct MemoryPressure {
     is_apply_paused: bool,
     /// Memory of the stored reads in progress.
     stored_read_bytes: usize,
+    /// The part of `stored_read_bytes` that receipt lookups hold.
+    receipt_lookup_bytes: usize,
 }
 
 impl MemoryPressure {
@@ -68,6 +70,21 @@ impl Context {
             self.memory.stored_read_bytes += byte_count;
         }
         is_admitted
+    }
+
+    /// Like [`Self::reserve_read_bytes`], but leaves half of the budget to reads.
+    pub(crate) fn reserve_receipt_bytes(&mut self, byte_count: usize) -> bool {
+        let is_admitted = self.memory.receipt_lookup_bytes < (self.config.read_budget_bytes / 2).max(1)
+            && self.reserve_read_bytes(byte_count);
+        if is_admitted {
+            self.memory.receipt_lookup_bytes += byte_count;
+        }
+        is_admitted
+    }
+
+    pub(crate) fn release_receipt_bytes(&mut self, byte_count: usize) {
+        self.memory.receipt_lookup_bytes -= byte_count;
+        self.release_read_bytes(byte_count);
     }
 
     pub(crate) fn release_read_bytes(&mut self, byte_count: usize) {

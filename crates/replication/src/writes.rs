@@ -104,7 +104,7 @@ impl Group {
                 }
             }
             WriteResult::NeedsReceipt(query) => {
-                if context.reserve_read_bytes(RECEIPT_LOOKUP_BYTES) {
+                if context.reserve_receipt_bytes(RECEIPT_LOOKUP_BYTES) {
                     let ticket = ReceiptTicket { group: self.id, requester, index };
                     context.output.start_job(Job::FindReceipt { group: self.id, query, ticket });
                 } else {
@@ -158,7 +158,7 @@ impl Shard {
         ticket: ReceiptTicket,
         result: Result<Outcome, StoredReadFailure>,
     ) {
-        self.context.release_read_bytes(RECEIPT_LOOKUP_BYTES);
+        self.context.release_receipt_bytes(RECEIPT_LOOKUP_BYTES);
         let reply = match result {
             Ok(outcome) => Reply::Applied {
                 outcome,

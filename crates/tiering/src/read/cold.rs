@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, TryStreamExt};
 use parking_lot::Mutex;
+use tailwater_budget::{Budget, Reservation};
 use tailwater_segment::{BlockSpan, Footer, SegmentError};
 use tailwater_streams::ReceiptQuery;
 use tailwater_types::{GroupId, ObjectDescriptor, ObjectKey, Priority, ReceiptRun, StreamId, StreamOffset};
@@ -22,6 +23,12 @@ use crate::{StoredReadError, TieringContext};
 
 /// An object of at most this size is fetched together with its footer, which saves a round trip.
 const WHOLE_OBJECT_BYTES: u64 = 128 << 10;
+/// A receipt search in more compressed bytes than this waits for [`ColdReader::receipt_scans`].
+const MAX_SMALL_SCAN_BYTES: u64 = 64 << 10;
+/// Those searches hold at most the memory of cold reads divided by this.
+const SCAN_BUDGET_DIVISOR: usize = 8;
+/// They wait for the timeout of a lookup divided by this, so that one that starts also has time to finish.
+const SCAN_WAIT_DIVISOR: u32 = 4;
 const MAX_GET_ATTEMPTS: u32 = 6;
 /// The first attempt's timeout. Each later attempt has this much more.
 const GET_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -46,6 +53,8 @@ pub(super) struct ColdReader {
     fetcher: Arc<Fetcher>,
     backoff: Backoff,
     outage: OutageDetector,
+    /// Bounds the bytes that receipt searches queue for decoding, ahead of every cold read.
+    receipt_scans: Budget,
 }
 
 impl ColdReader {
@@ -57,6 +66,7 @@ impl ColdReader {
             fetcher: Fetcher::new(context.clone()),
             backoff: Backoff::new(INITIAL_RETRY_DELAY, MAX_RETRY_DELAY, config.seed),
             outage: OutageDetector::default(),
+            receipt_scans: Budget::new((config.cold_read_bytes / SCAN_BUDGET_DIVISOR).max(1)),
             context,
         }
     }
@@ -91,8 +101,10 @@ impl ColdReader {
     ) -> Result<ReceiptRun, StoredReadError> {
         self.run_lookup(group, descriptor, async {
             let object = self.open_object(group, descriptor).await?;
+            let spans = object.footer.find_receipt_blocks(query.stream_id);
+            let _reservation = self.admit_receipt_scan(&spans).await?;
             let mut lookups = FuturesUnordered::new();
-            for span in object.footer.find_receipt_blocks(query.stream_id) {
+            for span in spans {
                 let (stream_id, producer) = (query.stream_id, query.producer.clone());
                 let decode = move |footer: &Footer, span: &BlockSpan, span_bytes: &[u8]| {
                     footer.find_receipt(span, span_bytes, stream_id, &producer)
@@ -107,6 +119,16 @@ impl ColdReader {
             Ok(None)
         })
         .await
+    }
+
+    async fn admit_receipt_scan(&self, spans: &[BlockSpan]) -> Result<Option<Reservation>, StoredReadError> {
+        let byte_count: u64 = spans.iter().map(|span| span.byte_range.end - span.byte_range.start).sum();
+        if byte_count <= MAX_SMALL_SCAN_BYTES {
+            return Ok(None);
+        }
+        let max_wait = self.context.config.cold_read_timeout / SCAN_WAIT_DIVISOR;
+        let reservation = timeout(max_wait, self.receipt_scans.reserve_bytes(byte_count as usize)).await;
+        reservation.map(Some).map_err(|_| StoredReadError::Overloaded)
     }
 
     /// Applies the deadline. `lookup` returns `None` if the intact object lacks the indexed content.

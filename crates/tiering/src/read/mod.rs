@@ -25,6 +25,9 @@ use crate::{Counter, TieringContext};
 /// A page with at least this many cold bytes is taken for part of a scan, and is paced.
 const MIN_PACED_BYTES: u64 = 256 << 10;
 
+/// Receipt searches in local segments at a time. They share at least four threads with row loads.
+const MAX_LOCAL_SEARCH_COUNT: usize = 3;
+
 /// Why a stored read has no result, by the caller's next action.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum StoredReadError {
@@ -51,6 +54,7 @@ pub struct StoredReader {
     context: Arc<TieringContext>,
     cold: Arc<ColdReader>,
     receipts: Arc<Mutex<ReceiptCache>>,
+    local_receipt_searches: Arc<tokio::sync::Semaphore>,
     cold_memory: Arc<Budget>,
     scan_memory: Arc<Budget>,
     scan_rate: Arc<RateLimit>,
@@ -63,6 +67,7 @@ impl StoredReader {
         Self {
             cold: Arc::new(ColdReader::new(context.clone())),
             receipts: Arc::new(Mutex::new(ReceiptCache::new(context.config.get_receipt_cache_bytes()))),
+            local_receipt_searches: Arc::new(tokio::sync::Semaphore::new(MAX_LOCAL_SEARCH_COUNT)),
             cold_memory: create_budget(),
             scan_memory: create_budget(),
             scan_rate: Arc::new(RateLimit::new(context.config.scan_bytes_per_second)),

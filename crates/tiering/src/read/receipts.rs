@@ -91,7 +91,10 @@ impl StoredReader {
     ) -> Result<(ReceiptRun, bool), StoredReadError> {
         self.context.metrics.receipt_searches.add(1);
         let local_query = query.clone();
-        match self.read_local(group, move |local| local.find_receipt(&local_query)).await? {
+        let permit = self.local_receipt_searches.acquire().await.expect("the semaphore is never closed");
+        let source = self.read_local(group, move |local| local.find_receipt(&local_query)).await?;
+        drop(permit);
+        match source {
             ReceiptSource::Hot(receipts) => Ok((receipts, false)),
             ReceiptSource::Cold(object) => Ok((self.cold.find_receipt(group, object, query).await?, true)),
         }

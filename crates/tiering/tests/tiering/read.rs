@@ -6,7 +6,7 @@ use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use tailwater_streams::WriteResult;
 use tailwater_tiering::{StoredReadError, TieringConfig};
-use tailwater_types::{Operation, Outcome, StreamOffset};
+use tailwater_types::{Append, Operation, Outcome, ProducerTuple, StreamOffset};
 use tokio::time::Instant;
 
 use crate::node::{GROUP, TestNode, build_config};
@@ -225,4 +225,50 @@ async fn admit_one_page_above_the_whole_budget() {
     let config = TieringConfig { cold_read_bytes: 100, ..build_config() };
     let node = add_objects(TestNode::start(1, config), 1, 1000).await;
     assert_eq!(node.verify_page(GROUP, 0, 1000).await, Ok(1000));
+}
+
+#[tokio::test(start_paused = true)]
+async fn run_large_receipt_searches_one_after_another() {
+    let mut node = TestNode::start(
+        1,
+        TieringConfig { block_cache_bytes: 0, cold_read_bytes: 1 << 20, ..build_config() },
+    );
+    let build_append = |index: u64, sequence| {
+        let id: String = (1..=8u32)
+            .map(|round| {
+                format!(
+                    "{:016x}",
+                    (index + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15).wrapping_pow(2 * round + 1)
+                )
+            })
+            .collect();
+        let producer = Some(ProducerTuple { id: id[..].into(), epoch: 0, sequence });
+        Operation::Append(Append {
+            media_type: None,
+            data: "x".into(),
+            producer,
+            stream_sequence: None,
+            close: None,
+        })
+    };
+    for (index, sequence) in (0..2000).flat_map(|index| [(index, 0), (index, 1)]) {
+        node.shard.apply_operation(GROUP, build_append(index, sequence));
+    }
+    node.drain_to_store().await;
+    let retry_append = async |index| match node.shard.apply_operation(GROUP, build_append(index, 0)) {
+        WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await,
+        result => panic!("unexpected {result:?}"),
+    };
+    retry_append(20).await.unwrap();
+    node.store.state.lock().latency = Duration::from_millis(700);
+    let results = join_all((0..20).map(&retry_append)).await;
+    let refusal_count = results.iter().filter(|result| **result == Err(StoredReadError::Overloaded)).count();
+    assert!((10..20).contains(&refusal_count), "{refusal_count} of 20 searches were refused");
+    for index in 0..20 {
+        let result = retry_append(index).await;
+        assert!(
+            matches!(&result, Ok(Outcome::Duplicate(ack)) if ack.end.offset.0 == 2 * index + 1),
+            "{result:?}"
+        );
+    }
 }
