@@ -230,6 +230,7 @@ impl Worker {
                 self.handle_tick(now);
                 outbox.remote.handle_tick(now);
             }
+            self.pending_tasks.poll_releases(task);
             self.flush_output(now, &mut events, &mut outbox);
             let queue_delay = first_event_time.unwrap_or(turn_time).elapsed();
             self.context.shard.record_queue_delay(queue_delay);

@@ -66,7 +66,10 @@ impl Group {
     }
 
     fn serve_query(&mut self, pending: &PendingQuery, context: &mut Context) -> Result<(), RowMiss> {
-        let (requester, reserved_bytes) = (pending.requester, pending.query.estimate_answer_bytes());
+        // A worker bounds these queries itself. Other reads could keep them out of the budget indefinitely.
+        let is_exempt = matches!(*pending.query, Query::ListPendingTasks { .. } | Query::ListReleases);
+        let reserved_bytes = if is_exempt { 0 } else { pending.query.estimate_answer_bytes() };
+        let requester = pending.requester;
         if context.is_restoring(self.id) {
             context.send_reply(requester, Reply::Refused(Unavailability::StorageUnavailable));
             return Ok(());
@@ -79,7 +82,7 @@ impl Group {
         }
         match context.machines.plan_query(self.id, &pending.query, time)? {
             QueryPlan::Ready(answer) => context.send_reply(requester, Reply::Answer(Box::new(answer))),
-            QueryPlan::Stored(query) if context.reserve_read_bytes(reserved_bytes) => {
+            QueryPlan::Stored(query) if is_exempt || context.reserve_read_bytes(reserved_bytes) => {
                 let ticket =
                     QueryTicket { group: self.id, led_term: self.get_led_term(), requester, reserved_bytes };
                 context.output.start_job(Job::RunQuery { group: self.id, query, ticket });

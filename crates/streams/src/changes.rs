@@ -35,6 +35,15 @@ impl RowWrites {
         self.entries.push((key_range, self.buffer.len()));
     }
 
+    /// Appends the writes of `source` whose key matches.
+    pub fn copy_matching_rows(&mut self, source: &Self, is_match: impl Fn(&[u8]) -> bool) {
+        for (key, end) in source.entries.iter().filter(|(key, _)| is_match(&source.buffer[key.clone()])) {
+            let key_range = self.add_key(&source.buffer[key.clone()]);
+            self.buffer.extend_from_slice(&source.buffer[key.end..*end]);
+            self.entries.push((key_range, self.buffer.len()));
+        }
+    }
+
     pub fn get_byte_count(&self) -> usize {
         self.buffer.len() + size_of_val(self.entries.as_slice())
     }

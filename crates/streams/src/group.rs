@@ -6,8 +6,8 @@ use std::mem;
 
 use bytes::Bytes;
 use tailwater_types::{
-    IncarnationCondition, LogIndex, LogPosition, Operation, Outcome, ProducerTuple, ReadRequest, SegmentId,
-    SessionTag, StreamCommand, StreamError, StreamId, StreamName,
+    CloseReason, ForkStep, IncarnationCondition, LogIndex, LogPosition, NameState, Operation, Outcome,
+    ProducerTuple, ReadRequest, SegmentId, SessionTag, StreamCommand, StreamError, StreamId, StreamName,
 };
 
 use crate::buffer::GroupBuffers;
@@ -37,7 +37,31 @@ struct CommandSlots {
 /// What an unfinished checkpoint keeps in memory, besides its buffers.
 struct Capture {
     slots: Vec<Slot>,
+    /// The changes of the timer index and of the release queue, for queries.
+    task_writes: RowWrites,
     byte_count: usize,
+}
+
+/// Returns `command` for a closed stream, if it is a refused creation whose name was free at its lookup. An
+/// earlier attempt may then have created the stream, which was closed since.
+#[inline]
+fn build_closed_confirmation(command: &StreamCommand, result: &WriteResult) -> Option<StreamCommand> {
+    let is_mismatch =
+        matches!(result, WriteResult::Outcome(Outcome::Rejected(StreamError::ConfigurationMismatch)));
+    let was_free = matches!(
+        command.condition,
+        Some(IncarnationCondition::CreationToken(token)) if token != NameState::OCCUPIED_TOKEN
+    );
+    let mut confirmation = (is_mismatch && was_free).then(|| command.clone())?;
+    match &mut confirmation.operation {
+        Operation::Create(create) => create.close = Some(CloseReason::Completed),
+        Operation::Fork(step) => match &mut **step {
+            ForkStep::Begin(begin) => begin.is_closed = true,
+            _ => return None,
+        },
+        _ => return None,
+    }
+    Some(confirmation)
 }
 
 pub(crate) struct Group {
@@ -246,8 +270,10 @@ impl Group {
         let byte_count = self.get_unsaved_bytes();
         let slots = mem::take(&mut self.dirty_slots);
         let mut writes = mem::take(&mut self.writes);
+        let mut task_writes = RowWrites::default();
+        task_writes.copy_matching_rows(&writes, |key| [keys::TIMER_TAG, keys::RELEASE_TAG].contains(&key[0]));
         slots.iter().for_each(|&slot| cache.capture_row(slot, &mut writes));
-        self.capture = Some(Capture { slots, byte_count });
+        self.capture = Some(Capture { slots, task_writes, byte_count });
         Some(CapturedChanges { header: self.header.clone(), writes, batch: self.buffers.capture_buffers() })
     }
 
@@ -297,9 +323,15 @@ impl Group {
         cache.require_loaded(&[Some(slots.stream), second_slot, slots.sessions])?;
         let session = command.session.as_ref().zip(slots.sessions);
         Ok(self.apply_once(cache, position.index, time, session, |group, cache| {
-            group
-                .enforce_condition(cache, &slots, &command.name, time, command.condition)
-                .unwrap_or_else(|| group.apply_operation(cache, &slots, time, command))
+            group.enforce_condition(cache, &slots, &command.name, time, command.condition).unwrap_or_else(
+                || {
+                    let applied = group.apply_operation(cache, &slots, time, command);
+                    match build_closed_confirmation(command, &applied.result) {
+                        Some(confirmation) => group.apply_operation(cache, &slots, time, &confirmation),
+                        None => applied,
+                    }
+                },
+            )
         }))
     }
 

@@ -32,8 +32,8 @@ pub enum QueryPlan {
 /// What a [`StoredQuery`] makes of the rows that it scans.
 #[derive(Debug)]
 enum StoredQueryKind {
-    /// The inspected stream, with its inline extents.
-    Inspect(Box<StreamReport>, SegmentIndex),
+    /// The inspected stream, with its inline extents and the most producers to report.
+    Inspect(Box<StreamReport>, SegmentIndex, usize),
     ListStreams {
         limit: usize,
         includes_deleted: bool,
@@ -42,8 +42,9 @@ enum StoredQueryKind {
         limit: usize,
     },
     ListPendingTasks {
-        release_queue: Range<u64>,
+        has_releases: bool,
     },
+    ListReleases,
 }
 
 /// A query that must be finished off the shard, on a view that is opened after it was planned.
@@ -83,11 +84,12 @@ pub(crate) fn plan_query(
             return QueryPlan::Ready(Answer::Source(stream.and_then(describe_source)));
         }
         (Query::DescribeName(_), _) => return QueryPlan::Ready(Answer::Name(header.describe_name(stream))),
-        (Query::Inspect(_), None) => return QueryPlan::Ready(Answer::Report(None)),
-        (Query::Inspect(_), Some(stream)) => {
+        (Query::Inspect { .. }, None) => return QueryPlan::Ready(Answer::Report(None)),
+        (Query::Inspect { producer_limit, .. }, Some(stream)) => {
             let kind = StoredQueryKind::Inspect(
                 Box::new(start_report(stream, header, time)),
                 stream.extents.clone(),
+                usize::from(*producer_limit),
             );
             (kind, build_prefix_range(keys::build_producer_key(stream.stream_id, &[])))
         }
@@ -105,11 +107,15 @@ pub(crate) fn plan_query(
             StoredQueryKind::ListPins { limit: (*limit).into() },
             build_prefix_range(keys::build_pin_prefix(*source_id)),
         ),
-        (Query::ListPendingTasks { lookback_ms }, _) => {
+        (Query::ListPendingTasks { lookback_ms, first_time }, _) => {
             let build_bound = |time: UnixMillis| RowKey::new(keys::TIMER_TAG).add_number(time.0);
             let now = time.get_timer_bounds().earliest;
-            let kind = StoredQueryKind::ListPendingTasks { release_queue: header.release_queue.clone() };
-            (kind, build_bound(now.saturating_sub(*lookback_ms))..build_bound(now + 1))
+            let kind = StoredQueryKind::ListPendingTasks { has_releases: !header.release_queue.is_empty() };
+            (kind, build_bound(now.saturating_sub(*lookback_ms).max(*first_time))..build_bound(now + 1))
+        }
+        (Query::ListReleases, _) => {
+            let Range { start, end } = header.release_queue;
+            (StoredQueryKind::ListReleases, keys::build_release_key(start)..keys::build_release_key(end))
         }
     };
     let first_uncommitted_segment = header.first_uncommitted_segment;
@@ -173,21 +179,22 @@ impl StoredQuery {
     ) -> io::Result<Answer> {
         let Self { kind, mut scan } = self;
         match kind {
-            StoredQueryKind::Inspect(report, extents) => {
-                scan.finish_report(*report, &extents, rows, is_segment_local).map(Some).map(Answer::Report)
-            }
+            StoredQueryKind::Inspect(report, extents, producer_limit) => scan
+                .finish_report(*report, &extents, producer_limit, rows, is_segment_local)
+                .map(Some)
+                .map(Answer::Report),
             StoredQueryKind::ListStreams { limit, includes_deleted } => {
                 scan.list_streams(rows, limit, includes_deleted)
             }
             StoredQueryKind::ListPins { limit } => {
                 decode_values::<Incarnation>(&scan.scan_rows(rows, limit)?).map(Answer::Pins)
             }
-            StoredQueryKind::ListPendingTasks { release_queue } => {
-                let [start, end] = [release_queue.start, release_queue.end].map(keys::build_release_key);
-                let releases =
-                    if start == end { Vec::new() } else { rows.scan(&start..&end, MAX_PENDING_TASK_COUNT)? };
+            StoredQueryKind::ListPendingTasks { has_releases } => {
                 let timers = decode_values(&scan.scan_rows(rows, MAX_PENDING_TASK_COUNT)?)?;
-                Ok(Answer::PendingTasks(PendingTasks { releases: decode_values(&releases)?, timers }))
+                Ok(Answer::PendingTasks(PendingTasks { has_releases, timers }))
+            }
+            StoredQueryKind::ListReleases => {
+                decode_values(&scan.scan_rows(rows, MAX_PENDING_TASK_COUNT)?).map(Answer::Releases)
             }
         }
     }
@@ -248,10 +255,11 @@ impl RowScan {
         &mut self,
         mut report: StreamReport,
         extents: &SegmentIndex,
+        producer_limit: usize,
         rows: &(impl RowSource + ?Sized),
         is_segment_local: impl Fn(SegmentId) -> bool,
     ) -> io::Result<StreamReport> {
-        let producer_rows = self.scan_rows(rows, MAX_QUERY_ENTRY_COUNT - report.producers.len())?;
+        let producer_rows = self.scan_rows(rows, producer_limit.saturating_sub(report.producers.len()))?;
         report.producers.extend(decode_values(&producer_rows)?.iter().filter_map(describe_producer));
 
         let Range { start, end } = report.info.start_offset..report.info.tail_offset;

@@ -82,10 +82,12 @@ impl GroupHeader {
     /// `row` is that of the described name.
     pub(crate) fn describe_name(&self, row: Option<&StreamRow>) -> NameState {
         let last_used_id = self.last_stream_id.0.max(self.get_epoch_base());
-        NameState {
-            stream_id: row.and_then(StreamRow::get_published_id),
-            creation_token: StreamId(row.map_or(last_used_id, |stream| stream.stream_id.0 - 1)),
-        }
+        let stream_id = row.and_then(StreamRow::get_published_id);
+        let creation_token = match stream_id {
+            Some(_) => NameState::OCCUPIED_TOKEN,
+            None => StreamId(row.map_or(last_used_id, |stream| stream.stream_id.0 - 1)),
+        };
+        NameState { stream_id, creation_token }
     }
 
     /// Fails unless a write with `condition` may be applied to `row`, the row of `name`.

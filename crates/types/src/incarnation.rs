@@ -22,6 +22,12 @@ pub enum IncarnationCondition {
 pub struct NameState {
     /// Absent if the stream is neither visible nor soft-deleted.
     pub stream_id: Option<StreamId>,
-    /// Below the ID of the current stream and of all later ones, and at least that of all earlier ones.
+    /// [`Self::OCCUPIED_TOKEN`] if `stream_id` is present. Otherwise below the ID of all later streams, and at
+    /// least that of all earlier ones.
     pub creation_token: StreamId,
+}
+
+impl NameState {
+    /// The creation token of a name that is not free. It can only confirm a stream.
+    pub const OCCUPIED_TOKEN: StreamId = StreamId(crate::limits::MAX_TOKEN_NUMBER);
 }

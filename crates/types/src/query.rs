@@ -14,8 +14,11 @@ use crate::{
 
 /// Most entries in the answer to a [`Query`].
 pub const MAX_QUERY_ENTRY_COUNT: usize = 1024;
-/// Most releases, and most timers, in one [`PendingTasks`].
+/// Most timers in one [`PendingTasks`], and most releases in one [`Answer::Releases`].
 pub const MAX_PENDING_TASK_COUNT: usize = 256;
+
+/// The most memory of one producer in a [`StreamReport`].
+const MAX_PRODUCER_BYTES: usize = size_of::<ProducerTuple>() + MAX_HEADER_VALUE_BYTES;
 
 /// A question to a group's leader.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +26,12 @@ pub enum Query {
     /// Answered by [`Answer::Source`].
     DescribeSource(StreamName),
     /// Answered by [`Answer::Report`].
-    Inspect(StreamName),
+    Inspect {
+        /// The stream.
+        name: StreamName,
+        /// Most producers in the report.
+        producer_limit: u16,
+    },
     /// Answered by [`Answer::Streams`].
     ListStreams {
         /// The start of every listed name.
@@ -42,24 +50,34 @@ pub enum Query {
         /// Most rows to visit.
         limit: u16,
     },
-    /// Answered by [`Answer::PendingTasks`], from the last checkpoint.
+    /// Answered by [`Answer::PendingTasks`].
     ListPendingTasks {
         /// Skips the timers that have been due for longer, and the row store's records of their deletion.
         lookback_ms: u64,
+        /// Skips the timers with an earlier indexed time.
+        first_time: UnixMillis,
     },
     /// Answered by [`Answer::Name`].
     DescribeName(StreamName),
+    /// Answered by [`Answer::Releases`].
+    ListReleases,
 }
 
 impl Query {
+    /// Returns an inspection of `name` whose producers take at most `max_bytes`.
+    pub fn build_inspection(name: StreamName, max_bytes: usize) -> Self {
+        Self::Inspect {
+            name,
+            producer_limit: (max_bytes / MAX_PRODUCER_BYTES).min(MAX_QUERY_ENTRY_COUNT) as u16,
+        }
+    }
+
     /// Returns an estimate of the answer's size, for memory budgets.
     pub fn estimate_answer_bytes(&self) -> usize {
         match self {
             Self::ListStreams { limit, .. } | Self::ListPins { limit, .. } => usize::from(*limit) * 512,
-            Self::Inspect(_) => {
-                4096 + MAX_QUERY_ENTRY_COUNT * (size_of::<ProducerTuple>() + MAX_HEADER_VALUE_BYTES)
-            }
-            Self::DescribeSource(_) | Self::ListPendingTasks { .. } => 4096,
+            Self::Inspect { producer_limit, .. } => 4096 + usize::from(*producer_limit) * MAX_PRODUCER_BYTES,
+            Self::DescribeSource(_) | Self::ListPendingTasks { .. } | Self::ListReleases => 4096,
             Self::DescribeName(_) => size_of::<Answer>(),
         }
     }
@@ -85,6 +103,8 @@ pub enum Answer {
     PendingTasks(PendingTasks),
     /// See [`NameState`].
     Name(NameState),
+    /// The first entries of the release queue, with their indexes.
+    Releases(Vec<(u64, PinRelease)>),
 }
 
 /// Whether clients can access a stream.
@@ -113,8 +133,8 @@ pub struct SourceState {
 /// The work that a group's leader must do although no client asks for it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingTasks {
-    /// The first entries of the release queue, with their indexes.
-    pub releases: Vec<(u64, PinRelease)>,
+    /// Whether the release queue has entries.
+    pub has_releases: bool,
     /// The timers that are due, with their indexed times.
     pub timers: Vec<(UnixMillis, StreamName)>,
 }
@@ -182,6 +202,8 @@ mod tests {
             voters: NodeList::new(),
             subscribers: Vec::new(),
         };
-        assert!(codec::encode(&report).len() <= Query::Inspect(name).estimate_answer_bytes());
+        assert!(
+            codec::encode(&report).len() <= Query::build_inspection(name, usize::MAX).estimate_answer_bytes()
+        );
     }
 }

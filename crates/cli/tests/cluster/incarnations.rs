@@ -171,3 +171,23 @@ fn refuse_the_token_of_an_expired_stream_that_is_not_yet_removed() {
     create_stream(&url, &headers, b"expired");
     assert_problem(&send_with_retries("PUT", &url, &headers, b"expired"), 412, "stale_creation_token");
 }
+
+#[test]
+fn confirm_a_retried_creation_after_its_stream_was_closed() {
+    let cluster = start_cluster(ClusterOptions { node_count: 1, ..ClusterOptions::default() });
+    create_stream(&cluster.get_stream_url(0, "source"), &[], b"");
+    for (name, kind) in [("s", BINARY_TYPE), ("fork", ("stream-forked-from", "/v1/stream/source"))] {
+        let url = cluster.get_stream_url(0, name);
+        let first_token = look_up_header(&url, CREATION_TOKEN).unwrap();
+        create_stream(&url, &[kind, (CREATION_TOKEN, &first_token)], b"");
+        assert_eq!(send_with_retries("POST", &url, &[CLOSED], b"").status, 204);
+        let response = send_with_retries("PUT", &url, &[kind, (CREATION_TOKEN, &first_token)], b"");
+        assert_eq!((response.status, response.get_header(CLOSED.0)), (200, Some("true")));
+
+        let later_token = look_up_header(&url, CREATION_TOKEN).unwrap();
+        let other_configuration = [kind, (CREATION_TOKEN, &first_token), ("stream-ttl", "100")];
+        for headers in [&[kind][..], &[kind, (CREATION_TOKEN, &later_token)], &other_configuration] {
+            assert_eq!(send_with_retries("PUT", &url, headers, b"").status, 409);
+        }
+    }
+}

@@ -13,6 +13,7 @@ mod membership;
 mod old_rows;
 mod outdated_directories;
 mod ownership;
+mod pending_tasks;
 mod pipelining;
 mod readiness;
 mod restore;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tailwater_replication::{NodeCondition, TICK_INTERVAL};
+use tailwater_replication::{Job, NodeCondition, TICK_INTERVAL};
 use tailwater_types::*;
 
 use crate::cluster::{NODES, TestCluster, build_append, build_name, build_write};
@@ -87,4 +87,34 @@ fn refuse_first_step_of_fork_at_hot_budget() {
         cluster.call_node(1, build_write(Operation::Fork(Box::new(ForkStep::Begin(begin))))),
         Reply::Refused(Unavailability::HotBudgetExhausted)
     );
+}
+
+/// Returns whether node 1 starts a job for `query`, which stays unfinished.
+fn start_query(cluster: &mut TestCluster, query: Query) -> bool {
+    cluster.send_request(1, 1, Request::Query(Box::new(query)));
+    let job_count = cluster[1].jobs.extract_if(.., |job| matches!(job, Job::RunQuery { .. })).count();
+    job_count == 1
+}
+
+#[test]
+fn list_pending_tasks_while_the_read_budget_is_exhausted() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| config.read_budget_bytes = 1);
+    let inspection = Query::build_inspection(build_name("stream"), 0);
+    assert!(start_query(&mut cluster, inspection.clone()));
+    assert!(!start_query(&mut cluster, inspection));
+    assert!(start_query(
+        &mut cluster,
+        Query::ListPendingTasks { lookback_ms: 0, first_time: UnixMillis::ZERO }
+    ));
+    assert!(start_query(&mut cluster, Query::ListReleases));
+}
+
+#[test]
+fn leave_half_of_the_read_budget_beside_receipt_lookups() {
+    let mut cluster = TestCluster::create_with(&NODES, |config| config.read_budget_bytes = 1 << 20);
+    (0..3).for_each(|sequence| cluster.append_bytes(1, sequence, 1));
+    cluster[1].run_checkpoint();
+    (0..40).for_each(|_| _ = cluster.send_request(1, 1, build_append(0, 1)));
+    assert!(cluster[1].jobs.iter().any(|job| matches!(job, Job::FindReceipt { .. })));
+    assert!(start_query(&mut cluster, Query::build_inspection(build_name("stream"), 0)));
 }

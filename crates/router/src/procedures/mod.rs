@@ -49,7 +49,9 @@ fn check_rejection(outcome: Outcome) -> Result<Outcome> {
 impl RouterHandle {
     /// Describes the row of `name`, also if it is a soft-deleted stream or an incomplete fork.
     pub async fn inspect_stream(&self, name: &StreamName) -> Result<StreamReport> {
-        let report: Option<StreamReport> = self.query_stream(name, Query::Inspect(name.clone())).await?;
+        let budget_bytes = self.inspect_router(|router| router.requests.config.get_request_budget_bytes());
+        let query = Query::build_inspection(name.clone(), budget_bytes / 2);
+        let report: Option<StreamReport> = self.query_stream(name, query).await?;
         Ok(report.ok_or(StreamError::NotFound)?)
     }
 

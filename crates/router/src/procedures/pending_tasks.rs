@@ -6,49 +6,74 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
-use futures::future::{LocalBoxFuture, join, join_all};
+use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tailwater_types::{
-    Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PinRelease, Query, StreamName, UnixMillis,
+    Answer, ForkStep, GroupId, MAX_PENDING_TASK_COUNT, Operation, PendingTasks, Query, UnixMillis,
 };
 
 use crate::RouterHandle;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// Most groups in progress. A group whose pending tasks wait for an unavailable one holds a slot for 20 s.
+/// Most groups in progress, for timers and for releases. A release that waits for an unavailable group holds a
+/// slot for 20 s.
 const MAX_ACTIVE_GROUP_COUNT: usize = 128;
-/// A timer's row is visible within one checkpoint interval, which is far shorter than this.
+/// Far longer than the interval between two passes.
 const LOOKBACK_MS: u64 = 60_000;
 /// A group's first pass, and then one in this many, reads the timer index from its start.
 const PASSES_PER_FULL_PASS: u64 = 32;
-/// Most ancestors that a pass unpins for one release, which bounds the delay to the group's timers.
-/// The release of the next ancestor is queued, and waits for a checkpoint and another pass.
-const MAX_CASCADE_DEPTH: usize = 32;
 
-type Timer = (UnixMillis, StreamName);
-
-/// What one pass over a group leaves for the next.
+/// Runs at most one pass for each group, in the order of the requests.
 #[derive(Default)]
-struct GroupProgress {
-    pass_count: u64,
-    /// The timers that were checked, but that the last checkpoint still lists.
-    checked_timers: BTreeSet<Timer>,
+struct PassQueue<T> {
+    waiting_groups: VecDeque<GroupId>,
+    /// The groups that are waiting or in `passes`.
+    running_groups: BTreeSet<GroupId>,
+    passes: FuturesUnordered<LocalBoxFuture<'static, (GroupId, T)>>,
+}
+
+impl<T: 'static> PassQueue<T> {
+    fn request_pass(&mut self, group: GroupId) {
+        self.waiting_groups.extend(self.running_groups.insert(group).then_some(group));
+    }
+
+    fn start_passes<Pass: Future<Output = T> + 'static>(&mut self, build_pass: impl Fn(GroupId) -> Pass) {
+        while self.passes.len() < MAX_ACTIVE_GROUP_COUNT
+            && let Some(group) = self.waiting_groups.pop_front()
+        {
+            self.passes.push(build_pass(group).map(move |result| (group, result)).boxed_local());
+        }
+    }
+
+    fn poll_finished_pass(&mut self, context: &mut Context<'_>) -> Option<(GroupId, T)> {
+        let Poll::Ready(Some((group, result))) = self.passes.poll_next_unpin(context) else { return None };
+        self.running_groups.remove(&group);
+        Some((group, result))
+    }
+}
+
+#[derive(Default)]
+struct TimerPassResult {
+    /// Whether every due timer was checked.
+    is_complete: bool,
+    has_releases: bool,
 }
 
 /// Performs the pending tasks of the groups that one worker leads.
 #[derive(Default)]
 pub struct PendingTaskRunner {
     next_round_time: Duration,
-    idle_groups: BTreeMap<GroupId, GroupProgress>,
-    waiting_groups: VecDeque<(GroupId, GroupProgress)>,
-    /// The groups that are waiting or in `passes`.
-    running_groups: BTreeSet<GroupId>,
-    passes: FuturesUnordered<LocalBoxFuture<'static, (GroupId, GroupProgress)>>,
+    /// Each group's timer passes since it last had none, or since the last incomplete one.
+    pass_counts: BTreeMap<GroupId, u64>,
+    timer_passes: PassQueue<TimerPassResult>,
+    /// Separate from the timers, because a release can wait for another group.
+    release_passes: PassQueue<()>,
 }
 
 impl PendingTaskRunner {
-    /// Advances all passes. Call it every tick. `list_groups` returns the led groups that have pending tasks.
+    /// Starts passes, and advances those over timers. Call it every tick. `list_groups` returns the led groups
+    /// that have pending tasks.
     pub fn handle_tick(
         &mut self,
         now: Duration,
@@ -57,58 +82,70 @@ impl PendingTaskRunner {
     ) {
         if now >= self.next_round_time {
             self.next_round_time = now + ROUND_INTERVAL;
-            let mut idle_groups = std::mem::take(&mut self.idle_groups);
-            let groups = list_groups().into_iter().filter(|&group| self.running_groups.insert(group));
-            self.waiting_groups
-                .extend(groups.map(|group| (group, idle_groups.remove(&group).unwrap_or_default())));
+            let pass_counts = std::mem::take(&mut self.pass_counts);
+            for group in list_groups() {
+                self.pass_counts.insert(group, pass_counts.get(&group).copied().unwrap_or(0));
+                self.timer_passes.request_pass(group);
+            }
         }
-        while self.passes.len() < MAX_ACTIVE_GROUP_COUNT
-            && let Some((group, progress)) = self.waiting_groups.pop_front()
-        {
-            let router = router.clone();
-            self.passes.push(async move { (group, run_pass(&router, group, progress).await) }.boxed_local());
-        }
+        self.timer_passes.start_passes(|group| {
+            let is_full =
+                self.pass_counts.get(&group).is_none_or(|count| count.is_multiple_of(PASSES_PER_FULL_PASS));
+            check_timers(router.clone(), group, if is_full { u64::MAX } else { LOOKBACK_MS })
+        });
         let mut context = Context::from_waker(Waker::noop());
-        while let Poll::Ready(Some((group, progress))) = self.passes.poll_next_unpin(&mut context) {
-            self.running_groups.remove(&group);
-            self.idle_groups.insert(group, progress);
+        while let Some((group, result)) = self.timer_passes.poll_finished_pass(&mut context) {
+            let pass_count = self.pass_counts.entry(group).or_default();
+            *pass_count = if result.is_complete { *pass_count + 1 } else { 0 };
+            if result.has_releases {
+                self.release_passes.request_pass(group);
+            }
+        }
+        self.release_passes.start_passes(|group| release_pins(router.clone(), group));
+    }
+
+    /// Advances the releases. Call it in every turn, because a cascade takes one step for each ancestor.
+    #[inline]
+    pub fn poll_releases(&mut self, context: &mut Context<'_>) {
+        while !self.release_passes.passes.is_empty()
+            && self.release_passes.poll_finished_pass(context).is_some()
+        {}
+    }
+}
+
+/// Checks the due timers page by page. A check removes its timer from the next page, or moves it to the future.
+async fn check_timers(router: RouterHandle, group: GroupId, lookback_ms: u64) -> TimerPassResult {
+    let (mut result, mut previous_timer) = (TimerPassResult::default(), None);
+    let mut query = Query::ListPendingTasks { lookback_ms, first_time: UnixMillis::ZERO };
+    while let Ok(Answer::PendingTasks(PendingTasks { has_releases, mut timers })) =
+        router.submit_query(group, query).await
+    {
+        result.has_releases = has_releases;
+        let checks = timers.iter().map(|(_, name)| router.execute_operation(name, Operation::CheckTimer));
+        let are_checked = join_all(checks).await.iter().all(Result::is_ok);
+        result.is_complete = are_checked && timers.len() < MAX_PENDING_TASK_COUNT;
+        // A new leader with an earlier clock may leave a checked timer in place.
+        match timers.pop() {
+            Some(timer) if are_checked && !result.is_complete && previous_timer.as_ref() != Some(&timer) => {
+                query = Query::ListPendingTasks { lookback_ms: u64::MAX, first_time: timer.0 };
+                previous_timer = Some(timer);
+            }
+            _ => break,
         }
     }
+    result
 }
 
-async fn run_pass(router: &RouterHandle, group: GroupId, progress: GroupProgress) -> GroupProgress {
-    let lookback_ms =
-        if progress.pass_count.is_multiple_of(PASSES_PER_FULL_PASS) { u64::MAX } else { LOOKBACK_MS };
-    let Ok(Answer::PendingTasks(pending_tasks)) =
-        router.submit_query(group, Query::ListPendingTasks { lookback_ms }).await
-    else {
-        return progress;
-    };
-    // After a long outage, full passes continue until the backlog is gone.
-    let is_backlogged = lookback_ms == u64::MAX && pending_tasks.timers.len() == MAX_PENDING_TASK_COUNT;
-    let checks = pending_tasks.timers.into_iter().map(async |timer| {
-        let is_checked = progress.checked_timers.contains(&timer)
-            || router.execute_operation(&timer.1, Operation::CheckTimer).await.is_ok();
-        is_checked.then_some(timer)
-    });
-    let (checked_timers, ()) = join(join_all(checks), release_pins(router, pending_tasks.releases)).await;
-    // A new leader with an earlier clock may have left a checked timer in place; a full pass retries it.
-    let pass_count = progress.pass_count + u64::from(!is_backlogged);
-    let is_retrying = pass_count.is_multiple_of(PASSES_PER_FULL_PASS);
-    GroupProgress {
-        pass_count,
-        checked_timers: checked_timers.into_iter().flatten().filter(|_| !is_retrying).collect(),
-    }
-}
-
-/// Unpins all of `releases`, and drops the prefix that succeeded from their queue.
-async fn release_pins(router: &RouterHandle, releases: Vec<(u64, PinRelease)>) {
-    let cascades =
-        releases.iter().map(|(_, release)| router.unpin_ancestors(release.clone(), MAX_CASCADE_DEPTH));
-    let results = join_all(cascades).await;
-    let released_count = results.iter().take_while(|result| result.is_ok()).count();
-    if let Some((index, release)) = releases[..released_count].last() {
+/// Unpins the queued releases page by page, and drops the prefix that succeeded from the queue.
+async fn release_pins(router: RouterHandle, group: GroupId) {
+    while let Ok(Answer::Releases(releases)) = router.submit_query(group, Query::ListReleases).await {
+        let results = join_all(releases.iter().map(|(_, release)| router.release_pin(release.clone()))).await;
+        let released_count = results.iter().take_while(|result| result.is_ok()).count();
+        let Some((index, release)) = releases[..released_count].last() else { return };
         // After a failure, the next pass repeats the releases.
-        router.execute_step(&release.fork.name, ForkStep::CompleteReleases(index + 1)).await.ok();
+        let completion = router.execute_step(&release.fork.name, ForkStep::CompleteReleases(index + 1)).await;
+        if completion.is_err() || released_count < MAX_PENDING_TASK_COUNT {
+            return;
+        }
     }
 }

@@ -15,20 +15,14 @@ impl RouterHandle {
     /// Unpins a source, and then the ancestors of every soft-deleted stream that this removes.
     ///
     /// Each release is also queued in a group, so a failure only delays it.
-    pub async fn release_pin(&self, release: PinRelease) -> Result<()> {
-        self.unpin_ancestors(release, usize::MAX).await
-    }
-
-    /// Like [`Self::release_pin`], but unpins at most `max_depth` streams.
-    pub(super) async fn unpin_ancestors(&self, mut release: PinRelease, max_depth: usize) -> Result<()> {
-        for _ in 0..max_depth {
+    pub async fn release_pin(&self, mut release: PinRelease) -> Result<()> {
+        loop {
             let source = release.source.name.clone();
             match self.execute_step(&source, ForkStep::Unpin(release)).await? {
                 Outcome::Fork(ForkOutcome::Removed(next_release)) => release = *next_release,
-                _ => break,
+                _ => return Ok(()),
             }
         }
-        Ok(())
     }
 
     /// Deletes a stream, which may be soft-deleted, and all its descendants.

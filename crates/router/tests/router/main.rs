@@ -5,6 +5,7 @@ mod forks;
 mod harness;
 mod model;
 mod overload;
+mod pending_tasks;
 mod random_faults;
 mod routing;
 mod tails;

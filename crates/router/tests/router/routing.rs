@@ -173,7 +173,7 @@ fn retry_request_after_reply_of_another_kind() {
     };
     check_reply_kinds(0, |router| router.submit_write(name.clone(), build_append("abc", None)));
     check_reply_kinds(1, |router| router.submit_read(read.clone()));
-    check_reply_kinds(2, |router| router.submit_query(GROUP, Query::Inspect(name.clone())));
+    check_reply_kinds(2, |router| router.submit_query(GROUP, Query::build_inspection(name.clone(), 0)));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use tailwater_types::{ForkStep, Query, StreamName};
 
 use super::{CommandSlots, Group};
 use crate::cache::{Row, RowCache, RowMiss, Slot};
+use crate::changes::RowWrites;
 use crate::command::{Applied, WriteResult};
 use crate::fork::find_pin_key;
 use crate::query::{QueryPlan, plan_query};
@@ -43,7 +44,7 @@ impl Group {
         time: GroupTime,
     ) -> Result<QueryPlan, RowMiss> {
         let slot = match query {
-            Query::DescribeSource(name) | Query::DescribeName(name) | Query::Inspect(name) => {
+            Query::DescribeSource(name) | Query::DescribeName(name) | Query::Inspect { name, .. } => {
                 Some(self.find_stream_slot(cache, name))
             }
             _ => None,
@@ -55,6 +56,14 @@ impl Group {
         };
         let mut plan = plan_query(query, stream, &self.header, time);
         if let QueryPlan::Stored(stored) = &mut plan {
+            if matches!(query, Query::ListPendingTasks { .. } | Query::ListReleases) {
+                let mut rows = RowWrites::default();
+                for writes in self.capture.iter().map(|capture| &capture.task_writes).chain([&self.writes]) {
+                    rows.copy_matching_rows(writes, |key| stored.scan.covers_key(key));
+                }
+                stored.scan.unsaved_rows = rows;
+                return Ok(plan);
+            }
             let captured_slots = self.capture.iter().flat_map(|capture| &capture.slots);
             for &slot in captured_slots.chain(&self.dirty_slots) {
                 if stored.scan.covers_key(cache.get_key(slot)) {

@@ -1,0 +1,64 @@
+//! Writer timeouts and the release of pins. All durations are simulated.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tailwater_router::{ForkRequest, ProcedureError, RouterHandle};
+use tailwater_types::*;
+use tokio::time::sleep;
+
+use crate::cluster::run_test;
+use crate::{build_name, create_streams};
+
+async fn create_with_timeout(router: &RouterHandle, name: StreamName, timeout_seconds: u32) {
+    let create = Create {
+        writer_timeout_seconds: Some(timeout_seconds),
+        content_type: "text/plain".into(),
+        expiry: Expiry::Retention,
+        data: Bytes::new(),
+        close: None,
+    };
+    let result = router.submit_write(name, Operation::Create(create)).await;
+    assert!(matches!(result, Ok(Outcome::Created(_))), "{result:?}");
+}
+
+async fn create_fork(router: &RouterHandle, name: StreamName, source: StreamName) {
+    let request = ForkRequest::new(name, source);
+    router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await.unwrap();
+}
+
+#[test]
+fn close_many_streams_of_one_group_within_the_promised_delay() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        let router = processes[0].wait_for_router().await;
+        let group_count = processes[0].node.get_descriptor().unwrap().group_count;
+        let names: Vec<_> =
+            (0..).map(build_name).filter(|name| name.get_group(group_count).0 == 0).take(1500).collect();
+        futures::future::join_all(names.iter().map(|name| create_with_timeout(&router, name.clone(), 5)))
+            .await;
+        sleep(Duration::from_secs(5 + 6)).await;
+        for page in names.chunks(4) {
+            let reports = try_join_all(page.iter().map(|name| router.inspect_stream(name))).await.unwrap();
+            assert!(reports.iter().all(|report| report.info.close_reason == Some(CloseReason::Failed)));
+        }
+    });
+}
+
+#[test]
+fn free_the_root_of_a_deep_chain_without_the_deleting_client() {
+    const FORK_COUNT: usize = 300;
+    run_test(async |mut launcher| {
+        let (_machines, processes) = launcher.create_cluster().await;
+        create_streams(&processes[0], 0..1).await;
+        let router = processes[0].wait_for_router().await;
+        for index in 1..=FORK_COUNT {
+            create_fork(&router, build_name(index), build_name(index - 1)).await;
+        }
+        for index in 0..=FORK_COUNT {
+            router.submit_write(build_name(index), Operation::Delete).await.unwrap();
+        }
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(router.inspect_stream(&build_name(0)).await, Err(StreamError::NotFound.into()));
+    });
+}
