@@ -258,3 +258,29 @@ No model that did not write these changes has checked them.
 Not yet checked by a model that did not make the change. Reverting 499cbac returns `shed_whole_streams_in_turn_and_keep_leader_busy` to its
 original bound of fewer than 2,000 queued writes. The row above that calls the higher bound as strict was wrong. The revert also removes the three tests
 of the time slices themselves.
+
+## Large streams, reused names and exact limits
+
+These only add requests and checks. No model that did not write them has checked them.
+
+| Test | Change |
+|---|---|
+| Harness, every scenario | One more stream for every eight is replaced several times a second, under first appends of producers that are sent once. Such a request may be in only one incarnation |
+| Harness, every scenario | An SSE response needs its first event within 30 s, may not be silent, and must advance or end within 30 s of another response that shows more. The tail's delay was only printed |
+| Harness, `--large-streams` | Appends of 8 MiB and stalling readers. CI has one more run with it |
+| Promise check | An answer is due after 30 s plus its node's pauses, not 40 s. Peak memory is checked. New: reused names with late attempts, 3,000 writer timeouts, and bursts at the limits. The mutation for `answer_time` is an answer after 33 s instead of a timeout. `stale_creation_token` is accepted only on reused names |
+| Soak | It fails if the first node exceeds its memory budget |
+| `tailwater bench` | It counts violations by kind |
+
+The harness, as `run random` with these options, finds three known bugs of de4f570 by itself:
+
+| Options | Result at de4f570 |
+|---|---|
+| `--streams 8 --large-streams 1 --faults wipe,one-way,slow-links,kill --duration 30s` | `TailContinuity`: SSE delivers wrong bytes. So did four other runs with large streams |
+| `--streams 16 --faults one-way,partial,isolate --duration 40s` | `ExactlyOnce`: one request is in two incarnations |
+| `--seed 4 --streams 1 --large-streams 4 --groups 1 --append-interval 5ms --faults wipe,slow-links,hung-disk --duration 40s` | A node aborts with "frame of 14898186 bytes exceeds MAX_FRAME_BYTES" |
+
+Each is one run. Two first attempts found nothing new. Producers in the existing re-created stream never met a later incarnation, because its writer waits during a
+cut. And without slow links, three runs had no oversized snapshot.
+
+The simulator still has no byte rate and no large records. The bursts at the limits do not abort de4f570, which took 6,000 appends with large heads.

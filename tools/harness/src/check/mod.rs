@@ -40,6 +40,12 @@ struct RunFacts {
     unfinished_streams: Vec<u64>,
 }
 
+impl RunFacts {
+    fn get_unreachable_times(&self, node: usize) -> &[Range<u64>] {
+        self.unreachable_times.get(&node).map_or(&[], Vec::as_slice)
+    }
+}
+
 /// Prints the report on the history at `path`, and fails if it shows a violation.
 pub fn check_history(path: &Path) -> anyhow::Result<()> {
     let report = build_report(path, PARTITION_BYTES)?;
@@ -123,8 +129,7 @@ fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
     report.operation_count += model.operations.len() as u64;
     for operation in model.operations {
         responses::check_response(operation, report);
-        let unreachable_times = facts.unreachable_times.get(&operation.node).map_or(&[][..], Vec::as_slice);
-        responses::check_answer_time(operation, unreachable_times, report);
+        responses::check_answer_time(operation, facts.get_unreachable_times(operation.node), report);
     }
     for (&number, incarnation) in &model.incarnations {
         content::check_durability(incarnation, report);
@@ -140,7 +145,7 @@ fn check_stream(facts: &RunFacts, model: &StreamModel, report: &mut Report) {
         closure::check_closure(model, incarnation, report);
         sequences::check_stream_sequences(model, incarnation, report);
         trims::check_trims(model, number, report);
-        responses::measure_tail_delay(incarnation, report);
+        responses::check_tail_progress(incarnation, facts, report);
     }
     producers::check_single_copies(model, report);
     producers::check_producer_refusals(model, report);

@@ -11,7 +11,8 @@ pub fn check_single_copies(model: &StreamModel, report: &mut Report) {
     let mut positions = HashMap::new();
     for (&number, incarnation) in &model.incarnations {
         for (start, write) in model.list_stored_writes(incarnation) {
-            let is_retried = write.producer.is_some() || write.payload.stream_sequence.is_some();
+            let is_repeatable = write.producer.is_some() || write.payload.stream_sequence.is_some();
+            let is_retried = is_repeatable && write.attempts.len() > 1;
             let earlier_start = positions.insert((write.payload.id, is_retried.then_some(number)), start);
             report.check(Promise::ExactlyOnce, earlier_start.is_none(), || {
                 (format!("the payload is at positions {earlier_start:?} and {start}"), write.attempts.clone())

@@ -20,6 +20,7 @@ pub enum Promise {
     ReadAfterAcknowledgement,
     ExactReads,
     TailContinuity,
+    TailProgress,
     RefusalStoresNothing,
     Closure,
     Lifetime,

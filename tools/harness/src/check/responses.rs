@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use super::model::{Incarnation, StreamModel};
+use super::RunFacts;
+use super::model::{Incarnation, Observation, StreamModel};
 use super::report::{Promise, Report};
 use crate::history::{Operation, ReadMode, Request, Response};
 
@@ -66,21 +67,28 @@ pub fn check_response(operation: &Operation, report: &mut Report) {
     }
 }
 
+/// Whether `times` lasts at most `limit_us`, or the recorder could not reach the node.
+fn is_timely(times: &Range<u64>, limit_us: u64, unreachable_times: &[Range<u64>]) -> bool {
+    // A connection that was open during an outage can stay in retransmission backoff after it.
+    let overlaps =
+        |range: &Range<u64>| range.start <= times.end && times.start <= 2 * range.end - range.start;
+    times.end.saturating_sub(times.start) <= limit_us || unreachable_times.iter().any(overlaps)
+}
+
 /// A node that the recorder can reach answers in bounded time, whatever state its peers are in.
 pub fn check_answer_time(operation: &Operation, unreachable_times: &[Range<u64>], report: &mut Report) {
     let Operation { request, response, start_us, end_us, .. } = operation;
     let limit_us = match request {
-        Request::Read { mode: ReadMode::Sse { .. }, .. } if response.status == 200 => return,
         Request::Read { mode: ReadMode::LongPoll, .. } => MAX_ANSWER_US + LONG_POLL_US,
         _ => MAX_ANSWER_US,
     };
-    // A connection that was open during an outage can stay in retransmission backoff after it.
-    let is_excused = || {
-        unreachable_times
-            .iter()
-            .any(|range| range.start <= *end_us && *start_us <= 2 * range.end - range.start)
-    };
-    report.check(Promise::BoundedAnswerTime, end_us - start_us <= limit_us || is_excused(), || {
+    // The answer to an SSE request is its first event. After that, it must at least send comments.
+    let last_wait_start_us =
+        response.events.last().filter(|_| response.code == "timeout").map(|event| event.time_us);
+    let first_wait = *start_us..response.events.first().map_or(*end_us, |event| event.time_us);
+    let mut waits = std::iter::once(first_wait).chain(last_wait_start_us.map(|start_us| start_us..*end_us));
+    let is_kept = waits.all(|wait| is_timely(&wait, limit_us, unreachable_times));
+    report.check(Promise::BoundedAnswerTime, is_kept, || {
         (format!("no answer within {limit_us} us from a reachable node"), vec![operation])
     });
 }
@@ -104,20 +112,30 @@ pub fn measure_write_pause(model: &StreamModel, report: &mut Report) {
     }
 }
 
-/// Measures the longest time for which an open SSE response lacked bytes that another response had shown.
-pub fn measure_tail_delay(incarnation: &Incarnation, report: &mut Report) {
+/// Once another response has shown more bytes or the closure, an SSE response advances or ends in bounded time.
+pub fn check_tail_progress(incarnation: &Incarnation, facts: &RunFacts, report: &mut Report) {
     let watermark = incarnation.build_position_watermark();
-    let mut previous = None;
-    for observation in
-        incarnation.observations.iter().filter(|item| !item.operation.response.events.is_empty())
-    {
-        if let Some((operation, position, time_us)) = previous
-            && std::ptr::eq(operation, observation.operation)
-            && let Some(known_us) = watermark.find_first_time(|known| known.offset.position > position)
-        {
-            let stream = observation.operation.stream;
-            report.longest_tail_delay.update(stream, known_us.max(time_us)..observation.time_us);
-        }
-        previous = Some((observation.operation, observation.offset.position, observation.time_us));
+    let mut events =
+        incarnation.observations.iter().filter(|item| !item.operation.response.events.is_empty()).peekable();
+    while let Some(event) = events.next() {
+        let Observation { operation, offset, .. } = *event;
+        // A control event without bytes is no progress.
+        let is_repetition = |next: &&Observation| {
+            std::ptr::eq(next.operation, operation)
+                && (next.offset, next.is_closed) == (offset, event.is_closed)
+        };
+        while events.next_if(is_repetition).is_some() {}
+        let is_ahead = |known: &Observation| known.offset.position > offset.position || known.is_closed;
+        let Some(known_us) = watermark.find_first_time(is_ahead) else { continue };
+        let next_event = events.peek().filter(|next| std::ptr::eq(next.operation, operation));
+        let delay = known_us.max(event.time_us)..next_event.map_or(operation.end_us, |next| next.time_us);
+        let is_kept = is_timely(&delay, MAX_ANSWER_US, facts.get_unreachable_times(operation.node));
+        report.check(Promise::TailProgress, is_kept, || {
+            (
+                format!("the tail stayed open at position {} during {delay:?} us", offset.position),
+                vec![operation],
+            )
+        });
+        report.longest_tail_delay.update(operation.stream, delay);
     }
 }

@@ -22,6 +22,9 @@ use crate::payload::{HEADER_BYTES, MESSAGE_END};
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_BOUNDARY_COUNT: usize = 16;
+const MAX_BODY_BYTES: u64 = 8 << 20;
+const MEAN_BYTES_PER_STALL: f64 = 4e6;
+const MAX_STALL_MS: u64 = 600;
 
 /// How a stream's bytes are sent and recorded.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,6 +32,8 @@ pub enum StreamFormat {
     Text,
     /// The stream may vanish before its read-back, so every read must describe its content.
     TransientText,
+    /// Payloads reach the body limit, and SSE readers stall.
+    LargeText,
     Json,
 }
 
@@ -99,17 +104,26 @@ impl StreamClient {
         }
     }
 
-    /// Most payloads are small; a few span several compressed blocks.
+    /// Except in a large stream, most payloads are small; a few span several compressed blocks.
     pub fn create_payload(&self) -> Payload {
-        let max_length = match self.draw_number(0..=999) {
-            0..=1 => 200_000,
-            2..=30 => 5_000,
-            _ => 400,
-        };
-        let id = self.next_payload_id.fetch_add(1, Ordering::Relaxed);
         let is_json = self.is_json();
         let min_length = HEADER_BYTES + if is_json { MESSAGE_END.len() as u64 } else { 0 };
-        Payload { id, length: self.draw_number(min_length..=max_length), is_json, stream_sequence: None }
+        let lengths = match (self.format, self.draw_number(0..=999)) {
+            (StreamFormat::LargeText, 0..=299) => MAX_BODY_BYTES..=MAX_BODY_BYTES,
+            (StreamFormat::LargeText, _) => min_length..=2_000_000,
+            (_, 0..=1) => min_length..=200_000,
+            (_, 2..=30) => min_length..=5_000,
+            _ => min_length..=400,
+        };
+        let id = self.next_payload_id.fetch_add(1, Ordering::Relaxed);
+        Payload { id, length: self.draw_number(lengths), is_json, stream_sequence: None }
+    }
+
+    /// Returns the time for which an SSE reader stops reading after `byte_count` more bytes.
+    fn draw_stall(&self, byte_count: usize) -> Option<Duration> {
+        let probability = (byte_count as f64 / MEAN_BYTES_PER_STALL).min(1.0);
+        (self.format == StreamFormat::LargeText && self.draw_bool(probability))
+            .then(|| Duration::from_millis(self.draw_number(0..=MAX_STALL_MS)))
     }
 
     /// Starts one attempt. It runs to its end and is recorded even if the handle is dropped.
@@ -183,7 +197,8 @@ impl StreamClient {
         let Recorder { history, clients, endpoints, batchers, run_id, .. } = &*self.recorder;
         let (client, endpoint) = (&clients[usize::from(self.draw_bool(0.5))], endpoints[node].as_str());
         let mut http_request = http::build_request(endpoint, *run_id, self.stream, self.is_json(), request);
-        if matches!(request, Request::Append { .. }) && self.draw_bool(0.25) {
+        let fits_in_batch = self.format != StreamFormat::LargeText;
+        if matches!(request, Request::Append { .. }) && fits_in_batch && self.draw_bool(0.25) {
             let name = http::get_stream_name(*run_id, self.stream);
             match batchers[node].send_append((client, endpoint), &name, http_request).await {
                 Ok(receiver) => return Ok(receiver.await?),
@@ -200,6 +215,7 @@ impl StreamClient {
                     self.is_json(),
                     is_transient,
                     history,
+                    |byte_count| self.draw_stall(byte_count),
                 )
                 .await);
             }

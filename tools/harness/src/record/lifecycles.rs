@@ -10,18 +10,22 @@ use tokio::time::sleep;
 use super::Recorder;
 use super::client::{StreamClient, StreamFormat};
 use super::readers::{draw_probe, read_back_stream, run_probes, run_tail};
-use super::writers::{close_stream, run_plain_writer, run_producer, run_sequenced_writer, run_trimmer};
-use crate::history::{FORK_NUMBER_BASE, Request};
+use super::writers::{
+    close_stream, run_plain_writer, run_producer, run_sequenced_writer, run_single_use_producers, run_trimmer,
+};
+use crate::history::{Cursor, FORK_NUMBER_BASE, ReadMode, Request};
 
 const CREATE_REQUEST: Request = Request::Create { ttl_seconds: None, writer_timeout_seconds: None };
 const KEPT_REQUEST_COUNT: usize = 3;
 
-/// What happens to a stream. Every kind but the first three is a log: see [`run_log`].
+/// What happens to a stream. Every kind but the first five is a log: see [`run_log`].
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum StreamKind {
     Recreated,
+    ShortLived,
     Expiring,
     Abandoned,
+    Large,
     Plain,
     ManyProducers,
     Long,
@@ -30,13 +34,13 @@ pub enum StreamKind {
     Sequenced,
 }
 
-/// Returns the kind of each stream that is active at one time: `busy_count` of them, and a mostly idle one
-/// with a writer timeout for every eight.
+/// Returns the kind of each stream that is active at one time: `busy_count` of them and, for every eight, a
+/// mostly idle one with a writer timeout and one with short-lived incarnations.
 pub fn list_stream_kinds(busy_count: usize) -> impl Iterator<Item = StreamKind> {
     use StreamKind::*;
     let busy_kinds = [Plain, Recreated, Expiring, ManyProducers, Long, Forked, Trimmed, Sequenced];
-    let idle_count = busy_count / busy_kinds.len();
-    busy_kinds.into_iter().cycle().take(busy_count).chain(std::iter::repeat_n(Abandoned, idle_count))
+    let extra_kinds = std::iter::repeat_n([Abandoned, ShortLived], busy_count / busy_kinds.len()).flatten();
+    busy_kinds.into_iter().cycle().take(busy_count).chain(extra_kinds)
 }
 
 /// What the recorder keeps of a stream for later audits and the final read-back.
@@ -56,7 +60,8 @@ impl FinishedStream {
 
 pub async fn run_lifecycle(recorder: &Arc<Recorder>, kind: StreamKind, stream: u64) -> Vec<FinishedStream> {
     let format = match kind {
-        StreamKind::Recreated | StreamKind::Expiring => StreamFormat::TransientText,
+        StreamKind::Recreated | StreamKind::ShortLived | StreamKind::Expiring => StreamFormat::TransientText,
+        StreamKind::Large => StreamFormat::LargeText,
         _ if stream.is_multiple_of(3) => StreamFormat::Json,
         _ => StreamFormat::Text,
     };
@@ -84,8 +89,10 @@ pub async fn run_lifecycle(recorder: &Arc<Recorder>, kind: StreamKind, stream: u
     };
     match kind {
         StreamKind::Recreated => run_recreated_stream(&client).await,
+        StreamKind::ShortLived => run_short_lived_incarnations(&client).await,
         StreamKind::Expiring => run_expiring_stream(&client).await,
         StreamKind::Abandoned => acknowledged_requests = run_abandoned_stream(&client).await,
+        StreamKind::Large => run_large_stream(&client).await,
         StreamKind::ManyProducers => acknowledged_requests = run_new_log(10, 20..=200).await,
         StreamKind::Long => acknowledged_requests = run_new_log(1, 1_000..=10_000).await,
         StreamKind::Forked => {
@@ -126,6 +133,18 @@ async fn run_log(client: &Arc<StreamClient>, producer_count: u32, append_count: 
     run_with_probes(client, write_and_tail).await
 }
 
+/// Concurrent producers add tens of MiB, while tails fall behind and catch up.
+async fn run_large_stream(client: &Arc<StreamClient>) {
+    client.send_with_retries(CREATE_REQUEST).await;
+    let write_and_close = async {
+        join_all((0..4).map(|id| run_producer(client, id, 5))).await;
+        close_stream(client).await;
+    };
+    tokio::join!(write_and_close, join_all([(); 4].map(|()| run_tail(client))));
+    read_back_stream(client).await;
+    client.send_with_retries(Request::Delete).await;
+}
+
 /// Deletes and re-creates one name under a writer and readers.
 async fn run_recreated_stream(client: &Arc<StreamClient>) {
     let delete_later = || async {
@@ -149,6 +168,21 @@ async fn run_recreated_stream(client: &Arc<StreamClient>) {
         close_stream(client).await;
     };
     run_with_probes(client, run_incarnations).await;
+}
+
+/// Replaces a stream several times within a node's retries, and waits for no append.
+async fn run_short_lived_incarnations(client: &Arc<StreamClient>) {
+    for _ in 0..50 {
+        if client.recorder.is_stopping() {
+            break;
+        }
+        client.send_with_retries(CREATE_REQUEST).await;
+        run_single_use_producers(client, 6).await;
+        client.send_with_retries(Request::Read { cursor: Cursor::Start, mode: ReadMode::CatchUp }).await;
+        client.send_with_retries(Request::Delete).await;
+    }
+    client.send_with_retries(CREATE_REQUEST).await;
+    close_stream(client).await;
 }
 
 /// Renews a TTL shortly before it ends, and then watches the stream expire with HEAD, which does not renew it.

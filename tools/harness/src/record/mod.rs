@@ -41,6 +41,9 @@ pub struct WorkloadOptions {
     /// Busy streams at one time; 8 or more include every kind of stream
     #[arg(long, default_value_t = 24)]
     pub streams: usize,
+    /// Further streams at one time with appends of up to 8 MiB, and readers that stall
+    #[arg(long, default_value_t = 0)]
+    pub large_streams: usize,
     /// Mean time between the appends of one writer
     #[arg(long, default_value = "40ms", value_parser = humantime::parse_duration)]
     pub append_interval: Duration,
@@ -103,8 +106,9 @@ impl Recorder {
         let monitors: JoinSet<_> = (0..self.endpoints.len())
             .map(|node| self.clone().monitor_node(node, is_finished.clone()))
             .collect();
-        let mut clients: JoinSet<_> =
-            list_stream_kinds(self.options.streams).map(|kind| self.clone().run_slot(kind)).collect();
+        let large_kinds = std::iter::repeat_n(StreamKind::Large, self.options.large_streams);
+        let kinds = list_stream_kinds(self.options.streams).chain(large_kinds);
+        let mut clients: JoinSet<_> = kinds.map(|kind| self.clone().run_slot(kind)).collect();
         clients.spawn(self.clone().run_audits());
         stop_signal.await;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use tailwater_sse::{EventParser, SseEvent};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::http::{get_header, parse_offset};
 use crate::history::{HistoryWriter, Response, TailEvent};
@@ -51,6 +51,7 @@ pub async fn read_events(
     is_json: bool,
     lists_headers: bool,
     history: &HistoryWriter,
+    draw_stall: impl Fn(usize) -> Option<Duration>,
 ) -> Response {
     let is_base64 = get_header(response.headers(), "stream-sse-data-encoding") == Some("base64");
     let (mut reader, mut body) = (
@@ -61,8 +62,12 @@ pub async fn read_events(
     while reader.events.len() < max_event_count as usize && response.syntax_error.is_none() {
         response.code = match timeout(IDLE_TIMEOUT, body.frame()).await {
             Ok(Some(Ok(frame))) => {
-                let result = reader.add_input(&frame.into_data().unwrap_or_default(), history.get_time_us());
+                let input = frame.into_data().unwrap_or_default();
+                let result = reader.add_input(&input, history.get_time_us());
                 response.syntax_error = result.err().map(|error| error.to_string());
+                if let Some(duration) = draw_stall(input.len()) {
+                    sleep(duration).await;
+                }
                 continue;
             }
             Ok(None) => "ended".into(),

@@ -68,6 +68,17 @@ pub async fn run_plain_writer(client: &Arc<StreamClient>, append_count: u64) {
     }
 }
 
+/// Sends the first append of each of `producer_count` producers once. Such an append is valid in any
+/// incarnation, so a node's own late attempt must not store it again.
+pub async fn run_single_use_producers(client: &Arc<StreamClient>, producer_count: u64) {
+    for _ in 0..producer_count {
+        let payload = client.create_payload();
+        let producer = Some(ProducerTuple { id: payload.id + 1_000, epoch: 0, sequence: 0 });
+        client.start_attempt(Request::Append { payload: Some(payload), producer, closes: false }).await;
+        client.sleep_intervals(0.5).await;
+    }
+}
+
 /// Appends with `Stream-Seq` and without producer headers, so that only the sequence stops a second copy.
 /// Its numbers repeat and step back, and those of concurrent writers overtake each other.
 pub async fn run_sequenced_writer(client: &Arc<StreamClient>, append_count: u64) {

@@ -338,6 +338,38 @@ fn detect_late_answer_unless_node_was_unreachable() {
 }
 
 #[test]
+fn detect_tail_that_neither_advances_nor_ends() {
+    let build_history = |open_seconds: u64| {
+        let history = History::create_with_two_appends().add_read(SSE, &[0, 1]);
+        history.change_last(|tail| tail.end_us += open_seconds * SECOND_US).finish(&[0, 1])
+    };
+    build_history(29).assert_valid();
+    build_history(31).assert_violates(Promise::TailProgress);
+}
+
+#[test]
+fn detect_event_stream_without_first_event() {
+    let history = History::create_with_two_appends().add_read(SSE, &[0, 1]).change_last(|tail| {
+        (tail.response.events, tail.response.body) = (Vec::new(), None);
+        tail.end_us += 31 * SECOND_US;
+    });
+    history.finish(&[0, 1]).assert_violates(Promise::BoundedAnswerTime);
+}
+
+#[test]
+fn detect_one_request_in_two_incarnations() {
+    let build_history = |status| {
+        let history = History::create(None).add_append(0, Some((0, 0)), status, 1);
+        history
+            .add_read(ReadMode::ReadBack, &[0])
+            .add_operation(Request::Delete, 204, "", None)
+            .add_create(None)
+    };
+    build_history(200).add_append(0, Some((0, 0)), 200, 1).finish(&[0]).assert_valid();
+    build_history(504).finish(&[0]).assert_violates(Promise::ExactlyOnce);
+}
+
+#[test]
 fn detect_undocumented_response() {
     let history = History::create_with_two_appends().add_append(2, None, 500, 0);
     history.finish(&[0, 1]).assert_violates(Promise::DocumentedResponses);
