@@ -4,13 +4,18 @@ use std::cell::Cell;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use parking_lot::RwLock;
 use tailwater_access::{KeySet, SharedKeys};
 use tailwater_tls::HttpServerConfig;
 use tailwater_tls::{PeerConfig, build_http_server_config, parse_certificates};
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
+use x509_cert::ext::pkix::ExtendedKeyUsage;
+use x509_cert::time::Validity;
 
 use crate::settings::SecuritySettings;
 
@@ -82,17 +87,15 @@ impl Credentials {
 /// Fails if every client would now refuse the first certificate of `chain`, whichever authorities it trusts.
 fn check_server_certificate(chain: &[u8]) -> anyhow::Result<()> {
     let chain = parse_certificates(chain)?;
-    let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])?;
-    let validity = certificate.validity();
+    let certificate = Certificate::from_der(&chain[0])?;
+    let Validity { not_before, not_after, .. } = certificate.tbs_certificate().validity();
     ensure!(
-        validity.is_valid(),
-        "the certificate is valid only from {} to {}",
-        validity.not_before,
-        validity.not_after
+        (not_before.to_system_time()..=not_after.to_system_time()).contains(&SystemTime::now()),
+        "the certificate is valid only from {not_before} to {not_after}"
     );
-    let usage = certificate.extended_key_usage()?;
+    let usage = certificate.tbs_certificate().get_extension::<ExtendedKeyUsage>()?;
     ensure!(
-        usage.is_none_or(|usage| usage.value.server_auth || usage.value.any),
+        usage.is_none_or(|(_, usage)| usage.0.contains(&ID_KP_SERVER_AUTH)),
         "the certificate's extended key usage lacks serverAuth"
     );
     Ok(())

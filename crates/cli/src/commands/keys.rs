@@ -13,7 +13,10 @@ use rcgen::{
 };
 use tailwater_access::rotate_keys;
 use tailwater_tls::{PEER_NAME, parse_certificates};
-use x509_parser::extensions::GeneralName;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::ext::pkix::SubjectAltName;
+use x509_cert::ext::pkix::name::GeneralName;
 
 const TOKEN_KEYS_FILE: &str = "token-keys.json";
 const AUTHORITY_FILE: &str = "ca.pem";
@@ -88,11 +91,12 @@ pub fn run_keys_command(args: Args) -> anyhow::Result<()> {
 /// Returns the DNS names and IP addresses of the certificate at `path`.
 fn read_hosts(path: &Path) -> anyhow::Result<Vec<String>> {
     let chain = parse_certificates(&fs::read(path)?)?;
-    let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])?;
-    let names = certificate.subject_alternative_name()?.context("the certificate has no names")?;
-    let format_name = |name: &GeneralName<'_>| match *name {
-        GeneralName::DNSName(name) => Some(name.to_owned()),
-        GeneralName::IPAddress(bytes) => {
+    let names = Certificate::from_der(&chain[0])?.tbs_certificate().get_extension::<SubjectAltName>()?;
+    let (_, SubjectAltName(names)) = names.context("the certificate has no names")?;
+    let format_name = |name: &GeneralName| match name {
+        GeneralName::DnsName(name) => Some(name.to_string()),
+        GeneralName::IpAddress(octets) => {
+            let bytes = octets.as_bytes();
             let address = <[u8; 4]>::try_from(bytes)
                 .map(IpAddr::from)
                 .or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
@@ -100,7 +104,7 @@ fn read_hosts(path: &Path) -> anyhow::Result<Vec<String>> {
         }
         _ => None,
     };
-    Ok(names.value.general_names.iter().filter_map(format_name).collect())
+    Ok(names.iter().filter_map(format_name).collect())
 }
 
 fn generate_files(directory: &Path, hosts: Vec<String>) -> anyhow::Result<()> {

@@ -121,4 +121,5 @@ fn keep_client_port_certificate_if_its_replacement_is_expired() {
     });
     let arguments = ["cluster", "status", "--endpoint", cluster.get_node_url(0), "--ca-file", &ca_file];
     run_tailwater(&arguments, b"").expect_success();
+    assert!(cluster.read_node_log(0).contains("the certificate is valid only from"));
 }
