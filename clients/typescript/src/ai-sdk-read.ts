@@ -15,6 +15,10 @@ export interface ChatResponse extends ResponseHistory {
   isCancelled: boolean;
   /** Whether an absent `continuedMessage` means that the response starts a message. */
   isOriginKnown: boolean;
+  /** The chat of the last read. */
+  chat: ChatView | undefined;
+  /** The calls that had no output when the response was cancelled, until a request has their output. */
+  readonly stoppedCallIds: Set<string>;
   /** The unfinished read of `sendMessages`, and the last user message of its request. */
   initialRead: { read: ResponseRead; userMessage: UIMessage | undefined } | undefined;
 }
@@ -30,8 +34,20 @@ export interface ResponseReadOptions {
 }
 
 /** Only an error of this name keeps the SDK from sending the next request automatically. */
-function buildAbortError(): DOMException {
+export function buildAbortError(): DOMException {
   return new DOMException("The read of the response was stopped.", "AbortError");
+}
+
+/** Returns the IDs of the calls in `message` that wait for an output. */
+export function listRunningCallIds(message: UIMessage | undefined): string[] {
+  return (message?.parts ?? []).flatMap((part) =>
+    "toolCallId" in part && part.state === "input-available" ? [part.toolCallId] : [],
+  );
+}
+
+export function recordStoppedCalls(response: ChatResponse): void {
+  for (const id of listRunningCallIds(response.chat?.getChatMessages().at(-1)))
+    response.stoppedCallIds.add(id);
 }
 
 export class ResponseRead implements ChatView {
@@ -49,6 +65,7 @@ export class ResponseRead implements ChatView {
     private readonly options: ResponseReadOptions,
   ) {
     const { chatId, isResumption, abortSignal, getMessages } = options;
+    response.chat = this;
     this.#signal = AbortSignal.any([this.#cancellation.signal, ...(abortSignal ? [abortSignal] : [])]);
     if (isResumption && !getMessages) this.#search = new ChatSearch(chatId, "submitted");
   }
@@ -128,7 +145,12 @@ export class ResponseRead implements ChatView {
       response.incarnation = Number.parseInt(offset, 10);
       yield* replay.convertMessages(data, `${stream.name}@${response.incarnation}`);
       if (closeReason) yield* replay.convertEnd();
-      if (closeReason === "cancelled" || (closeReason && response.isCancelled)) throw buildAbortError();
+      if (closeReason === "cancelled" || (closeReason && response.isCancelled)) {
+        // An output that has arrived during the read has started no request.
+        response.stoppedCallIds.clear();
+        recordStoppedCalls(response);
+        throw buildAbortError();
+      }
     }
   }
 

@@ -232,6 +232,8 @@ export class ResponseReplay {
   #trackDelivery(callKey: string, chunk: ToolCallChunk, index: number): ToolCallChunk {
     const { signal } = this;
     let isInputRead = false;
+    // A cancellation must know whether the call has an output.
+    this.chat.findChatAtNextChange();
     this.history.toolCalls.set(callKey, { chunk, index, isDelivered: () => isInputRead || !signal.aborted });
     return {
       ...chunk,

@@ -7,7 +7,13 @@ import {
   type UIMessage,
   type UIMessageChunk,
 } from "ai";
-import { type ChatResponse, ResponseRead } from "./ai-sdk-read.js";
+import {
+  buildAbortError,
+  type ChatResponse,
+  listRunningCallIds,
+  ResponseRead,
+  recordStoppedCalls,
+} from "./ai-sdk-read.js";
 import { CONTINUATION_TYPE, cloneJson } from "./ai-sdk-replay.js";
 import type { Client } from "./client.js";
 import type { Closure } from "./protocol.js";
@@ -82,6 +88,21 @@ function loadContinuedMessage(chatId: string, streamName: string): UIMessage | u
   }
 }
 
+/**
+ * Returns whether `message` has a new output of a tool that was running when `response` was cancelled. The SDK
+ * sends that output automatically. A later request with the same output is deliberate.
+ */
+function takeStoppedCalls(response: ChatResponse | undefined, message: UIMessage | undefined): boolean {
+  const runningCallIds = listRunningCallIds(message);
+  const finishedCalls = (message?.parts ?? []).filter(
+    (part) =>
+      "toolCallId" in part &&
+      !runningCallIds.includes(part.toolCallId) &&
+      response?.stoppedCallIds.delete(part.toolCallId),
+  );
+  return finishedCalls.length > 0;
+}
+
 function isSuperseded(chat: ChatState, response: ChatResponse): boolean {
   return chat.supersededResponses.get(response.stream.name) === response;
 }
@@ -94,6 +115,7 @@ async function isReplaced({ stream, incarnation }: ChatResponse, signal?: AbortS
 
 async function closeResponse(response: ChatResponse): Promise<Closure | undefined> {
   response.isCancelled = true;
+  recordStoppedCalls(response);
   return response.isClosed ? undefined : response.stream.close("cancelled");
 }
 
@@ -116,6 +138,7 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
 
   override async sendMessages(options: SendOptions<M>): Promise<ReadableStream<UIMessageChunk>> {
     const chat = this.#getChat(options.chatId);
+    if (takeStoppedCalls(chat.response, findContinuedMessage(options))) throw buildAbortError();
     const sendRequest = this.#startResponse(chat, options);
     chat.sendRequest = sendRequest;
     const userMessage = options.messages.filter(({ role }) => role === "user").at(-1);
@@ -185,6 +208,8 @@ export class TailwaterChatTransport<M extends UIMessage = UIMessage> extends Htt
       isCancelled: false,
       isOriginKnown: false,
       continuedMessage: undefined,
+      chat: undefined,
+      stoppedCallIds: new Set(),
       initialRead: undefined,
       toolCalls: new Map(),
     };

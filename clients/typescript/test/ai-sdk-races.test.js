@@ -83,6 +83,26 @@ test("AI SDK races", TEST_OPTIONS, async (context) => {
     );
   }
 
+  for (const isLocal of [false, true]) {
+    await context.test(`a stopped tool's output starts no response, isLocal = ${isLocal}`, async () => {
+      const chunks = [...START_CHUNKS, buildCall("a"), ...buildText("Wait.")];
+      const { chat, completion, streams } = await startChat(chunks, { sendAutomaticallyWhen });
+      await waitForText(chat, "Wait.");
+      if (isLocal) await chat.stop();
+      await (isLocal ? chat.transport.cancelResponse(chat.id) : streams[0].close("cancelled"));
+      await completion;
+      const sendMock = context.mock.method(chat.transport, "sendMessages").mock;
+      await addOutput(chat, "a");
+      await waitUntil(
+        "the automatic send has ended",
+        () => sendMock.callCount() > 0 && chat.status !== "submitted",
+      );
+      assert.deepEqual([chat.status, streams.length, getOutputs(chat)], ["ready", 1, ["a"]]);
+      await chat.sendMessage();
+      assert.equal(streams.length, 2);
+    });
+  }
+
   await context.test("a resumption that overlaps a send repeats no tool call", async () => {
     const [resumptionGate, laterRouteGate] = [createGate(), createGate()];
     let callCount = 0;
