@@ -9,8 +9,11 @@
 **Fix** (e819f92). The read of a cancelled response ends with that error, on every device. It also does if the response completed before this device's
 closure arrived.
 
-**Not fixed.** A client tool that is still running at the stop calls `addToolOutput` later, and the SDK then sends a request, as it does after its own
-`stop`. The transport receives the same arguments as for a deliberate `sendMessage()`, so refusing it would break a button that continues a
-response. No code was tried. The application must abort its tools on `isAbort`.
+A second tester showed that a client tool which is still running at the stop starts a response with its output. Since ec31e74, the transport records
+the calls without an output at the cancellation, and ends the first request that has such an output with the same error.
 
-**Tests.** "cancelResponse starts no further response" in `clients/typescript/test/ai-sdk-races.test.js` fails without it.
+**Cost.** The transport finds the chat at each tool call, by its brief wrapper of `setStatus`. An application that does not send automatically
+needs a second `sendMessage()` to continue after such a tool.
+
+**Tests.** "cancelResponse starts no further response" and "a stopped tool's output starts no response"
+in `clients/typescript/test/ai-sdk-races.test.js` fail without the fixes.
