@@ -1,7 +1,7 @@
 //! Lists an object's runs without their bytes, one block at a time.
 
 use bytes::Bytes;
-use tailwater_types::{ReceiptSummary, RunSummary, StreamName, StreamOffset};
+use tailwater_types::{JSON_SEPARATOR, ReceiptSummary, RunSummary, StreamName, StreamOffset};
 
 use crate::record::{Record, add_checked, advance_offset, decode_end_offsets, visit_records};
 use crate::{SegmentError, StoredSegment};
@@ -17,16 +17,22 @@ pub struct RunScanner {
     /// The receipts of the run whose `End` record is still to come, ordered by the offset of their producer's
     /// first receipt.
     receipts: Vec<(StreamOffset, ReceiptSummary)>,
+    /// The offset of that run's first [`JSON_SEPARATOR`].
+    first_separator: Option<StreamOffset>,
 }
 
 impl RunScanner {
     /// Starts at the first run.
     pub fn new(input: StoredSegment) -> Self {
-        Self { input, next_block: 0, receipts: Vec::new() }
+        Self { input, next_block: 0, receipts: Vec::new(), first_separator: None }
     }
 
-    /// Returns the runs that end in the next blocks: at least `run_count`, or all that remain.
-    pub fn scan_runs(&mut self, run_count: usize) -> Result<Vec<RunSummary>, SegmentError> {
+    /// Returns the runs that end in the next blocks: at least `run_count`, or all that remain. Each comes with
+    /// the offset of its first [`JSON_SEPARATOR`].
+    pub fn scan_runs(
+        &mut self,
+        run_count: usize,
+    ) -> Result<Vec<(RunSummary, Option<StreamOffset>)>, SegmentError> {
         let (mut runs, mut records) = (Vec::new(), Vec::new());
         while runs.len() < run_count
             && let Some(block) = self.input.footer.blocks.get(self.next_block)
@@ -50,14 +56,22 @@ impl RunScanner {
                             self.receipts.truncate(MAX_RECEIPT_SUMMARY_COUNT);
                         }
                     }
-                    Record::End { start_offset, byte_count, name, descriptor } => runs.push(RunSummary {
-                        stream_id,
-                        name: StreamName::parse(name)
-                            .map_err(|_| SegmentError::Malformed("invalid stream name"))?,
-                        range: start_offset..advance_offset(start_offset, byte_count)?,
-                        receipts: self.receipts.drain(..).map(|(_, summary)| summary).collect(),
-                        descriptor: Bytes::copy_from_slice(descriptor),
-                    }),
+                    Record::End { start_offset, byte_count, name, descriptor } => runs.push((
+                        RunSummary {
+                            stream_id,
+                            name: StreamName::parse(name)
+                                .map_err(|_| SegmentError::Malformed("invalid stream name"))?,
+                            range: start_offset..advance_offset(start_offset, byte_count)?,
+                            receipts: self.receipts.drain(..).map(|(_, summary)| summary).collect(),
+                            descriptor: Bytes::copy_from_slice(descriptor),
+                        },
+                        self.first_separator.take(),
+                    )),
+                    Record::Data { offset, data } if self.first_separator.is_none() => {
+                        let index = data.iter().position(|&byte| byte == JSON_SEPARATOR);
+                        self.first_separator =
+                            index.map(|index| advance_offset(offset, index as u64)).transpose()?;
+                    }
                     Record::Data { .. } => {}
                 }
                 Ok(())

@@ -209,5 +209,9 @@ async fn repair_object(
     let Some(bytes) = context.executor.run(Priority::Background, task).await else {
         return Some(ObjectState::Unrepairable);
     };
+    if object.key.epoch < status.epoch {
+        // The lost voters' reference list calls the object an orphan. The sweep's pass replaces that list.
+        context.request_sweep();
+    }
     context.bucket.put_metadata(&path, bytes.into()).await.is_err().then_some(ObjectState::Missing)
 }

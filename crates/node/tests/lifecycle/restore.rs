@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
+use tailwater_router::{ForkRequest, ProcedureError};
 use tailwater_tiering::{RestoreOptions, format_object_path, parse_object_path};
 use tailwater_types::*;
 use tokio::time::sleep;
@@ -17,8 +18,8 @@ use crate::failover::build_append;
 use crate::forced_recovery::{
     STREAM_COUNT, get_stream_info, lose_majority, recover_groups, restore_cluster, run_in_both_modes,
 };
-use crate::restore_branches::{check_suffixes, run_restore};
-use crate::store_binding::{connect_faulty_store, connect_store};
+use crate::restore_branches::{append_and_upload, check_suffixes, run_restore};
+use crate::store_binding::{connect_faulty_store, connect_store, wait_until_trimmed};
 use crate::{build_name, check_streams, create_streams};
 
 /// Covers a seal, a checkpoint, an upload and its commit.
@@ -507,5 +508,63 @@ fn stop_restore_whose_partly_indexed_object_is_no_longer_next() {
         store.state.lock().max_put_bytes = None;
         sleep(2 * UPLOAD_DELAY).await;
         assert_restore_error(&processes[0], "have changed during the restore").await;
+    });
+}
+
+#[test]
+fn delete_merged_inputs_beside_missing_object_unless_they_hold_its_bytes() {
+    for is_merged_object_missing in [false, true] {
+        run_test(async |mut launcher| {
+            enable_frequent_erasure(&mut launcher);
+            launcher.lifecycle.gc_grace = Duration::from_secs(20);
+            let (machines, processes) = recoveries::create_cluster_with_one_group(&mut launcher).await;
+            create_streams(&processes[0], 0..2).await;
+            recoveries::append_large_record(&processes[0], 1).await;
+            for _ in 0..2 {
+                append_and_upload(&processes[0], 0..1, "more").await;
+            }
+            wait_until_trimmed(&processes).await;
+            drop(processes);
+            // The large object, two small ones, and the result of their merge.
+            let mut objects = copy_objects(&launcher, 0).await;
+            assert_eq!(objects.len(), 4);
+            let missing = if is_merged_object_missing { objects.pop_last() } else { objects.pop_first() };
+            launcher.object_store.delete(&missing.unwrap().0).await.unwrap();
+
+            let _processes = launcher.start_nodes(&machines);
+            sleep(Duration::from_secs(40)).await;
+            assert_eq!(copy_objects(&launcher, 0).await.len(), if is_merged_object_missing { 3 } else { 1 });
+        });
+    }
+}
+
+#[test]
+fn start_json_fork_at_message_after_accepted_loss() {
+    run_test(async |mut launcher| {
+        let (_machines, processes) = recoveries::create_cluster_with_one_group(&mut launcher).await;
+        let router = processes[0].wait_for_router().await;
+        let message = format!("\x1e\"{}\"", "x".repeat(10_000));
+        let (content_type, expiry) = ("application/json".into(), Expiry::Retention);
+        let create =
+            Create { content_type, expiry, data: Bytes::new(), close: None, writer_timeout_seconds: None };
+        router.submit_write(build_name(0), Operation::Create(create)).await.unwrap();
+        for _ in 0..10 {
+            router.submit_write(build_name(0), build_append(message.repeat(100))).await.unwrap();
+        }
+        sleep(UPLOAD_DELAY).await;
+        let source_objects = copy_objects(&launcher, 0).await;
+        let request = ForkRequest::new(build_name(1), build_name(0));
+        router.fork_stream(&request, |_| Ok::<_, ProcedureError>(Bytes::new())).await.unwrap();
+        sleep(2 * UPLOAD_DELAY).await;
+        drop(processes);
+        let objects = copy_objects(&launcher, 0).await;
+        let first_path = objects.keys().find(|path| !source_objects.contains_key(path)).unwrap();
+        launcher.object_store.delete(first_path).await.unwrap();
+
+        let options = RestoreOptions { accepts_loss: true, ..Default::default() };
+        let info = get_stream_info(&run_restore(&mut launcher, options).await.unwrap()[0], 1).await;
+        let message_bytes = message.len() as u64;
+        assert_eq!(info.start_offset.0, (8_u64 << 20).next_multiple_of(message_bytes));
+        assert_eq!(info.tail_offset.0, 1000 * message_bytes);
     });
 }

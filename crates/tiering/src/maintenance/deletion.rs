@@ -4,15 +4,17 @@
 //! therefore be repeated, or arrive at any later time. The grace period only saves readers a new plan.
 //!
 //! While the bucket lacks an object of the manifest, any other object can be the only copy of its bytes: its
-//! inputs, or the output of a merge by another copy of the cluster. The group then deletes nothing.
+//! inputs, or the output of a merge by another copy of the cluster. The group then deletes no orphan, and no
+//! queued object that shares a segment with a missing one.
 
 use tailwater_streams::{Command, list_objects, list_queued_deletions};
 use tailwater_types::{ObjectKey, SegmentId};
 
 use super::references::GapCursor;
+use super::restore_plan::get_segments;
 use super::{GroupTask, MaintenanceError, Result};
-use crate::TieringHost;
 use crate::bucket::MAX_KEYS_PER_REQUEST;
+use crate::{TieringHost, format_object_path};
 
 impl<Host: TieringHost> GroupTask<'_, Host> {
     /// `next_index` follows the completed entries, which the last checkpoint may still have.
@@ -39,12 +41,16 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             // The distance, not the difference: a time from a clock that was far ahead must not block the queue.
             let now = self.host.get_time().earliest;
             let due_entries = entries.iter().take_while(|entry| now.abs_diff(entry.time) >= grace);
-            let keys: Vec<_> = due_entries.map(|entry| entry.key).collect();
+            let mut keys: Vec<_> = due_entries.map(|entry| entry.key).collect();
             if keys.is_empty() {
                 return Ok(());
             }
-            if !self.is_manifest_verified.get() {
-                self.verify_manifest().await?;
+            if !self.is_manifest_verified.get() && self.verify_manifest().await.is_err() {
+                keys.truncate(self.count_replaced_objects(&keys).await?);
+            }
+            self.is_deletion_blocked.set(keys.is_empty());
+            if keys.is_empty() {
+                return Err(MaintenanceError::DeletionSuspended);
             }
             self.publish_gaps(gap_cursor).await?;
             self.delete_objects(&keys).await?;
@@ -53,6 +59,38 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             self.context.metrics.deleted_objects.add(deleted_count);
             *next_index = first_index + deleted_count;
         }
+    }
+
+    /// Counts the leading `keys` whose segments are in no missing object of the manifest.
+    async fn count_replaced_objects(&self, keys: &[ObjectKey]) -> Result<usize> {
+        for (index, &key) in keys.iter().enumerate() {
+            match self.retry_request(async || self.has_replacements(key).await).await {
+                Ok(true) => {}
+                Ok(false) => return Ok(index),
+                Err(MaintenanceError::Request(error)) if error.is_not_found() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(keys.len())
+    }
+
+    async fn has_replacements(&self, key: ObjectKey) -> Result<bool> {
+        let (group, bucket) = (self.led_group.group, &self.context.bucket);
+        let byte_count = bucket.get_size(&format_object_path(bucket.cluster_id, group, key)).await?;
+        let queued = self.read_descriptor(bucket, key, byte_count).await?;
+        let mut next_segment = queued.first_segment;
+        while next_segment <= queued.last_segment {
+            let mut objects = self.read_view(move |view, _| Ok(list_objects(view, next_segment, 1)?)).await?;
+            let Some(object) = objects.pop().filter(|object| object.first_segment <= queued.last_segment)
+            else {
+                break;
+            };
+            if !self.context.has_object(group, object).await? {
+                return Ok(false);
+            }
+            next_segment = get_segments(&object).end;
+        }
+        Ok(true)
     }
 
     /// Fails unless the bucket has every object of the checkpoint's manifest.

@@ -38,7 +38,7 @@ impl<Host: TieringHost> ManifestEditor<'_, Host> {
         self.task.require_delete_access()?;
         let header = self.load_header().await;
         let state = (header.manifest_version, header.first_uncommitted_segment);
-        if header.object_count < 2 || state == cursor.planned_state {
+        if header.object_count < 2 || state == cursor.planned_state || self.task.is_deletion_blocked.get() {
             return Ok(());
         }
         let max_bytes = self.task.limits.max_object_bytes;

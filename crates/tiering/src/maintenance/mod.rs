@@ -14,6 +14,7 @@ mod merge;
 mod references;
 mod restore;
 mod restore_epochs;
+mod restore_messages;
 mod restore_plan;
 mod restore_source;
 mod rewrite;
@@ -131,6 +132,7 @@ impl Maintenance {
             context: &self.context,
             led_group,
             is_manifest_verified: Cell::new(false),
+            is_deletion_blocked: Cell::new(false),
         };
         if let Some(source) = self.context.config.restore_source {
             Box::pin(task.run_restore(source)).await;
@@ -147,6 +149,8 @@ struct GroupTask<'a, Host> {
     led_group: LedGroup,
     /// Whether the last [`Self::verify_manifest`] has found every object.
     is_manifest_verified: Cell<bool>,
+    /// Whether the first queued object may be the only copy of its bytes. A merge would then only add a copy.
+    is_deletion_blocked: Cell<bool>,
 }
 
 impl<Host: TieringHost> GroupTask<'_, Host> {

@@ -122,11 +122,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
             return Ok(());
         }
         let gaps = self.read_view(list_gaps).await?;
-        if cursor.published_gaps.is_none() && (!gaps.is_empty() || self.get_header().removed_bytes > 0) {
+        let epoch = self.led_group.status.epoch;
+        if cursor.published_gaps.is_none()
+            && (!gaps.is_empty() || self.get_header().removed_bytes > 0 || epoch > 0)
+        {
             match self.load_references(&self.context.bucket, None, |_| true).await {
                 Err(MaintenanceError::Metadata(_)) => self.publish_references(WriteAccess::Delete).await?,
-                // A restore ignores that list if a recovery has discarded its epoch.
-                Ok(list) if list.epoch != 0 && list.epoch != self.led_group.status.epoch => {
+                // That list may be of the voters that a recovery has discarded.
+                Ok(list) if list.key != ObjectKey::default() && list.epoch != epoch => {
                     self.publish_references(WriteAccess::Delete).await?
                 }
                 list => cursor.published_gaps = Some(list?.gaps),

@@ -3,6 +3,7 @@
 //! Each object is verified, indexed through the log, and copied into this cluster's prefix. The source
 //! is only read, so a restore can be abandoned or repeated, and two clusters never share an object.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,10 +12,13 @@ use tailwater_segment::{
     EncodedSegment, Footer, Merger, RewriteOutput, RunScanner, SegmentIdentity, StoredSegment,
 };
 use tailwater_streams::{Command, GroupHeader, RestoreProgress, RestoredRun, StreamDescriptor};
-use tailwater_types::{Expiry, GroupId, ObjectDescriptor, Priority, RestoreSource, RunSummary, SegmentId};
+use tailwater_types::{
+    Expiry, GroupId, ObjectDescriptor, Priority, RestoreSource, RunSummary, SegmentId, StreamOffset,
+};
 use tokio::time::{Instant, sleep};
 
 use super::merge::WRITER_OPTIONS;
+use super::restore_messages::MessageAligner;
 use super::restore_plan::{get_segments, subtract_ranges};
 use super::{CHECKPOINT_POLL_INTERVAL, GroupTask, MaintenanceError, Result};
 use crate::bucket::Bucket;
@@ -90,11 +94,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         }
         let stored_objects: Vec<_> =
             plan.objects.iter().map(|object| *plan.substitutes.get(&object.key).unwrap_or(object)).collect();
+        let aligner =
+            (!plan.missing_segments.is_empty()).then(|| RefCell::new(MessageAligner::new(next_segment)));
         let mut restored_ranges = Vec::new();
         for (index, &object) in plan.objects.iter().enumerate() {
             let substitute =
                 plan.substitutes.get(&object.key).map(|&stored| (stored, &stored_objects[index + 1..]));
-            if self.restore_object(bucket, object, substitute, std::mem::take(&mut next_run_index)).await? {
+            let first_run_index = std::mem::take(&mut next_run_index);
+            if self.restore_object(bucket, object, substitute, first_run_index, aligner.as_ref()).await? {
                 restored_ranges.push(get_segments(&object));
             }
             self.context.restore_errors.lock().remove(&self.led_group.group);
@@ -136,6 +143,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         object: ObjectDescriptor,
         substitute: Option<(ObjectDescriptor, &[ObjectDescriptor])>,
         first_run_index: u64,
+        aligner: Option<&RefCell<MessageAligner>>,
     ) -> Result<bool> {
         let ObjectDescriptor {
             key,
@@ -166,7 +174,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let identity = SegmentIdentity { group: self.led_group.group, first_segment, last_segment };
         let upload = self.upload_object(identity, &segment);
         let (uploaded, run_count) =
-            futures::try_join!(upload, self.restore_runs(bucket, object, input, first_run_index))?;
+            futures::try_join!(upload, self.restore_runs(bucket, object, input, first_run_index, aligner))?;
         self.commit_command(Command::RestoreObject { object: uploaded.descriptor, run_count }).await?;
         self.context.metrics.restored_bytes.add(byte_count);
         Ok(true)
@@ -184,14 +192,14 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         let input = self.download_object(bucket, object).await?;
         let (mut stream_ids, mut end_offsets) = (BTreeSet::new(), BTreeMap::new());
         self.visit_runs(object, input.clone(), async |runs| {
-            stream_ids.extend(runs.iter().map(|run| run.stream_id));
+            stream_ids.extend(runs.iter().map(|(run, _)| run.stream_id));
             Ok(())
         })
         .await?;
         for &later in later_objects {
             self.visit_runs(later, self.download_object(bucket, later).await?, async |runs| {
-                let first_runs = runs.iter().filter(|run| stream_ids.remove(&run.stream_id));
-                end_offsets.extend(first_runs.map(|run| (run.stream_id, run.range.start)));
+                let first_runs = runs.iter().filter(|(run, _)| stream_ids.remove(&run.stream_id));
+                end_offsets.extend(first_runs.map(|(run, _)| (run.stream_id, run.range.start)));
                 Ok(())
             })
             .await?;
@@ -210,12 +218,13 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         object: ObjectDescriptor,
         input: StoredSegment,
         first_run_index: u64,
+        aligner: Option<&RefCell<MessageAligner>>,
     ) -> Result<u64> {
         let load_count = async || Ok(load_group_count(&bucket.store, self.context.bucket.cluster_id).await?);
         let group_count = *self.limits.group_count.get_or_try_init(|| self.retry_request(load_count)).await?;
         let (group, mut next_run_index) = (self.led_group.group, first_run_index);
-        self.visit_runs(object, input, async |runs| {
-            if runs.iter().any(|run| run.name.get_group(group_count) != group) {
+        self.visit_runs(object, input, async |mut runs| {
+            if runs.iter().any(|(run, _)| run.name.get_group(group_count) != group) {
                 return Err(MaintenanceError::Metadata(format!(
                     "{} holds streams of another group, so group_count {group_count} in {} is wrong; correct it, \
                      and restore again on empty nodes",
@@ -223,8 +232,11 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
                     build_catalog_path(bucket.cluster_id)
                 )));
             }
+            if let Some(mut aligner) = aligner.map(RefCell::borrow_mut) {
+                runs.iter_mut().for_each(|(run, first_separator)| aligner.align_start(run, *first_separator));
+            }
             let run_indexes = next_run_index..next_run_index + runs.len() as u64;
-            let mut proposals = run_indexes.clone().zip(runs).map(|(run_index, run)| {
+            let mut proposals = run_indexes.clone().zip(runs).map(|(run_index, (run, _))| {
                 let run = RestoredRun { segment_id: object.last_segment, run_index, run: self.restart_retention(run) };
                 self.commit_command(Command::RestoreRun(Box::new(run)))
             });
@@ -256,7 +268,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
         &self,
         object: ObjectDescriptor,
         input: StoredSegment,
-        mut visit_batch: impl AsyncFnMut(Vec<RunSummary>) -> Result<()>,
+        mut visit_batch: impl AsyncFnMut(Vec<(RunSummary, Option<StreamOffset>)>) -> Result<()>,
     ) -> Result<()> {
         let mut scanner = RunScanner::new(input);
         loop {

@@ -166,7 +166,7 @@ impl<Host: TieringHost> GroupTask<'_, Host> {
     }
 
     /// Builds an object's manifest entry from its footer.
-    async fn read_descriptor(
+    pub(super) async fn read_descriptor(
         &self,
         bucket: &Bucket,
         key: ObjectKey,

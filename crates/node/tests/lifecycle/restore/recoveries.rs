@@ -31,19 +31,19 @@ async fn start_and_recover(launcher: &mut Launcher, id: u32, machine: &Machine) 
     let survivor = launcher.start_node(id, machine).unwrap();
     sleep(Duration::from_secs(2)).await;
     let plan = survivor.node.plan_recovery().await.unwrap();
-    survivor.node.force_recovery(&plan.plan_id, false).await.unwrap();
+    survivor.node.force_recovery(&plan.plan_id, launcher.keeps_uncommitted).await.unwrap();
     survivor
 }
 
 /// Uploads an object that is too large to merge with small ones.
-async fn append_large_record(process: &Process, index: usize) {
+pub async fn append_large_record(process: &Process, index: usize) {
     let mut data = vec![0; 100_000];
     StdRng::seed_from_u64(1).fill_bytes(&mut data);
     process.wait_for_router().await.submit_write(build_name(index), build_append(data)).await.unwrap();
     sleep(2 * UPLOAD_DELAY).await;
 }
 
-async fn create_cluster_with_one_group(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
+pub async fn create_cluster_with_one_group(launcher: &mut Launcher) -> ([Machine; 3], Vec<Process>) {
     let machines = Default::default();
     let processes = launcher.start_nodes(&machines);
     processes[0].node.initialize_cluster(1, None).await.unwrap();
@@ -300,5 +300,29 @@ fn refuse_recovery_from_survivor_whose_restore_has_lost_its_source() {
         delete_objects(&launcher, &format!("{source_id}/")).await;
         let result = survivor.node.plan_recovery().await;
         assert!(matches!(result, Err(RecoveryError::UnrestoredSurvivor(..))), "{result:?}");
+    });
+}
+
+#[test]
+fn restore_object_that_survivor_has_uploaded_again() {
+    run_test(async |mut launcher| {
+        enable_frequent_erasure(&mut launcher);
+        let (machines, mut processes) = create_cluster_with_one_group(&mut launcher).await;
+        create_streams(&processes[0], 0..1).await;
+        wait_until(async || !copy_objects(&launcher, 0).await.is_empty()).await;
+        // Node 3 learns of the upload, and still has its bytes.
+        sleep(Duration::from_millis(100)).await;
+        processes.pop();
+        processes[0].wait_for_router().await.submit_write(build_name(0), Operation::Delete).await.unwrap();
+        wait_until(async || copy_objects(&launcher, 0).await.is_empty()).await;
+        drop(processes);
+        launcher.lifecycle = Default::default();
+        launcher.keeps_uncommitted = true;
+        let survivor = start_and_recover(&mut launcher, 3, &machines[2]).await;
+        upload_new_streams(&survivor).await;
+        sleep(2 * UPLOAD_DELAY).await;
+        assert_eq!(copy_objects(&launcher, 0).await.len(), 1);
+        drop(survivor);
+        check_streams(&run_restore(&mut launcher, Default::default()).await.unwrap()[0], 1).await;
     });
 }
