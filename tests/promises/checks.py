@@ -11,6 +11,8 @@ from dataclasses import dataclass, field
 from history import Operation, ProducerTuple, Stream
 
 CLOCK_SKEW_SECONDS = 0.5
+MAX_ANSWER_SECONDS = 30
+LONG_POLL_SECONDS = 2
 READ_KINDS = ("read", "tail")
 RETRYABLE_CODES = {"no_leader", "hot_budget_exhausted", "overloaded", "storage_unavailable", "shutting_down"}
 CODES_BY_STATUS = {
@@ -19,6 +21,7 @@ CODES_BY_STATUS = {
     404: {"stream_not_found"},
     409: {"stream_closed", "producer_seq_gap"},
     410: {"stream_soft_deleted", "stream_recreated", "offset_trimmed"},
+    412: {"stale_creation_token"},
     500: {"storage_corrupt"},
     503: RETRYABLE_CODES | {"not_initialized", "not_ready", "fork_in_progress"},
     504: {"outcome_unknown"},
@@ -209,11 +212,14 @@ class StreamChecker:
             # A writer timeout may close a stream before a repeated PUT. A response may have no body.
             is_late_creation = self.stream.writer_timeout_seconds and operation.kind == "create"
             is_excused = is_late_creation and operation.code == "configuration_mismatch"
+            # Only a deletion makes a creation token stale, and only reused names have one.
+            codes = codes if self.stream.is_name_reused else codes - {"stale_creation_token"}
             yield bool(is_excused or operation.code in codes or (codes and not operation.code)), operation
 
     def check_answer_time(self) -> Results:
         for operation in self.operations:
-            yield operation.code != "timeout", operation
+            limit_seconds = MAX_ANSWER_SECONDS + LONG_POLL_SECONDS * (operation.kind == "tail")
+            yield operation.code != "timeout" and operation.answer_seconds <= limit_seconds, operation
 
 
 def is_absence(operation: Operation) -> bool:

@@ -48,9 +48,13 @@ def record_response(operation: Operation, response: Response) -> None:
     record_answer(operation, response.status, response.headers, code)
 
 
-def build_append_headers(producer: ProducerTuple | None) -> dict[str, Any]:
+def build_append_headers(stream: Stream, producer: ProducerTuple | None) -> dict[str, Any]:
     names = ["producer-id", "producer-epoch", "producer-seq"]
-    return {"content-type": "text/plain", **dict(zip(names, producer or (), strict=False))}
+    return {
+        "content-type": "text/plain",
+        **dict(zip(names, producer or (), strict=False)),
+        **stream.conditions,
+    }
 
 
 async def read_body(reader: asyncio.StreamReader, headers: dict[str, str]) -> AsyncGenerator[bytes, None]:
@@ -96,6 +100,7 @@ class Client:
     ) -> AsyncGenerator[None, None]:
         """Sends `request`, a method and a path. Yields whenever `response.body` has grown."""
         operation.endpoint, (reader, writer) = await self.connect_to_any_node()
+        operation.excused_seconds = time.monotonic() - operation.start_time
         lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
         host = urlsplit(operation.endpoint).netloc
         head = f"{request} HTTP/1.1\r\nhost: {host}\r\ncontent-length: {len(body)}\r\n{lines}\r\n"
@@ -154,7 +159,7 @@ class Client:
             self.batch_items.append((stream, operation, completion := asyncio.Event()))
             await completion.wait()
         else:
-            headers = build_append_headers(producer)
+            headers = build_append_headers(stream, producer)
             await self.send_request(operation, f"POST /v1/stream/{stream.name}", headers, data)
         return operation
 
@@ -171,14 +176,14 @@ class Client:
         body = b""
         for stream, operation, _ in items:
             line = {"stream": stream.name, "length": len(operation.data)}
-            body += json.dumps(line | build_append_headers(operation.producer)).encode() + b"\n"
+            body += json.dumps(line | build_append_headers(stream, operation.producer)).encode() + b"\n"
             body += operation.data
         batch = Operation("append", time.monotonic())
         response = await self.send_request(batch, "POST /v1/batch", {}, body)
         lines = response.body.split(b"\n")[:-1] if batch.is_success else []
         answers = {answer["index"]: answer for answer in map(json.loads, lines)}
         for index, (_, operation, completion) in enumerate(items):
-            operation.endpoint = batch.endpoint
+            operation.endpoint, operation.excused_seconds = batch.endpoint, batch.excused_seconds
             if answer := answers.get(index):
                 record_answer(operation, answer["status"], answer, answer.get("problem", {}).get("code", ""))
             elif batch.is_success:

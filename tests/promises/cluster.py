@@ -16,13 +16,16 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
+from checks import LONG_POLL_SECONDS
+
+MEMORY_BUDGET_BYTES = 512 << 20
 ERASURE_DEADLINE_SECONDS = 30
 WAIT_TIMEOUT_SECONDS = 120
 SETTINGS = [
     "node.threads=2",
-    "node.memory_budget=512MiB",
+    f"node.memory_budget={MEMORY_BUDGET_BYTES >> 20}MiB",
     "storage.hot_budget=32MiB",
-    "http.long_poll_timeout=2s",
+    f"http.long_poll_timeout={LONG_POLL_SECONDS}s",
     "tiering.flush_interval=1s",
     "tiering.hot_retention=0s",
     "tiering.compaction_interval=2s",
@@ -73,6 +76,10 @@ class Cluster:
         self.endpoints: list[str] = []
         self.processes: dict[int | str, subprocess.Popen[bytes]] = {}
         self.markers: dict[int, Path] = {}
+        self.pauses: list[tuple[str, float, float]] = []
+        """The endpoint of a paused node, and the start and end of its pause."""
+        self.peak_memory_sizes: list[tuple[int, int]] = []
+        """For each run of a node, the node and its greatest resident bytes."""
         self.last_node = 0
 
     def start_cluster(self, group_count: int) -> None:
@@ -121,7 +128,16 @@ class Cluster:
         ]
         self.start_process(node, "server", *(f"--set={item}" for item in SETTINGS + settings + self.settings))
 
+    def record_peak_memory(self, name: int | str) -> None:
+        with contextlib.suppress(OSError):
+            match = re.search(
+                r"VmHWM:\s+(\d+) kB", Path(f"/proc/{self.processes[name].pid}/status").read_text()
+            )
+            if match and isinstance(name, int):
+                self.peak_memory_sizes.append((name, int(match[1]) << 10))
+
     def kill_process(self, name: int | str) -> None:
+        self.record_peak_memory(name)
         process = self.processes.pop(name)
         with contextlib.suppress(OSError):
             match = re.search(r"/dev/shm/\S+", Path(f"/proc/{process.pid}/maps").read_text())
@@ -178,11 +194,15 @@ class Cluster:
 
     @contextlib.contextmanager
     def pause_processes(self, names: Sequence[int | str]) -> Iterator[None]:
+        start_time = time.monotonic()
         for name in names:
             self.processes[name].send_signal(signal.SIGSTOP)
         yield
         for name in names:
             self.processes[name].send_signal(signal.SIGCONT)
+        self.pauses += [
+            (self.get_url(name), start_time, time.monotonic()) for name in names if isinstance(name, int)
+        ]
 
     def pin_nodes(self, cpus: set[int]) -> None:
         for node in self.addresses:
@@ -205,6 +225,7 @@ class Cluster:
 
     def inject_shutdown(self) -> None:
         [node] = self.choose_nodes(1)
+        self.record_peak_memory(node)
         self.processes[node].terminate()
         if exit_code := self.processes[node].wait(WAIT_TIMEOUT_SECONDS):
             raise RuntimeError(f"node {node} exited with {exit_code} after SIGTERM")
@@ -222,14 +243,14 @@ class Cluster:
         with self.stop_nodes([node]):
             shutil.copytree(directory, backup_directory)
         self.wait_until_replicated()
-        with self.stop_nodes([lagging_node]):
-            time.sleep(2)
-            self.processes[holder].send_signal(signal.SIGSTOP)
+        self.kill_process(lagging_node)
+        time.sleep(2)
+        with self.pause_processes([holder]):
             with self.stop_nodes([node]):
                 shutil.rmtree(directory)
                 backup_directory.rename(directory)
-        time.sleep(3)
-        self.processes[holder].send_signal(signal.SIGCONT)
+            self.start_node(lagging_node)
+            time.sleep(3)
 
     def inject_store_kill(self) -> None:
         self.kill_process("store")

@@ -28,6 +28,12 @@ class Operation:
     next_offset: int | None = None
     is_up_to_date: bool = False
     is_closed: bool = False
+    excused_seconds: float = 0
+    """The time that it took to find a running node, and for which that node was then paused."""
+
+    @property
+    def answer_seconds(self) -> float:
+        return self.end_time - self.start_time - self.excused_seconds
 
     @property
     def is_success(self) -> bool:
@@ -53,5 +59,7 @@ class Stream:
     ttl_seconds: int | None = None
     writer_timeout_seconds: int | None = None
     is_name_reused: bool = False
+    conditions: dict[str, str] = field(default_factory=dict)
+    """The headers that restrict an append or a deletion to this incarnation."""
     read_back_time: float | None = None
     """When the last read of all retained bytes began, after the faults."""

@@ -35,7 +35,7 @@ MUTATIONS: dict[str, Mutation] = {
     "trimming": lambda o: o.code == "offset_trimmed" and replace(o, status=200, code=""),
     "forks": lambda o: has_read_data(o) and o.offset == 0 and replace(o, data=b"!" + o.data[1:]),
     "documented_responses": lambda o: replace(o, status=400, code="offset_beyond_tail"),
-    "answer_time": lambda o: replace(o, status=0, code="timeout"),
+    "answer_time": lambda o: replace(o, end_time=o.end_time + o.excused_seconds + 33),
 }
 
 

@@ -18,14 +18,16 @@ from pathlib import Path
 
 from checks import CHECKS, Report, StreamChecker
 from client import Client
-from cluster import ALL_FAULTS, SHORT_FAULTS, WAIT_TIMEOUT_SECONDS, Cluster
+from cluster import ALL_FAULTS, MEMORY_BUDGET_BYTES, SHORT_FAULTS, WAIT_TIMEOUT_SECONDS, Cluster
 from erasure import check_erasure, create_canary
 from history import Stream
+from limits import check_limits, check_writer_timeouts
 from mutations import detect_mutation
 from workload import Workload
 
 LOCAL_TIMEOUT_SECONDS = 40
-"""The promised 30 s, plus a long-poll's wait and the longest pause of a node."""
+"""The promised 30 s, plus a long-poll's wait and the longest pause of a node. The check is exact."""
+BURST_REQUEST_COUNT = 3000
 REMOTE_TIMEOUT_SECONDS = 25
 EXPECTED_CODES = ["overloaded", "hot_budget_exhausted", "no_leader", "outcome_unknown"]
 """A local run without one of these has not exercised the corresponding promise."""
@@ -49,6 +51,24 @@ async def record_history(
         batches.result()
 
 
+async def check_bursts(cluster: Cluster, report: Report) -> None:
+    client = Client(cluster.endpoints, LOCAL_TIMEOUT_SECONDS)
+    try:
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            await check_writer_timeouts(client, report, BURST_REQUEST_COUNT)
+            await check_limits(client, report, BURST_REQUEST_COUNT)
+    except TimeoutError:
+        report.add_results("limits", "the bursts", [(False, f"exceeded {WAIT_TIMEOUT_SECONDS} s")])
+
+
+def excuse_pauses(cluster: Cluster, streams: list[Stream]) -> None:
+    for operation in (operation for stream in streams for operation in stream.operations):
+        for endpoint, start_time, end_time in cluster.pauses:
+            if endpoint == operation.endpoint:
+                overlap = min(end_time, operation.end_time) - max(start_time, operation.start_time)
+                operation.excused_seconds += max(0, overlap)
+
+
 def record_local_history(arguments: argparse.Namespace, directory: Path, report: Report) -> list[Stream]:
     random.seed(arguments.seed)
     cluster = Cluster(arguments.program, directory, arguments.set, arguments.seed)
@@ -62,8 +82,16 @@ def record_local_history(arguments: argparse.Namespace, directory: Path, report:
         if not report.violations["recovery"]:
             report.add_results("erasure", "canary", check_erasure(cluster, *samples))
             cluster.wait_until_replicated()
+            asyncio.run(check_bursts(cluster, report))
+            cluster.wait_until_replicated()
     finally:
         cluster.stop_cluster()
+    excuse_pauses(cluster, workload.streams)
+    for node, peak_bytes in cluster.peak_memory_sizes:
+        report.add_results(
+            "memory", f"node {node}", [(peak_bytes <= MEMORY_BUDGET_BYTES, f"{peak_bytes} bytes")]
+        )
+    print(f"Peak resident memory: {max(size for _, size in cluster.peak_memory_sizes) >> 20} MiB")
     if arguments.short:
         return workload.streams
     codes = {operation.code for stream in workload.streams for operation in stream.operations}

@@ -6,9 +6,10 @@ import random
 import secrets
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
-from client import Client
+from client import Client, Response
 from history import Operation, ProducerTuple, Stream
 
 DEADLINE_SECONDS = 4
@@ -18,6 +19,10 @@ async def repeat_until_answered(send: Callable[[], Awaitable[Operation]]) -> Ope
     while (operation := await send()).is_unknown or operation.status == 503:
         await asyncio.sleep(random.uniform(0.05, 0.5))
     return operation
+
+
+def select_header(response: Response, name: str) -> dict[str, str]:
+    return {name: response.headers[name]} if name in response.headers else {}
 
 
 def get_known_tail(stream: Stream) -> int:
@@ -42,6 +47,7 @@ class Workload:
                 await asyncio.sleep(0.2)
 
         lifecycles = [self.run_log] * concurrency + [self.run_large_log, self.list_streams]
+        lifecycles += [self.run_reused_name] * 2
         await asyncio.gather(
             *map(repeat_lifecycle, lifecycles + [self.run_deadline, self.probe_finished_stream] * 3)
         )
@@ -179,6 +185,39 @@ class Workload:
             request, headers = f"PUT /v1/stream/{root.name}", {"content-type": "text/plain"}
             await self.client.send_request(Operation("create", 0), request, headers, b"another incarnation")
             await self.client.send_read(root, 0, token=f"{token.split('_')[0]}_{0:016}")
+
+    async def create_incarnation(self, name: str) -> Stream:
+        """Uses the conditions that make late attempts harmless."""
+        stream, path = Stream(name, is_name_reused=True), f"/v1/stream/{name}"
+        self.streams.append(stream)
+        while True:
+            lookup = await self.client.send_request(Operation("head", 0), f"HEAD {path}?incarnation=true")
+            if lookup.status in (204, 404):
+                headers = {"content-type": "text/plain"} | select_header(lookup, "stream-creation-token")
+                creation = self.client.begin_operation(stream, "create")
+                response = await self.client.send_request(creation, f"PUT {path}", headers)
+                if creation.is_success:
+                    stream.conditions = select_header(response, "stream-incarnation")
+                    return stream
+            await asyncio.sleep(random.uniform(0.05, 0.5))
+
+    async def run_reused_name(self) -> None:
+        """One producer ID writes to successive incarnations, while attempts for earlier ones still arrive."""
+        name = f"{self.prefix}{len(self.streams):06}"
+        late_attempts: list[Awaitable[Operation]] = []
+        for append_count in range(random.randint(1, 3), 8, 2):
+            stream = await self.create_incarnation(name)
+            await asyncio.gather(self.run_producer(stream, "a", 0, append_count, 300), *late_attempts)
+            await self.read_back_stream(stream)
+            # It waits in a node for a predecessor, which only the next incarnation gets.
+            overtaker = asyncio.create_task(self.send_append(stream, ("a", 0, append_count + 1), 300))
+            await asyncio.sleep(random.uniform(0, 0.05))
+            request = f"DELETE /v1/stream/{name}"
+            await repeat_until_answered(
+                partial(self.client.send_command, stream, "delete", request, stream.conditions)
+            )
+            late_attempts = [overtaker, self.send_append(stream, ("a", 0, 0), 300)]
+        await asyncio.gather(*late_attempts)
 
     async def run_large_log(self) -> None:
         """Spans several pages, so that reads, tails and forks read ahead across hot and cold bytes."""

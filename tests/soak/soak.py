@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Turns a local cluster's data over under node kills and store faults, and prints its resource use.
 
-Fails unless the load generator verifies every byte and the bucket ends with only its catalog object.
+Fails unless the load generator verifies every byte, the first node stays within its memory budget, and the
+bucket ends with only its catalog object.
 """
 
 import argparse
@@ -17,6 +18,8 @@ import urllib.request
 from pathlib import Path
 from typing import Any
 
+MIB = 1 << 20
+MEMORY_BUDGET_MIB = 256
 SETTINGS = [
     "tiering.flush_interval=1s",
     "tiering.hot_retention=0s",
@@ -24,7 +27,7 @@ SETTINGS = [
     "tiering.gc_interval=2s",
     "tiering.gc_grace=0s",
     "streams.erasure_deadline=60s",
-    "node.memory_budget=256MiB",
+    f"node.memory_budget={MEMORY_BUDGET_MIB}MiB",
     "node.threads=2",
 ]
 FAULTS = {
@@ -35,7 +38,6 @@ FAULTS = {
     "latency_p99_ms": 300,
 }
 SAMPLE_SECONDS = 20
-MIB = 1 << 20
 
 
 def send_request(url: str, body: object = None) -> bytes:
@@ -54,13 +56,16 @@ def measure_directory_bytes(directory: Path) -> int:
     return total
 
 
+def read_memory_bytes(node: dict[str, Any], field_name: str) -> int:
+    return (
+        int(re.findall(rf"{field_name}:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]) << 10
+    )
+
+
 def print_sample(label: str, cluster: dict[str, Any]) -> None:
     """Reports the first node, which is never killed."""
     node = cluster["nodes"][0]
-    resident_bytes = (
-        int(re.findall(r"VmRSS:\s+(\d+)", Path(f"/proc/{node['pid']}/status").read_text())[0]) << 10
-    )
-    sizes = [resident_bytes] + [
+    sizes = [read_memory_bytes(node, "VmRSS")] + [
         measure_directory_bytes(Path(node["data_dir"]) / name) for name in ["wal", "hot", "rows"]
     ]
     stats = json.loads(send_request(cluster["object_store"]["url"] + "/_stats"))
@@ -105,6 +110,8 @@ def run_load(
     print(report, send_request(cluster["object_store"]["url"] + "/_stats").decode())
     if bench.returncode != 0 or excess_keys:
         raise SystemExit(f"bench exited with {bench.returncode}, and the bucket still has {excess_keys}")
+    if (peak_bytes := read_memory_bytes(cluster["nodes"][0], "VmHWM")) > MEMORY_BUDGET_MIB * MIB:
+        raise SystemExit(f"a node used {peak_bytes} bytes; node.memory_budget is {MEMORY_BUDGET_MIB} MiB")
 
 
 def main() -> None:
