@@ -16,7 +16,7 @@ its unanswered appends again instead. An append that is known to be refused is n
 
 **Not covered.**
 
-- Another process cannot settle the producer. That includes every `tailwater append`; closing the stream does settle it.
+- Another process can settle only a producer whose ID it knows: since 612bcf1, a flush before the first append fences the earlier epochs. After a failed `tailwater append`, close the stream.
 - A client without a common endpoint may belong to another cluster, so it fences only producers with a random ID.
 
 **Tests.** `store_no_append_of_a_failed_producer_after_a_read` in `crates/cli/tests/cluster/late_attempts.rs` fails without the fix, and
