@@ -14,6 +14,7 @@ use crate::buffer::BufferId;
 use crate::command::{ReceiptQuery, WriteResult};
 use crate::keys;
 use crate::rows::{Producer, StreamRow};
+use crate::segment_index::IndexPage;
 use crate::transition::Transition;
 
 /// The bytes of an append.
@@ -70,7 +71,7 @@ impl Transition<'_> {
             let producer =
                 find_or_add_producer(&mut stream.producers, inline_index, spilled_producer, &fence.id);
             if producer.epoch <= fence.epoch {
-                start_epoch(producer, fence.epoch + 1);
+                stream.has_extent_pages |= self.start_epoch(stream.stream_id, producer, fence.epoch + 1);
                 self.is_row_changed = true;
             }
         }
@@ -97,7 +98,8 @@ impl Transition<'_> {
             && producer.has_passed_tuple(tuple)
         {
             let result = self.answer_retry(stream, producer, tuple, append.close.is_some());
-            if !matches!(result, WriteResult::Outcome(Outcome::Rejected(_))) {
+            if tuple.epoch == producer.epoch && !matches!(result, WriteResult::Outcome(Outcome::Rejected(_)))
+            {
                 self.renew_ttl(stream);
             }
             return result;
@@ -109,6 +111,9 @@ impl Transition<'_> {
         if let Some(tuple) = &append.producer {
             let producer =
                 find_or_add_producer(&mut stream.producers, inline_index, spilled_producer, &tuple.id);
+            if tuple.epoch != producer.epoch {
+                stream.has_extent_pages |= self.start_epoch(stream.stream_id, producer, tuple.epoch);
+            }
             self.record_receipt(producer, tuple, stream.stream_id, stream.last_buffer, stream.tail_offset);
         }
         let position = (append.producer.as_ref())
@@ -146,9 +151,6 @@ impl Transition<'_> {
         run: BufferId,
         end_offset: StreamOffset,
     ) {
-        if tuple.epoch != producer.epoch {
-            start_epoch(producer, tuple.epoch);
-        }
         if !self.buffers.are_receipts_writable(producer.last_buffer) {
             let segment_id = self.header.open_segment;
             if !producer.segments.ends_with_segment(segment_id) {
@@ -165,6 +167,19 @@ impl Transition<'_> {
         self.buffers.add_receipt(producer.last_buffer, end_offset);
     }
 
+    /// Moves the receipt index of the previous epoch to a page row. Returns whether it has written one.
+    fn start_epoch(&mut self, stream_id: StreamId, producer: &mut Producer, epoch: u64) -> bool {
+        let id = std::mem::take(&mut producer.id);
+        let previous = std::mem::replace(producer, Producer { id, epoch, ..Producer::default() });
+        let page = IndexPage { end: previous.get_next_sequence(), entries: previous.segments };
+        let has_page = page.end > 0 && self.header.uses_version_3_rules();
+        if has_page {
+            let prefix = keys::build_sequence_prefix(stream_id, &producer.id, previous.epoch);
+            self.writes.put_row(&keys::build_page_key(prefix, page.end, self.header.open_segment), &page);
+        }
+        has_page
+    }
+
     /// Answers a `tuple` that is not after the position of `producer`.
     fn answer_retry(
         &self,
@@ -173,15 +188,18 @@ impl Transition<'_> {
         tuple: &ProducerTuple,
         is_closing: bool,
     ) -> WriteResult {
-        if tuple.epoch < producer.epoch {
-            let rejection = StreamError::StaleEpoch { current_epoch: producer.epoch };
+        let fencing_epoch = (tuple.epoch < producer.epoch).then_some(producer.epoch);
+        if let Some(current_epoch) = fencing_epoch.filter(|_| !self.header.uses_version_3_rules()) {
+            let rejection = StreamError::StaleEpoch { current_epoch, original_end: None };
             return WriteResult::Outcome(Outcome::Rejected(rejection));
         }
         let position = ProducerPosition { epoch: producer.epoch, sequence: producer.sequence };
         let acknowledgement = build_acknowledgement(stream, Some(position));
         // Clients take the offset of a closing request for the final one.
         let is_at_tail = (tuple.sequence, producer.end_offset) == (producer.sequence, stream.tail_offset);
-        if let Some(reason) = acknowledgement.close_reason.filter(|_| is_closing && !is_at_tail) {
+        if let Some(reason) =
+            acknowledgement.close_reason.filter(|_| is_closing && !is_at_tail && fencing_epoch.is_none())
+        {
             return Err(StreamError::Closed { end: acknowledgement.end, reason }).into();
         }
         let query = ReceiptQuery {
@@ -190,8 +208,11 @@ impl Transition<'_> {
             group_epoch: self.header.epoch,
             producer: tuple.clone(),
             acknowledgement,
+            fencing_epoch,
         };
-        let end_offset = if tuple.sequence == producer.sequence {
+        let end_offset = if fencing_epoch.is_some() {
+            self.buffers.find_fenced_receipt(stream.stream_id, tuple)
+        } else if tuple.sequence == producer.sequence {
             Some(producer.end_offset)
         } else {
             self.buffers.find_receipt(producer.last_buffer, tuple)
@@ -219,10 +240,6 @@ fn find_or_add_producer<'a>(
             inline_producers.last_mut().expect("a producer was just added")
         }
     }
-}
-
-fn start_epoch(producer: &mut Producer, epoch: u64) {
-    *producer = Producer { id: std::mem::take(&mut producer.id), epoch, ..Producer::default() };
 }
 
 fn build_acknowledgement(stream: &StreamRow, producer: Option<ProducerPosition>) -> Acknowledgement {

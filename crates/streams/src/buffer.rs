@@ -223,6 +223,16 @@ impl GroupBuffers {
             .find_map(|buffer| buffer.receipts.find_end_offset(tuple))
     }
 
+    /// Searches all receipt buffers, because no row refers to those of an ended epoch.
+    pub fn find_fenced_receipt(&self, stream_id: StreamId, tuple: &ProducerTuple) -> Option<StreamOffset> {
+        self.iter_batches().find_map(|batch| {
+            let is_in_stream =
+                |run| batch.runs.find_buffer(run).is_some_and(|run| run.stream_id == stream_id);
+            let buffers = batch.receipts.buffers.iter().filter(|buffer| is_in_stream(buffer.run));
+            buffers.rev().find_map(|buffer| buffer.receipts.find_end_offset(tuple))
+        })
+    }
+
     /// Returns the bytes of `range` that are in the run `last_id` or its predecessors. They are a
     /// suffix of `range`, because the runs in memory are the stream's newest.
     pub fn read_suffix(&self, last_id: BufferId, range: Range<StreamOffset>) -> Bytes {

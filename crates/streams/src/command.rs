@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tailwater_types::{
-    Acknowledgement, Append, CommandTags, IncarnationCondition, ObjectDescriptor, ObjectKey, Outcome,
-    ProducerTuple, QuorumTime, SegmentId, SessionTag, StreamCommand, StreamError, StreamId, StreamName,
-    StreamOffset, TailEvent, UnixMillis, codec,
+    Acknowledgement, Append, CommandTags, IncarnationCondition, ObjectDescriptor, ObjectKey, OffsetToken,
+    Outcome, ProducerTuple, QuorumTime, SegmentId, SessionTag, StreamCommand, StreamError, StreamId,
+    StreamName, StreamOffset, TailEvent, UnixMillis, codec,
 };
 
 use crate::manifest::Replacement;
@@ -215,6 +215,8 @@ pub struct ReceiptQuery {
     pub producer: ProducerTuple,
     /// The answer, except for `end.offset`.
     pub acknowledgement: Acknowledgement,
+    /// The producer's current epoch, if it has fenced the tuple. Such a tuple may have no receipt.
+    pub fencing_epoch: Option<u64>,
 }
 
 impl ReceiptQuery {
@@ -222,6 +224,11 @@ impl ReceiptQuery {
     pub fn build_outcome(&self, end_offset: StreamOffset) -> Outcome {
         let mut acknowledgement = self.acknowledgement;
         acknowledgement.end.offset = end_offset;
-        Outcome::Duplicate(acknowledgement)
+        self.build_refusal(Some(acknowledgement.end)).unwrap_or(Outcome::Duplicate(acknowledgement))
+    }
+
+    /// Returns the answer to the retry if its tuple is fenced.
+    pub fn build_refusal(&self, original_end: Option<OffsetToken>) -> Option<Outcome> {
+        Some(Outcome::Rejected(StreamError::StaleEpoch { current_epoch: self.fencing_epoch?, original_end }))
     }
 }

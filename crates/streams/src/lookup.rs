@@ -41,8 +41,8 @@ pub fn locate_range(
         .transpose()
 }
 
-/// Returns the segment that holds the receipt for `query`, or `None` if the stream is gone or a newer
-/// epoch has fenced the producer.
+/// Returns the segment that holds the receipt for `query`, or `None` if the stream is gone or `rows` has no
+/// such receipt.
 pub fn locate_receipt(
     rows: &(impl RowSource + ?Sized),
     query: &ReceiptQuery,
@@ -54,11 +54,18 @@ pub fn locate_receipt(
         Some(index) => Some(stream.producers.swap_remove(index)),
         None => get_value(rows, &keys::build_producer_key(query.stream_id, producer_id))?,
     };
-    let Some(producer) = producer.filter(|producer| producer.epoch == epoch && producer.sequence >= sequence)
-    else {
+    let Some(producer) = producer.filter(|producer| producer.has_passed_tuple(&query.producer)) else {
         return Ok(None);
     };
     let prefix = keys::build_sequence_prefix(query.stream_id, producer_id, epoch);
+    if producer.epoch > epoch {
+        let mut segment = None;
+        visit_pages(rows, prefix, sequence + 1, |page| {
+            segment = page.entries.iter_ranges(page.end).find(|(_, sequences)| sequences.contains(&sequence));
+            false
+        })?;
+        return Ok(segment.map(|(segment_id, _)| segment_id));
+    }
     let parts = locate_positions(rows, prefix, &producer.segments, sequence..sequence + 1)?;
     Ok(parts.first().map(|(segment_id, _)| *segment_id))
 }

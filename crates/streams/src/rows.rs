@@ -130,6 +130,7 @@ pub(crate) struct StreamRow {
     pub stream_sequence: Option<Vec<u8>>,
     /// The latest segments that hold a run of the stream. Earlier entries are in page rows.
     pub extents: SegmentIndex,
+    /// Also set by the last sequence page of an ended epoch.
     pub has_extent_pages: bool,
     pub producers: SmallVec<[Producer; 1]>,
     pub extension: Option<Box<Extension>>,
@@ -202,7 +203,7 @@ impl StreamRow {
     }
 
     /// Returns false only if the stream has no page or producer row. A producer has a page only if
-    /// the stream has more extents than one row holds.
+    /// the stream has more extents than one row holds, or one of its epochs has ended.
     pub fn has_spilled_rows(&self) -> bool {
         self.producers.len() == MAX_INLINE_PRODUCER_COUNT || self.has_extent_pages
     }

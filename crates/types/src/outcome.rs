@@ -69,6 +69,8 @@ pub enum StreamError {
     StaleEpoch {
         /// The producer's current epoch.
         current_epoch: u64,
+        /// The position after the append, if an earlier attempt is known to be stored.
+        original_end: Option<OffsetToken>,
     },
     /// A new epoch of a known producer must start at sequence number zero.
     EpochMustStartAtZero,

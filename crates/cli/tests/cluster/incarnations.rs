@@ -132,12 +132,14 @@ fn fence_an_epoch_without_using_the_next_one() {
         let headers = [("producer-fence", "true"), ("producer-id", id), ("producer-epoch", "3")];
         let send_fence = || assert_eq!(send_with_retries("POST", &url, &headers, b"").status, 204);
         let has_appended = index % 2 == 1;
-        if has_appended {
-            assert_eq!(send_tuple(&url, [id, "3", "0"], &[], b"-").status, 200);
-        }
+        let original_offset =
+            has_appended.then(|| get_next_offset(&send_tuple(&url, [id, "3", "0"], &[], b"-")).to_string());
         send_fence();
         let late_tuple = [id, "3", if has_appended { "1" } else { "0" }];
         assert_problem(&send_tuple(&url, late_tuple, &[], b"late"), 403, "stale_epoch");
+        let retry = send_tuple(&url, [id, "3", "0"], &[], b"-");
+        assert_problem(&retry, 403, "stale_epoch");
+        assert_eq!(retry.get_header("stream-next-offset"), original_offset.as_deref());
         assert_eq!(send_tuple(&url, [id, "4", "0"], &[], b"0").status, 200);
         send_fence();
         assert_eq!(send_tuple(&url, [id, "4", "1"], &[], b"1").status, 200);

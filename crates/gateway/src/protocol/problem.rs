@@ -201,9 +201,11 @@ impl From<StreamError> for Problem {
                 Code::StreamSequenceRegression,
                 "Stream-Seq is not bytewise greater than the stream's previous Stream-Seq",
             ),
-            StreamError::StaleEpoch { current_epoch } => {
+            StreamError::StaleEpoch { current_epoch, original_end } => {
                 Self::new(Code::StaleEpoch, format!("Producer-Epoch is below the current {current_epoch}"))
-                    .update_head(|head| head.producer_epoch = Some(current_epoch))
+                    .update_head(|head| {
+                        (head.producer_epoch, head.next_offset) = (Some(current_epoch), original_end)
+                    })
             }
             StreamError::EpochMustStartAtZero => {
                 Self::new(Code::EpochMustStartAtZero, "a new Producer-Epoch must start at Producer-Seq 0")

@@ -65,6 +65,7 @@ impl Entry {
         match rejection {
             _ if !self.is_ambiguous => true,
             StreamError::SessionExpired => false,
+            StreamError::StaleEpoch { original_end: Some(_), .. } => true,
             _ => has_session,
         }
     }

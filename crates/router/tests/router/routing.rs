@@ -121,7 +121,7 @@ fn keep_duplicate_outcome_and_ignore_reply_to_earlier_attempt() {
 
 #[test]
 fn report_unknown_instead_of_not_stored_after_ambiguous_attempt() {
-    let fenced = Outcome::Rejected(StreamError::StaleEpoch { current_epoch: 1 });
+    let fenced = Outcome::Rejected(StreamError::StaleEpoch { current_epoch: 1, original_end: None });
     let expired = Outcome::Rejected(StreamError::SessionExpired);
     for (producer_sequence, reply) in [
         (Some(0), Reply::Refused(Unavailability::HotBudgetExhausted)),

@@ -64,7 +64,7 @@ impl ModelStream {
         if let Some(tuple) = &append.producer {
             sequence_error = match self.producers.get(&tuple.id) {
                 Some(&(current_epoch, _)) if tuple.epoch < current_epoch => {
-                    return Err(StreamError::StaleEpoch { current_epoch });
+                    return Err(StreamError::StaleEpoch { current_epoch, original_end: None });
                 }
                 Some((epoch, receipts)) if tuple.epoch == *epoch => {
                     if let Some(&end_offset) = receipts.get(tuple.sequence as usize) {

@@ -81,6 +81,10 @@ impl<'a> LocalReader<'a> {
         Ok(parts)
     }
 
+    pub fn has_receipt(&self, query: &ReceiptQuery) -> Result<bool, StoredReadError> {
+        Ok(self.check_result(locate_receipt(&self.view, query))?.is_some())
+    }
+
     pub fn locate_receipt(&self, query: &ReceiptQuery) -> Result<SegmentId, StoredReadError> {
         self.require_complete_restore()?;
         self.check_result(locate_receipt(&self.view, query))?.ok_or(StoredReadError::Replan)

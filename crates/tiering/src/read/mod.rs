@@ -93,6 +93,13 @@ impl StoredReader {
         group: GroupId,
         query: ReceiptQuery,
     ) -> Result<Outcome, StoredReadError> {
+        if let Some(refusal) = query.build_refusal(None) {
+            let local_query = query.clone();
+            // The receipt was not in memory, so a checkpoint has it if the append is stored.
+            if !self.read_local(group, move |local| local.has_receipt(&local_query)).await? {
+                return Ok(refusal);
+            }
+        }
         let (end_offset, is_cold) =
             self.find_end_offset(group, &query).await.inspect_err(|&error| self.count_failure(error))?;
         self.get_read_counter(is_cold).add(1);

@@ -87,6 +87,15 @@ impl Shard {
         self.apply_write(group, get_name(), operation)
     }
 
+    /// Applies an entry with a condition, as a leader does with a group's first write.
+    pub fn enable_version_3_rules(&self) {
+        let (position, time) = (self.allocate_position(), self.get_time().into());
+        let condition = Some(IncarnationCondition::NotRemovedAfter(LogIndex(u64::MAX)));
+        let command =
+            StreamCommand { name: get_name(), session: None, condition, operation: Operation::CheckTimer };
+        self.run_with_rows(|machines| machines.apply_write(GROUP, position, time, &command));
+    }
+
     pub fn apply_named_operation(&self, name: &str, operation: Operation) -> WriteResult {
         self.apply_write(GROUP, StreamName::parse(name).unwrap(), operation)
     }

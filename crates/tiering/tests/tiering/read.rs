@@ -6,7 +6,7 @@ use futures::future::join_all;
 use object_store::ObjectStoreExt;
 use tailwater_streams::WriteResult;
 use tailwater_tiering::{StoredReadError, TieringConfig};
-use tailwater_types::{Append, Operation, Outcome, ProducerTuple, StreamOffset};
+use tailwater_types::{Append, Operation, Outcome, ProducerFence, ProducerTuple, StreamError, StreamOffset};
 use tokio::time::Instant;
 
 use crate::node::{GROUP, TestNode, build_config};
@@ -271,4 +271,60 @@ async fn run_large_receipt_searches_one_after_another() {
             "{result:?}"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn return_original_offset_with_the_refusal_of_a_fenced_retry() {
+    const SEQUENCE_COUNT: u64 = 20;
+    let mut node = TestNode::start(1, build_config());
+    node.shard.enable_version_3_rules();
+    let build_append = |epoch, sequence| {
+        let producer = Some(ProducerTuple { id: "writer".into(), epoch, sequence });
+        Operation::Append(Append {
+            media_type: None,
+            data: "x".into(),
+            producer,
+            stream_sequence: None,
+            close: None,
+        })
+    };
+    let verify_retries = async |node: &TestNode, ended_epoch_count: u64| {
+        for (epoch, sequence) in (0..ended_epoch_count)
+            .flat_map(|epoch| (0..=SEQUENCE_COUNT).map(move |sequence| (epoch, sequence)))
+        {
+            let outcome = match node.shard.apply_operation(GROUP, build_append(epoch, sequence)) {
+                WriteResult::NeedsReceipt(query) => node.reader.find_receipt(GROUP, query).await.unwrap(),
+                WriteResult::Outcome(outcome) => outcome,
+            };
+            let Outcome::Rejected(StreamError::StaleEpoch { original_end, .. }) = outcome else {
+                panic!("unexpected {outcome:?}")
+            };
+            let expected_offset =
+                (sequence < SEQUENCE_COUNT).then_some(epoch * SEQUENCE_COUNT + sequence + 1);
+            assert_eq!(
+                original_end.map(|end| end.offset.0),
+                expected_offset,
+                "epoch {epoch}, sequence {sequence}"
+            );
+        }
+    };
+    // The first epoch has a full index page, and receipts in objects, in a checkpoint and in memory.
+    for (epoch, sequence) in
+        (0..2).flat_map(|epoch| (0..SEQUENCE_COUNT).map(move |sequence| (epoch, sequence)))
+    {
+        node.shard.apply_operation(GROUP, build_append(epoch, sequence));
+        match (epoch, sequence) {
+            (0, ..18) => node.drain_to_store().await,
+            (0, 18) => node.shard.write_checkpoint(),
+            _ => {}
+        }
+    }
+    verify_retries(&node, 1).await;
+    node.shard
+        .apply_operation(GROUP, Operation::FenceProducer(ProducerFence { id: "writer".into(), epoch: 1 }));
+    verify_retries(&node, 2).await;
+    node.shard.write_checkpoint();
+    verify_retries(&node, 2).await;
+    node.drain_to_store().await;
+    verify_retries(&node, 2).await;
 }

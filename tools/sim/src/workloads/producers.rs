@@ -110,7 +110,7 @@ impl Producer {
                 count_path("old sequence number retried");
                 tuple.epoch == self.acknowledged_epoch
             }
-            Outcome::Rejected(StreamError::StaleEpoch { current_epoch }) => {
+            Outcome::Rejected(StreamError::StaleEpoch { current_epoch, .. }) => {
                 count_path("producer fenced");
                 (tuple.epoch + 1..=self.next_tuple.epoch).contains(&current_epoch)
             }
