@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 import httpx
 import pytest
-from support import collect_text
+from support import collect_text, get_urls, run_cluster
 
 from tailwater import AsyncClient, ProducerIdentity, RetryPolicy, RetryTimeoutError, TailwaterError
 
@@ -40,6 +40,13 @@ class DelayingTransport(httpx.AsyncHTTPTransport):
             request = self.delayed_requests[0]
             request.extensions["timeout"] = {}
             await client.send(request)
+
+
+class ReadOnlyTransport(httpx.AsyncHTTPTransport):
+    async def handle_async_request(self, request):
+        return (
+            httpx.Response(401) if request.method == "POST" else await super().handle_async_request(request)
+        )
 
 
 @pytest.fixture
@@ -171,7 +178,7 @@ async def test_fence_failed_producer_before_read(endpoints, transport, handles, 
         assert await read_state(stream) == ("old text one two", None)
 
 
-async def test_fence_failed_producer_through_other_endpoints(endpoints, transport, handles):
+async def test_fence_failed_producer_through_other_endpoints(endpoints, transport, handles, tmp_path):
     policy = RetryPolicy()
     async with (
         transport.create_client(endpoints[:1], policy=policy) as client,
@@ -183,6 +190,23 @@ async def test_fence_failed_producer_through_other_endpoints(endpoints, transpor
         transport.delay_count = float("inf")
         with pytest.raises(RetryTimeoutError):
             await producer.append(" two")
+
+        # A client of another cluster neither waits for the fence nor sends it.
+        mirror_transport = DelayingTransport()
+        mirror_transport.delay_count = 1
+        with run_cluster(tmp_path) as nodes:
+            async with mirror_transport.create_client(get_urls(nodes)) as mirror_client:
+                assert await read_state(mirror_client.get_stream(handles[0].name)) is None
+        assert not mirror_transport.delayed_requests
+
+        # A reader that cannot send the fence waits for it.
+        http_client = httpx.AsyncClient(transport=ReadOnlyTransport())
+        async with AsyncClient(
+            endpoints[1:], http_client=http_client, policy=RetryPolicy(0.2)
+        ) as reader_client:
+            with pytest.raises(RetryTimeoutError):
+                await read_state(reader_client.get_stream(handles[0].name))
+
         stream = other_client.get_stream(handles[0].name)
         assert await read_state(stream) == ("old text one", None)
         await transport.deliver_first_request()

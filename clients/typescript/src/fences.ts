@@ -6,6 +6,7 @@
 
 import type { Connection } from "./connection.js";
 import { isAbsentStream, ResponseError } from "./errors.js";
+import { fetchNameState } from "./incarnation.js";
 import { getStoredName } from "./protocol.js";
 import { RetryState } from "./retry.js";
 import { SetMap } from "./set-map.js";
@@ -18,8 +19,6 @@ interface Fence {
   /** The failed producer's connection. */
   readonly connection: Connection;
   readonly request: HttpRequest;
-  /** The clients with other endpoints that have sent it. They may belong to another cluster. */
-  readonly otherSenders: WeakSet<Transport>;
 }
 
 const fencesByName = new SetMap<string, Fence>();
@@ -28,7 +27,7 @@ const backgroundQueues = new SetMap<Transport, Fence>();
 
 export function startFence(connection: Connection, request: HttpRequest): void {
   const { name, transport } = connection;
-  const fence = { connection, request, otherSenders: new WeakSet<Transport>() };
+  const fence = { connection, request };
   fencesByName.addValue(getStoredName(name), fence);
   backgroundQueues.addValue(transport, fence);
   if (backgroundQueues.getValues(transport).size === 1) void sendBackgroundFences(transport);
@@ -47,10 +46,9 @@ export async function completeFences(
   // The caller may be a listener of a producer's signal, which runs before the listener that starts the fence.
   await undefined;
   for (const fence of fencesByName.getValues(getStoredName(name))) {
-    if (fence.otherSenders.has(connection.transport)) continue;
-    const senders = sharesEndpoint(fence, connection) ? [connection, fence.connection] : [connection];
-    // If no token allows writing, no sender can continue the stream, and the fence stays pending.
-    for (const sender of new Set(senders)) {
+    if (!(await isSameCluster(fence, connection, signal))) continue;
+    // If neither token allows writing, neither client can continue the stream, and the fence stays pending.
+    for (const sender of new Set([connection, fence.connection])) {
       try {
         await sendFence(fence, sender, new RetryState(sender, signal), signal);
         break;
@@ -68,12 +66,16 @@ async function sendFence(fence: Fence, sender: Connection, retryState: RetryStat
     const isUnsupported = error instanceof ResponseError && error.status === 400;
     if (!isUnsupported && !isAbsentStream(error)) throw error;
   }
-  if (sharesEndpoint(fence, sender)) fencesByName.deleteValue(getStoredName(fence.connection.name), fence);
-  else fence.otherSenders.add(sender.transport);
+  fencesByName.deleteValue(getStoredName(fence.connection.name), fence);
 }
 
-function sharesEndpoint(fence: Fence, { transport }: Connection): boolean {
-  return transport.endpoints.sharesUrl(fence.connection.transport.endpoints);
+/** In another cluster, `fence` could stop a healthy producer with the same identity. */
+async function isSameCluster(fence: Fence, connection: Connection, signal?: AbortSignal): Promise<boolean> {
+  const { endpoints, clusterId } = fence.connection.transport;
+  const { transport } = connection;
+  if (transport.endpoints.sharesUrl(endpoints)) return true;
+  if (!transport.clusterId) await fetchNameState(connection, connection.name, signal);
+  return clusterId !== undefined && transport.clusterId === clusterId;
 }
 
 async function sendBackgroundFences(transport: Transport): Promise<void> {

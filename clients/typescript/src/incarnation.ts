@@ -37,7 +37,7 @@ function parseNameState(headers: ResultHeaders): NameState {
   return { incarnation: incarnation ?? UNNAMED_INCARNATION, creationToken };
 }
 
-async function fetchNameState(
+export async function fetchNameState(
   connection: Connection,
   name: string,
   signal?: AbortSignal,

@@ -39,6 +39,8 @@ export class Transport {
   readonly pendingBindings = new SetMap<string, AppendSource>();
   readonly maxIdleTimeoutMs: number;
   connectionState: ConnectionState = "connecting";
+  /** From the last `HEAD` response. A producer's incarnation always follows one. */
+  clusterId: string | undefined;
   /** Set by the first batch or burst of requests. Until then, the cost of `fetch` does not matter. */
   isBusy = false;
   /** Set by the first burst of hundreds of appends. Until then, a thread would not be worth its memory. */
@@ -132,6 +134,7 @@ export class Transport {
       throw buildResponseError(response.status, response.getAllHeaders(), problem);
     }
     this.#lastResponseTimeMs = performance.now() - startTime;
+    if (method === "HEAD") this.clusterId = response.headers.get("stream-cluster") ?? this.clusterId;
     endpoint.failure = undefined;
     return response;
   }

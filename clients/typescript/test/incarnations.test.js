@@ -177,6 +177,31 @@ test("incarnations", TEST_OPTIONS, async (context) => {
     network.delayCount = 0;
   });
 
+  await testStream("a reader that cannot send a fence waits for it", async ({ network, stream }) => {
+    const options = { endpoints: endpoints.slice(0, 1), fetch: network.fetch };
+    const producer = new Client(options).getStream(stream.name).createProducer();
+    await producer.append(" one");
+    [network.delayCount, options.retryTimeoutMs] = [Number.POSITIVE_INFINITY, 0];
+    await assert.rejects(producer.append(" two"), RetryTimeoutError);
+    const refuseWrites = async (url, request) =>
+      request.method === "POST" ? new Response(null, { status: 401 }) : fetch(url, request);
+    const reader = new Client({ endpoints: endpoints.slice(1), fetch: refuseWrites }).getStream(stream.name);
+    await assert.rejects(readState(reader), RetryTimeoutError);
+
+    // A client of another cluster neither waits for the fence nor sends it.
+    const otherEndpoints = (await startCluster(context)).endpoints;
+    const rejectWrites = (url, request) => {
+      assert.notEqual(request.method, "POST");
+      return fetch(url, request);
+    };
+    const mirrorClient = new Client({ endpoints: otherEndpoints, fetch: rejectWrites });
+    assert.equal(await readState(mirrorClient.getStream(stream.name)), undefined);
+
+    network.delayCount = 0;
+    delete options.retryTimeoutMs;
+    assert.equal(await readState(reader), "old text one: open");
+  });
+
   await testStream("the first producer keeps the created incarnation", async ({ stream, otherStream }) => {
     await stream.create();
     await replaceStream(otherStream);

@@ -35,6 +35,8 @@ class Cluster:
         self.routes = routes
         self.policy = policy
         self.request_pools: dict[str, asyncio.Semaphore] = defaultdict(lambda: asyncio.Semaphore(POOL_SIZE))
+        self.cluster_id: str | None = None
+        """From the last `HEAD` response. A producer's incarnation always follows one."""
         self.background_fence_lock = asyncio.Lock()
         self.pending_bindings: dict[asyncio.Task[None], tuple[str, Callable[[], None]]] = {}
         """The unanswered requests of producers for their incarnation.
@@ -82,6 +84,8 @@ class Cluster:
                     raise InvalidResponseError(
                         f"the status is {response.status}, not {request.expected_status}"
                     )
+                if request.method == "HEAD":
+                    self.cluster_id = response.headers.get("stream-cluster", self.cluster_id)
                 self.routes.failed_urls.discard(route.url)
                 if not self._is_refreshing and not self.is_closed:
                     self._is_refreshing = True

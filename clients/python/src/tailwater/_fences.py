@@ -9,16 +9,17 @@ import asyncio
 import threading
 from collections.abc import Mapping
 from contextlib import suppress
-from dataclasses import dataclass, field
-from weakref import WeakSet
+from dataclasses import dataclass
 
-from ._cluster import Cluster, logger
+from ._cluster import logger
 from ._connection import Connection
 from ._errors import ABSENT_STATUSES, ResponseError, RetryTimeoutError, TailwaterError
+from ._incarnation import fetch_name_state
 from ._protocol import build_stream_path, get_stored_name
 from ._transport import Request
 
 BACKGROUND_RETRY_INTERVAL_SECONDS = 1.0
+POLL_INTERVAL_SECONDS = 0.05
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,11 +29,7 @@ class Fence:
     endpoint_urls: frozenset[str]
     token: str | None
     """The failed producer's last token."""
-    other_senders: WeakSet[Cluster] = field(default_factory=WeakSet)
-    """The clients with other endpoints that have sent it. They may belong to another cluster."""
-
-    def shares_endpoint(self, connection: Connection) -> bool:
-        return not self.endpoint_urls.isdisjoint(connection.cluster.routes.urls)
+    cluster_id: str | None
 
 
 fences_by_name: dict[str, frozenset[Fence]] = {}
@@ -54,7 +51,13 @@ def register_fence(connection: Connection, producer_headers: Mapping[str, str]) 
     """The next `complete_fences` for the stream sends the fence."""
     endpoint_urls = frozenset(connection.cluster.routes.urls)
     request = build_fence_request(connection.name, producer_headers)
-    fence = Fence(get_stored_name(connection.name), request, endpoint_urls, connection.token)
+    fence = Fence(
+        get_stored_name(connection.name),
+        request,
+        endpoint_urls,
+        connection.token,
+        connection.cluster.cluster_id,
+    )
     with fences_lock:
         fences_by_name[fence.stored_name] = get_fences(fence.stored_name) | {fence}
     return fence
@@ -72,20 +75,42 @@ def start_fence(connection: Connection, producer_headers: Mapping[str, str]) -> 
 async def complete_fences(connection: Connection, name: str) -> None:
     """Returns when no failed producer of this process can append to the stream `name`."""
     for fence in get_fences(get_stored_name(name)):
-        senders = [connection]
-        if fence.shares_endpoint(connection):
-            senders.append(Connection(name, connection.cluster, fence.token))
-        # If no token allows writing, no sender can continue the stream, and the fence stays pending.
-        for sender in senders:
-            try:
-                await send_fence(fence, sender)
-            except ResponseError as error:
-                if error.status != 401:
-                    raise
+        if not fence.endpoint_urls.isdisjoint(connection.cluster.routes.urls):
+            # If neither token allows writing, neither can continue the stream, and the fence stays pending.
+            for sender in (connection, Connection(name, connection.cluster, fence.token)):
+                await send_fence_if_allowed(fence, sender)
+        elif await is_same_cluster(fence, connection):
+            # The producer's token must not go to endpoints that its client does not have.
+            await send_fence_if_allowed(fence, connection)
+            await wait_for_background_fence(fence, connection)
+
+
+async def is_same_cluster(fence: Fence, connection: Connection) -> bool:
+    """In another cluster, `fence` could stop a healthy producer with the same identity."""
+    if not connection.cluster.cluster_id:
+        await fetch_name_state(connection, connection.name)
+    return fence.cluster_id is not None and connection.cluster.cluster_id == fence.cluster_id
+
+
+async def wait_for_background_fence(fence: Fence, connection: Connection) -> None:
+    state = connection.create_retry_state()
+    while fence in get_fences(fence.stored_name):
+        if state.exceeds_timeout():
+            detail = f"this token cannot fence a failed producer of stream {fence.stored_name!r}"
+            raise RetryTimeoutError("retry_timeout", detail)
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
+
+
+async def send_fence_if_allowed(fence: Fence, sender: Connection) -> None:
+    try:
+        await send_fence(fence, sender)
+    except ResponseError as error:
+        if error.status != 401:
+            raise
 
 
 async def send_fence(fence: Fence, sender: Connection) -> None:
-    if fence not in get_fences(fence.stored_name) or sender.cluster in fence.other_senders:
+    if fence not in get_fences(fence.stored_name):
         return
     try:
         await sender.send_request(fence.request, lambda *_: None)
@@ -94,9 +119,7 @@ async def send_fence(fence: Fence, sender: Connection) -> None:
         if error.status not in (400, *ABSENT_STATUSES):
             raise
     with fences_lock:
-        if not fence.shares_endpoint(sender):
-            fence.other_senders.add(sender.cluster)
-        elif remaining_fences := get_fences(fence.stored_name) - {fence}:
+        if remaining_fences := get_fences(fence.stored_name) - {fence}:
             fences_by_name[fence.stored_name] = remaining_fences
         else:
             fences_by_name.pop(fence.stored_name, None)

@@ -5,7 +5,9 @@ use std::sync::LazyLock;
 
 use chrono::{DateTime, SecondsFormat};
 use tailwater_router::RouteHint;
-use tailwater_types::{ByteString, CloseReason, Expiry, OffsetToken, StreamId, StreamInfo, StreamOffset};
+use tailwater_types::{
+    ByteString, CloseReason, ClusterId, Expiry, OffsetToken, StreamId, StreamInfo, StreamOffset,
+};
 
 use super::problem::ErrorCode;
 
@@ -34,6 +36,7 @@ define_headers! {
     CacheControl = "cache-control",
     CloseReason = "stream-close-reason",
     Closed = "stream-closed",
+    Cluster = "stream-cluster",
     ContentSecurityPolicy = "content-security-policy",
     ContentType = "content-type",
     ContentTypeOptions = "x-content-type-options",
@@ -126,6 +129,8 @@ pub struct ResponseHead {
     pub start_offset: Option<OffsetToken>,
     pub stream_id: Option<StreamId>,
     pub creation_token: Option<StreamId>,
+    /// Lets a client tell whether other endpoints belong to its cluster.
+    pub cluster_id: Option<ClusterId>,
     /// Marks a refusal that has not been delayed yet.
     pub needs_refusal_delay: bool,
     /// Added to the usual delay that a 503 asks for.
@@ -237,6 +242,7 @@ impl ResponseHead {
         write_token(sink, Header::StartOffset, self.start_offset);
         write_number(sink, Header::Incarnation, self.stream_id.map(|stream_id| stream_id.0));
         write_number(sink, Header::CreationToken, self.creation_token.map(|token| token.0));
+        write_number(sink, Header::Cluster, self.cluster_id.map(|cluster_id| cluster_id.0));
         write_number(sink, Header::Cursor, self.cursor);
         write_number(sink, Header::ProducerEpoch, self.producer_epoch);
         write_number(sink, Header::ProducerSequence, self.producer_sequence);

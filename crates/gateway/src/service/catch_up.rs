@@ -42,6 +42,7 @@ impl StreamService {
             format_entity_tag(self.config.cluster_id, &info, &(info.start_offset..info.tail_offset));
         let mut head =
             ResponseHead { entity_tag: Some(entity_tag), ..ResponseHead::from_info(200, info.clone()) };
+        head.cluster_id = Some(self.config.cluster_id);
         conditions.evaluate_stream_read(&mut head, self.config.cluster_id, &info)?;
         Ok(head.into())
     }

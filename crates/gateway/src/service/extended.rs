@@ -70,7 +70,15 @@ impl StreamService {
             ExtendedRequest::DescribeName(name) => {
                 let NameState { stream_id, creation_token } = self.router.describe_name(&name).await?;
                 let (creation_token, cache_policy) = (Some(creation_token), Some(CachePolicy::NoStore));
-                Ok(ResponseHead { stream_id, creation_token, cache_policy, ..ResponseHead::new(204) }.into())
+                let cluster_id = Some(self.config.cluster_id);
+                Ok(ResponseHead {
+                    stream_id,
+                    creation_token,
+                    cluster_id,
+                    cache_policy,
+                    ..ResponseHead::new(204)
+                }
+                .into())
             }
             ExtendedRequest::Inspect(name) => {
                 let _permit = acquire_permit(&self.inspection_permits).await?;
