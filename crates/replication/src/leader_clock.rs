@@ -24,6 +24,9 @@ const _: () = assert!(MAX_CHECK_INTERVAL.as_millis() < REFUSAL_PAUSE.as_millis()
 /// Writes can be waiting on the link of a voter that has been silent for this long. After a longer silence they
 /// have been relayed, or their clients have left that node.
 const DELAYING_SILENCE: Range<Duration> = Duration::from_millis(350)..Duration::from_secs(3);
+/// Silences stop the clock for `DELAYING_SILENCE.end` in all, until there has been none for this long. Otherwise
+/// one voter that pauses repeatedly would stop all timers of a group that accepts writes.
+const SILENCE_RESET_INTERVAL: Duration = Duration::from_mins(1);
 /// A router reports a request within this time after the previous attempt of its client was refused.
 const DELAY_REPORT_PAUSE: Duration = Duration::from_secs(4);
 /// The bounds of [`ServiceClock::wall_credit_ms`]. They limit the effect of a step of the quorum's wall time.
@@ -54,6 +57,8 @@ struct ServiceClock {
     checked_wall_time: Option<UnixMillis>,
     /// How much further that wall time has advanced than this clock. Negative if this node's clock runs fast.
     wall_credit_ms: i64,
+    /// The last check that found a silent voter, and the total time of the recent such checks.
+    last_silence: Option<(Duration, Duration)>,
 }
 
 impl ServiceClock {
@@ -67,6 +72,7 @@ impl ServiceClock {
             last_activity_time: time,
             stopped_until: None,
             checked_wall_time: None,
+            last_silence: None,
             wall_credit_ms: *WALL_CREDIT_RANGE_MS.end(),
         }
     }
@@ -93,7 +99,7 @@ impl ServiceClock {
     ) {
         if !is_available || now.saturating_sub(self.checked_at) > MAX_CHECK_INTERVAL {
             self.stop_until(now + REFUSAL_PAUSE);
-        } else if has_silent_voter {
+        } else if has_silent_voter && self.record_silence(now) {
             self.stop_until(now);
         } else {
             self.read_time(now);
@@ -101,6 +107,16 @@ impl ServiceClock {
         }
         self.limit_rate(wall_time, now);
         (self.checked_time, self.checked_at) = (self.used_time, now);
+    }
+
+    /// Returns whether the clock stands still for a silent voter.
+    fn record_silence(&mut self, now: Duration) -> bool {
+        let recent_silence =
+            self.last_silence.filter(|&(checked_at, _)| now < checked_at + SILENCE_RESET_INTERVAL);
+        let total =
+            recent_silence.map_or(Duration::ZERO, |(_, total)| total) + now.saturating_sub(self.checked_at);
+        self.last_silence = Some((now, total));
+        total <= DELAYING_SILENCE.end
     }
 
     /// Skips the next interval if the clock has advanced further than the quorum's `wall_time`.

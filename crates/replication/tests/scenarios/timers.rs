@@ -283,3 +283,15 @@ fn keep_stream_expired_after_a_listing_omits_it_and_the_leader_fails() {
         assert_eq!(matches!(reply, Reply::Read(Ok(_))), is_listed, "{reply:?}");
     }
 }
+
+#[test]
+fn fire_timer_while_one_voter_is_cut_off_repeatedly() {
+    let mut cluster = start_timer(Timer::WriterTimeout);
+    for _ in 0..(TIMEOUT + Duration::from_secs(6)).as_millis() / 2600 {
+        cluster.isolate_node(3);
+        cluster.advance_time(Duration::from_millis(2400));
+        cluster.heal_network();
+        cluster.advance_time(Duration::from_millis(200));
+    }
+    assert!(has_fired(&mut cluster, Timer::WriterTimeout));
+}
