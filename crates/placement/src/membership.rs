@@ -29,7 +29,7 @@ pub enum MemberChangeError {
     UnknownNode(NodeId),
     /// Two machines with one ID could vote twice, so an ID is reused only at its address.
     #[error(
-        "node.id {node} belongs to the node at {address}; give a new node a new node.id, \
+        "node.id {node} belongs to the current or removed node at {address}; give a new node a new node.id, \
          and a replacement the same peer.advertise"
     )]
     AddressConflict {
@@ -104,11 +104,10 @@ impl ClusterMap {
 }
 
 fn check_address(member: Option<&Member>, node: &NodeDescriptor) -> Result<bool, MemberChangeError> {
-    let member = member.filter(|member| member.state != MemberState::Removed);
     match member {
         Some(member) if member.address != node.address => {
             Err(MemberChangeError::AddressConflict { node: node.id, address: member.address.clone() })
         }
-        _ => Ok(member.is_some()),
+        _ => Ok(member.is_some_and(|member| member.state != MemberState::Removed)),
     }
 }

@@ -443,15 +443,3 @@ fn restore_equal_leader_counts_after_uneven_load_ends() {
         assert_eq!(model.transfer_count == 0, load == 1, "load {load} on node {busy_node}");
     }
 }
-
-#[test]
-fn admit_removed_id_at_another_address() {
-    let mut model = Model::create_cluster("aaaa", 10, 3);
-    model.run_second(&[MemberChange::Remove(vec![NodeId(0)])]);
-    model.run_for(60);
-    assert_eq!(model.map.get_member_state(NodeId(0)), MemberState::Removed);
-    let node = NodeDescriptor { address: "other:1".into(), ..describe_node(0, 'a') };
-    assert_eq!(model.map.check_replacement(&node), Ok(false));
-    assert_eq!(model.run_second(&[MemberChange::Join(node)]), [Ok(())]);
-    assert_eq!(model.map.members[&NodeId(0)].address, "other:1");
-}
