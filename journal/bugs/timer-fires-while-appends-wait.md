@@ -11,6 +11,9 @@ in a router, or was shed there.
 silent for 0.35 to 3 s. Twice a second, routers report the streams whose requests they hold or refuse, and the leader pauses for 4 s if one of those has
 a timer that ends within that time. Pausing for every report was rejected, because one busy client would stop all timers. The same load now fires 0 of 36.
 
+The first version had no bound on the silences. Another independent tester (a model) paused one voter again and again, and timeouts of 10 s took over
+65 s. Since 1dabf66, silences stop the clock for 3 s in all until a minute has passed without one, which `fire_timer_while_one_voter_is_cut_off_repeatedly` tests.
+
 **Cost.** Timers are up to 4 s later after an outage or a delay. A new peer message. A leader still cannot know of a client that does not reach the cluster.
 
 **Tests.** `compensate_for_time_until_outage_is_detected`, `ignore_time_in_which_writes_can_wait_on_the_link_of_a_voter` and
