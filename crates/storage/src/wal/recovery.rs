@@ -132,7 +132,10 @@ fn find_loss_reason(
 fn assign_file_roles(names: &[FileName], scan: &Scan, chain: &[StoredFrame], trust: Trust) -> FileSets {
     let mut files = FileSets { has_found_corruption: !scan.corrupt_files.is_empty(), ..FileSets::default() };
     for frame in chain {
-        files.live.pop_back_if(|(name, _)| *name == frame.file);
+        // The chain from an old checkpoint can begin at the end of a recycled file, and return to its start.
+        if files.live.pop_back_if(|(name, _)| *name == frame.file).is_none() {
+            files.live.retain(|(name, _)| *name != frame.file);
+        }
         files.live.push_back((frame.file, frame.header.last_sequence));
     }
     for &name in names {

@@ -270,3 +270,19 @@ fn remove_a_corrupt_file_that_is_older_than_the_checkpoint() {
     run.queue.maintain_files().unwrap();
     assert!(!machine.list_paths().contains(&corrupt_path));
 }
+
+#[test]
+fn list_recycled_file_once_for_old_checkpoint() {
+    let mut machine = Machine::default();
+    let mut run = machine.start_run();
+    run.commit_batch(&[7; FILE_BYTES / 2]);
+    let (old_checkpoint_sequence, _) = run.commit_batch(b"at the end of the first file");
+    let (sequence, _) = run.commit_batch(&[7; FILE_BYTES / 2]);
+    machine.write_checkpoint(&run, sequence);
+    machine.start_run().commit_batch(b"at the start of the first file");
+    assert_eq!(machine.list_paths().len(), 2);
+
+    (machine.replay_from_sequence, machine.minimum_next_sequence) = (old_checkpoint_sequence, 0);
+    let run = machine.start_run();
+    assert_eq!((run.replayed.len(), run.queue.get_live_bytes()), (3, 2 * FILE_BYTES as u64));
+}
