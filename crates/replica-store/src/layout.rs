@@ -205,6 +205,14 @@ impl FragmentId {
         ])
     }
 
+    pub(crate) fn parse_key(key: &[u8]) -> Result<Self, StoreError> {
+        Ok(Self {
+            generation: Generation::from_be_bytes(parse_key_field(key, 1)?),
+            segment_id: Self::parse_segment_id(key)?,
+            sequence: u64::from_be_bytes(parse_key_field(key, GENERATION_PREFIX_BYTES + size_of::<u64>())?),
+        })
+    }
+
     pub(crate) fn parse_segment_id(key: &[u8]) -> Result<SegmentId, StoreError> {
         Ok(SegmentId(u64::from_be_bytes(parse_key_field(key, GENERATION_PREFIX_BYTES)?)))
     }

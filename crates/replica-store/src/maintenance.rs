@@ -199,7 +199,12 @@ impl Writer {
         Ok(fragment_count)
     }
 
-    fn delete_fragment(&mut self, key: Bytes, value: &[u8], now: UnixMillis) -> Result<(), StoreError> {
+    pub(crate) fn delete_fragment(
+        &mut self,
+        key: Bytes,
+        value: &[u8],
+        now: UnixMillis,
+    ) -> Result<(), StoreError> {
         let file = self.release_fragment(&codec::decode(value)?)?;
         file.trim_times = Some((file.trim_times.map_or(now, |(first_time, _)| first_time), now));
         self.transaction.delete_row(key);

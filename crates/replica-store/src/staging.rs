@@ -3,14 +3,16 @@
 //! Staged rows and fragments join the writer's open transaction, so that the next checkpoint's sync
 //! covers them. The generation's [`Table::Detached`](crate::layout::Table) row is committed no later
 //! than any of its data, and is deleted by the checkpoint that installs it. The rows of a delta
-//! instead stay in memory until that checkpoint, which applies them atomically.
+//! instead stay in memory until that checkpoint, which applies them atomically. If nothing was
+//! uploaded since its base, a delta omits the base's sealed segments, and its fragments join the base's generation.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tailwater_storage::RowChange;
 use tailwater_streams::GroupHeader;
-use tailwater_types::{Bytes, GroupId, LogIndex};
+use tailwater_types::{Bytes, GroupId, LogIndex, SegmentId};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::layout::{Generation, MachineRecord, build_detached_key};
@@ -20,10 +22,27 @@ use crate::{ReplicaStore, StoreError};
 /// The generations of dropped snapshots, which the next checkpoint schedules for purging.
 pub(crate) type AbandonedGenerations = Arc<Mutex<Vec<Generation>>>;
 
+/// The sealed segments of a checkpoint that are in no object. They have the same content in every replica.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct SealedSegments {
+    start: SegmentId,
+    end: SegmentId,
+}
+
+impl SealedSegments {
+    /// Returns their end, if a delta to a checkpoint with `header` omits them. After an upload it does not, so that it
+    /// frees the uploaded ones at once.
+    pub(crate) fn find_kept_end(self, header: &GroupHeader) -> Option<SegmentId> {
+        (self.start == header.first_uncommitted_segment && self.start < self.end).then_some(self.end)
+    }
+}
+
 /// The rows in which a snapshot differs from the local checkpoint.
 #[derive(Debug)]
 pub(crate) struct StagedDelta {
+    generation: Generation,
     row_generation: Generation,
+    pub untiered_segments: SealedSegments,
     /// The delta has every row that changed after this index.
     pub base_index: LogIndex,
     pub rows: Vec<RowChange>,
@@ -34,7 +53,12 @@ pub(crate) struct StagedDelta {
 impl StagedDelta {
     pub(crate) fn new(base: &MachineRecord, reservation: OwnedSemaphorePermit) -> Self {
         Self {
+            generation: base.generation,
             row_generation: base.row_generation,
+            untiered_segments: SealedSegments {
+                start: base.header.first_uncommitted_segment,
+                end: base.header.open_segment,
+            },
             base_index: base.applied_index,
             rows: Vec::new(),
             reservation,
@@ -67,6 +91,11 @@ impl StagedSnapshot {
     pub fn is_delta(&self) -> bool {
         self.delta.is_some()
     }
+
+    /// Returns the end of the local segments that this delta omits, if there are any.
+    pub(crate) fn find_kept_end(&self) -> Option<SegmentId> {
+        self.delta.as_ref()?.untiered_segments.find_kept_end(self.header.as_ref()?)
+    }
 }
 
 impl Drop for StagedSnapshot {
@@ -91,11 +120,18 @@ impl ReplicaStore {
         StagedSnapshot { group, raft_state, header, machine: None, delta, abandoned_generations }
     }
 
-    /// Returns false for a delta whose base was removed or replaced during the fetch. Does not block.
+    /// Returns false for a delta whose base was removed or replaced during the fetch, or has corrupt segments that
+    /// it omits. Does not block.
     pub fn can_install(&self, snapshot: &StagedSnapshot) -> bool {
         let view = self.open_view(snapshot.group);
         let has_base = |delta: &StagedDelta| view.get_machine().is_some_and(|base| delta.applies_to(base));
-        snapshot.delta.as_ref().is_none_or(has_base)
+        let has_kept_segments = |delta: &StagedDelta| {
+            view.get_machine().is_some_and(|base| base.generation == delta.generation)
+                && !self.list_corrupt_groups().contains(&snapshot.group)
+        };
+        (snapshot.delta.as_ref()).is_none_or(|delta| {
+            has_base(delta) && (snapshot.find_kept_end().is_none() || has_kept_segments(delta))
+        })
     }
 
     /// Adds the next verified `page` to `snapshot`.

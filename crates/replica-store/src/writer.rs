@@ -88,7 +88,7 @@ impl Writer {
                 GroupAction::Encode(captured) => Some(apply_changes(previous, captured.encode())?),
                 GroupAction::Install(snapshot) => {
                     assert_eq!(snapshot.group, group, "a snapshot must be installed in its own group");
-                    self.install_snapshot(previous, snapshot, applied_index, now)
+                    self.install_snapshot(previous, snapshot, applied_index, now)?
                 }
                 GroupAction::Remove => {
                     self.detach_machine(previous);
@@ -145,10 +145,11 @@ impl Writer {
         mut snapshot: StagedSnapshot,
         applied_index: LogIndex,
         now: UnixMillis,
-    ) -> Option<MachineRecord> {
+    ) -> Result<Option<MachineRecord>, StoreError> {
+        let kept_end = snapshot.find_kept_end();
         let Some(mut machine) = snapshot.machine.take() else {
             self.detach_machine(previous);
-            return None;
+            return Ok(None);
         };
         machine.applied_index = applied_index;
         self.transaction.delete_row(build_detached_key(machine.generation));
@@ -156,15 +157,51 @@ impl Writer {
             self.detach_machine(previous);
             self.transaction.delete_row(build_detached_key(machine.row_generation));
             machine.last_change = ChangeLink { applied_index, position: None };
-            return Some(machine);
+            return Ok(Some(machine));
         };
         let base = previous.filter(|base| delta.applies_to(base) && base.applied_index <= applied_index);
         let base =
             base.unwrap_or_else(|| panic!("group {}: the base of a delta has changed", snapshot.group));
-        self.detach_generation(base.generation);
+        match kept_end {
+            Some(kept_end) => self.join_kept_segments(&mut machine, &base, kept_end, now)?,
+            None => self.detach_generation(base.generation),
+        }
         (machine.row_generation, machine.last_change) = (base.row_generation, base.last_change);
         self.change_machine_rows(&mut machine, std::mem::take(&mut delta.rows), now);
-        Some(machine)
+        Ok(Some(machine))
+    }
+
+    /// Moves the fragments of the staged `machine` into the generation of `base`, in place of those from `kept_end` on.
+    fn join_kept_segments(
+        &mut self,
+        machine: &mut MachineRecord,
+        base: &MachineRecord,
+        kept_end: SegmentId,
+        now: UnixMillis,
+    ) -> Result<(), StoreError> {
+        let get_range = |generation| get_fragment_range(generation, kept_end..SegmentId(u64::MAX));
+        let mut kept_bytes = base.untiered_bytes;
+        for (key, value) in self.transaction.scan_rows(get_range(base.generation))? {
+            kept_bytes =
+                subtract_bytes(kept_bytes, codec::decode::<FragmentRecord>(&value)?.summary.byte_count)?;
+            self.delete_fragment(key, &value, now)?;
+        }
+        let mut file_contents = BTreeMap::<FileId, (Bytes, Vec<FragmentId>)>::new();
+        for (key, value) in self.transaction.scan_rows(get_range(machine.generation))? {
+            let fragment_id = FragmentId { generation: base.generation, ..FragmentId::parse_key(&key)? };
+            let FragmentRecord { file_id, offset, .. } = codec::decode(&value)?;
+            // No commit ends inside a fragment, so this key is unused.
+            let build_contents = || (build_file_contents_key(file_id, offset + 1), Vec::new());
+            file_contents.entry(file_id).or_insert_with(build_contents).1.push(fragment_id);
+            self.transaction.delete_row(key);
+            self.transaction.put_encoded(fragment_id.build_key(), value);
+        }
+        file_contents
+            .into_values()
+            .for_each(|(key, fragment_ids)| self.transaction.put_row(key, &fragment_ids));
+        (machine.generation, machine.first_local_segment) = (base.generation, base.first_local_segment);
+        machine.untiered_bytes += kept_bytes;
+        Ok(())
     }
 
     /// Returns a machine in new generations that has no uploaded segment locally.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tailwater_storage::RowChange;
-use tailwater_streams::{GroupHeader, RowSource};
+use tailwater_streams::RowSource;
 use tailwater_types::codec::compute_checksum;
 use tailwater_types::{Bytes, LogIndex, SegmentId, codec};
 
@@ -13,8 +13,9 @@ use crate::layout::{
     FragmentId, FragmentRecord, GENERATION_PREFIX_BYTES, MachineRecord, Table, build_replicated_key,
     get_fragment_range, get_successor,
 };
+use crate::staging::SealedSegments;
 use crate::transaction::visit_rows_until;
-use crate::{GroupView, StoreError};
+use crate::{GroupView, StagedSnapshot, StoreError};
 
 /// Most rows in a page of a delta, which bounds the memory for merging the change records.
 const MAX_CHANGED_ROW_COUNT: usize = 4096;
@@ -28,6 +29,7 @@ pub(super) struct DeltaBase {
     pub applied_index: LogIndex,
     /// The source sends all rows if its change records since `applied_index` exceed this size.
     pub max_record_bytes: usize,
+    pub untiered_segments: SealedSegments,
 }
 
 /// Where a page starts.
@@ -53,7 +55,7 @@ impl Cursor {
 }
 
 fn build_query(base: DeltaBase, start_key: &[u8], max_key_count: usize) -> ChangeQuery<'_> {
-    let DeltaBase { applied_index: base_index, max_record_bytes } = base;
+    let DeltaBase { applied_index: base_index, max_record_bytes, .. } = base;
     ChangeQuery { base_index, start_key, max_key_count, max_record_bytes }
 }
 
@@ -75,7 +77,8 @@ impl Page {
     pub(super) fn read(view: &GroupView, cursor: &Cursor, page_bytes: usize) -> Result<Self, StoreError> {
         let mut page = Self::default();
         let Some(machine) = view.get_machine() else { return Ok(page) };
-        let segments = machine.header.first_uncommitted_segment..SegmentId(u64::MAX);
+        let kept_end = cursor.base.and_then(|base| base.untiered_segments.find_kept_end(&machine.header));
+        let segments = kept_end.unwrap_or(machine.header.first_uncommitted_segment)..SegmentId(u64::MAX);
         let mut range = get_fragment_range(machine.generation, segments);
         range.start = range.start.max(cursor.start_key.clone());
         visit_rows_until(&*view.rows, range, |key, value| {
@@ -143,14 +146,21 @@ impl Page {
         sizes.sum::<usize>() + self.rows.len() * ROW_OVERHEAD_BYTES
     }
 
+    /// Returns the memory of the rows that name the fragments.
+    pub(super) fn get_fragment_row_bytes(&self) -> usize {
+        self.fragments.iter().map(|(_, fragment)| fragment.index.len() + 2 * ROW_OVERHEAD_BYTES).sum()
+    }
+
     /// Checks what the writer assumes. `last_key` is the last row key of the earlier pages, and is advanced.
     pub(super) fn verify(
         &self,
-        header: Option<&GroupHeader>,
+        snapshot: &StagedSnapshot,
         last_key: &mut Option<Bytes>,
     ) -> Result<(), FetchError> {
         for (segment_id, fragment) in &self.fragments {
-            let segments = header.map(|header| header.first_uncommitted_segment..=header.open_segment);
+            let segments = snapshot.header.as_ref().map(|header| {
+                snapshot.find_kept_end().unwrap_or(header.first_uncommitted_segment)..=header.open_segment
+            });
             if !segments.is_some_and(|segments| segments.contains(segment_id)) {
                 return Err(FetchError::InvalidPage(
                     "a fragment is outside the header's uncommitted segments",

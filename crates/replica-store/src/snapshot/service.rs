@@ -68,8 +68,7 @@ impl Context {
     }
 
     /// Never waits: deltas that each hold a part of the budget would wait for each other.
-    fn reserve_rows(&self, delta: &mut StagedDelta, page: &Page) -> Result<(), FetchError> {
-        let byte_count = page.get_row_bytes();
+    fn reserve_rows(&self, delta: &mut StagedDelta, byte_count: usize) -> Result<(), FetchError> {
         let permit_count = u32::try_from(byte_count)
             .ok()
             .filter(|_| delta.reservation.num_permits() + byte_count <= self.config.delta_budget_bytes);
@@ -247,8 +246,11 @@ impl<'a> Transfer<'a> {
 
     async fn run(mut self, group: GroupId, delta: Option<StagedDelta>) -> Result<StagedSnapshot, FetchError> {
         let max_record_bytes = self.context.config.delta_budget_bytes;
-        let base =
-            delta.as_ref().map(|delta| DeltaBase { applied_index: delta.base_index, max_record_bytes });
+        let base = delta.as_ref().map(|delta| DeltaBase {
+            applied_index: delta.base_index,
+            max_record_bytes,
+            untiered_segments: delta.untiered_segments,
+        });
         let (mut snapshot, mut page) = match self.fetch_response(Request::Open { group, base }).await? {
             Response::Opened { is_delta: true, header, .. } if delta.is_none() || header.is_none() => {
                 return Err(FetchError::InvalidPage("a delta has no base or no header"));
@@ -263,15 +265,17 @@ impl<'a> Transfer<'a> {
         let mut last_key = None;
         loop {
             let next_cursor = page.next_cursor.take();
+            // The checkpoint that installs a delta beside kept segments rewrites the rows of its fragments.
+            let moved_bytes = snapshot.find_kept_end().map_or(0, |_| page.get_fragment_row_bytes());
             if let Some(delta) = &mut snapshot.delta {
-                self.context.reserve_rows(delta, &page)?;
+                self.context.reserve_rows(delta, page.get_row_bytes() + moved_bytes)?;
             }
             let max_rate = self.context.config.max_bytes_per_second;
             self.context.reception_pacer.wait_for_turn(page.byte_count, max_rate, Duration::MAX).await;
             self.context.wait_for_spare_capacity(page.byte_count).await;
             let store = self.context.store.clone();
             let stage_page = move || {
-                page.verify(snapshot.header.as_ref(), &mut last_key)?;
+                page.verify(&snapshot, &mut last_key)?;
                 store.stage_page(&mut snapshot, page)?;
                 Ok::<_, FetchError>((snapshot, last_key))
             };

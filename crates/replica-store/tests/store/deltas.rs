@@ -91,6 +91,31 @@ async fn transfer_the_same_bytes_whatever_the_row_count() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn omit_sealed_segments_that_the_receiver_has() {
+    let mut replicas = Replicas::new(1, build_delta_config());
+    replicas.model.append(1, 100_000);
+    replicas.model.seal_segment();
+    replicas.model.append(1, 100);
+    replicas.save_on_both(0);
+    for _ in 0..2 {
+        replicas.change_rows(0..1);
+        replicas.model.append(1, 1000);
+        replicas.model.seal_segment();
+        replicas.model.append(2, 100);
+        replicas.save_on_source(0);
+        let (is_delta, received_bytes) = replicas.catch_up(build_snapshot_config()).await;
+        assert!(is_delta && received_bytes < 5000, "{received_bytes} bytes");
+    }
+    // The replaced fragments leave their files, so the moved ones are copied out of them.
+    finish_maintenance(&replicas.receiver, 1 << 40);
+    replicas.model.assert_matches(&replicas.receiver.open_view(GROUP));
+    replicas.model.seal_segment();
+    replicas.model.commit_sealed_segments();
+    replicas.save_on_both(1 << 40);
+    assert_eq!(replicas.receiver.get_stats().untiered_bytes, 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn merge_more_changed_keys_than_one_page_holds() {
     let mut replicas = Replicas::new(1, build_delta_config());
     for numbers in [3000..9000, 0..5000, 8000..12_288] {
