@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tailwater_tls::{PeerConfig, get_peer_name};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
@@ -16,7 +17,7 @@ use super::configure_socket;
 use super::resolver::SYSTEM_RESOLVER;
 use crate::credentials::Reloadable;
 
-/// The attempts to connect to a name's addresses start this far apart, or closer so that all start in a second.
+/// The attempts to connect to a name's addresses start at most this far apart, and all within a second.
 const MAX_ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
 /// A write may stay in the TLS buffer until the stream is flushed.
@@ -49,15 +50,14 @@ impl PeerSecurity {
 /// Returns the first connection to one of `addresses`, which must not be empty. A silent one does not hold up the others.
 async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     let delay = MAX_ATTEMPT_DELAY.min(Duration::from_secs(1) / addresses.len() as u32);
-    let attempts = (0..).zip(addresses).map(|(index, address)| {
-        Box::pin(async move {
-            if index > 0 {
-                sleep(delay * index).await;
-            }
-            TcpStream::connect(address).await
-        })
-    });
-    Ok(select_ok(attempts).await?.0)
+    let (mut attempts, mut remaining_addresses) = (FuturesUnordered::new(), addresses.iter());
+    loop {
+        attempts.extend(remaining_addresses.next().map(TcpStream::connect));
+        match timeout(delay, attempts.select_next_some()).await {
+            Ok(result) if result.is_ok() || attempts.len() + remaining_addresses.len() == 0 => return result,
+            _ => {}
+        }
+    }
 }
 
 fn describe_tls_failure(error: io::Error) -> io::Error {
@@ -95,7 +95,6 @@ pub(super) fn delay_acknowledgements(stream: &PeerStream) {
 #[cfg(test)]
 mod tests {
     use tokio::net::{TcpListener, TcpSocket};
-    use tokio::time::timeout;
 
     use super::*;
 
