@@ -35,6 +35,8 @@ pub(crate) struct Cluster {
     pub faults_ended: Flag,
     /// Nodes that may become a group's only voter.
     pub surviving_nodes: RefCell<Vec<NodeId>>,
+    /// Whether such a node may return to an old directory before it has published a position, which loses data.
+    pub allows_undetectable_copies: std::cell::Cell<bool>,
     /// Raised when clients must finish.
     pub clients_ended: Flag,
     is_bootstrapped: Cell<bool>,
@@ -64,6 +66,7 @@ impl Cluster {
             streams: RefCell::default(),
             faults_ended: Flag::default(),
             surviving_nodes: RefCell::default(),
+            allows_undetectable_copies: false.into(),
             clients_ended: Flag::default(),
             is_bootstrapped: Cell::new(false),
             machines: RefCell::default(),

@@ -156,6 +156,16 @@ fn start_old_directory_of_survivor() {
     assert!(coverage.contains_key("old data directory of a survivor started"));
 }
 
+/// A run that starts such a copy is expected to fail. See journal/bugs/copy-after-last-publication.md.
+#[test]
+fn fail_only_after_undetectable_copy_of_survivor() {
+    let scenario = find_scenario("undetectable-copy").unwrap();
+    let reports = (0..12).map(|seed| run_seed(scenario, seed));
+    let (with_copy, others): (Vec<_>, Vec<_>) =
+        reports.partition(|report| report.coverage.contains_key("undetectable copy started"));
+    assert!(!with_copy.is_empty() && others.iter().all(|report| report.violation.is_none()), "{others:?}");
+}
+
 #[test]
 fn wake_fifty_thousand_readers() {
     assert_seeds_pass("fan-out", 0..1);

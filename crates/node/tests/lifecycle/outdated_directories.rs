@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tailwater_node::MemberChange;
 use tailwater_types::NodeId;
 use tokio::time::sleep;
 
@@ -42,6 +43,43 @@ fn elect_no_leader_with_majority_of_outdated_directories() {
             assert!(status.remedies.concat().contains(expected_remedy), "{status:?}");
         });
     }
+}
+
+/// Node 2 lags, and still counts the drained node 4 as a voter. That one returns on a backup, and node 1 loses its disk.
+#[test]
+fn elect_no_leader_with_backup_of_removed_replica() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = grow_cluster(&mut launcher, 4).await;
+        let map = processes[&1].node.get_cluster_map().unwrap();
+        let (group, _) =
+            map.iter_groups().find(|(_, placement)| !placement.voters.contains(&NodeId(3))).unwrap();
+        let backup = copy_to_new_machine(&machines[3]);
+        processes[&1].node.change_members(MemberChange::Drain(vec![NodeId(4)])).await.unwrap();
+        while !processes
+            .values()
+            .any(|process| process.node.get_cluster_map().unwrap().get_group(group).is_moving())
+        {
+            sleep(Duration::from_millis(1)).await;
+        }
+        processes.remove(&2);
+        wait_until(async || {
+            processes[&4].node.list_group_statuses().await.iter().all(|status| status.group != group)
+        })
+        .await;
+        sleep(Duration::from_secs(25)).await;
+        drop(processes);
+
+        let machines = [(1, &Machine::default()), (2, &machines[1]), (4, &backup)];
+        let processes = machines.map(|(id, machine)| launcher.start_node(id, machine).unwrap());
+        sleep(Duration::from_secs(15)).await;
+        for process in &processes {
+            let statuses = process.node.list_group_statuses().await;
+            assert!(
+                statuses.iter().all(|status| status.group != group || !status.is_available),
+                "{statuses:?}"
+            );
+        }
+    });
 }
 
 /// The bucket still has the position of node 1's replaced disk when node 2 loses its own.

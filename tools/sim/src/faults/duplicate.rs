@@ -25,6 +25,11 @@ fn has_published_position(cluster: &Cluster, machine: &Machine) -> bool {
     })
 }
 
+/// Returns whether no evidence would show that an old directory of `machine` is outdated.
+fn is_undetectable(cluster: &Cluster, machine: &Machine) -> bool {
+    is_survivor(cluster, machine) && !has_published_position(cluster, machine)
+}
+
 /// Moves a node to a copy of its disk on another server, and later starts it on the old server again.
 pub(super) async fn duplicate_disk(cluster: Rc<Cluster>) {
     move_and_return(&cluster, &draw_victim(&cluster)).await;
@@ -42,16 +47,17 @@ pub(crate) async fn move_and_return(cluster: &Rc<Cluster>, machine: &Rc<Machine>
     let old_server = machine.move_to_new_server(machine.get_drive().copy_contents());
     drop(hold);
     hold_fault(cluster).await;
-    while is_survivor(cluster, machine)
-        && !has_published_position(cluster, machine)
-        && cluster.are_faults_active()
-    {
+    let must_wait = || is_undetectable(cluster, machine) && !cluster.allows_undetectable_copies.get();
+    while must_wait() && cluster.are_faults_active() {
         wait_for_writes(cluster).await;
     }
     let return_to_old_server = async {
         wait_for_writes(cluster).await;
-        if is_survivor(cluster, machine) && !has_published_position(cluster, machine) {
+        if must_wait() {
             return false;
+        }
+        if is_undetectable(cluster, machine) {
+            count_path("undetectable copy started");
         }
         count_path("old data directory started");
         machine.return_to_server(old_server);

@@ -249,7 +249,7 @@ async fn verify_streams(cluster: &Rc<Cluster>, history: &History) {
 }
 
 /// With `copies_survivor`, the survivor always moves to a copy of its disk, and no other node has a second disk.
-pub(super) async fn run_forced_recovery(copies_survivor: bool) {
+pub(super) async fn run_forced_recovery(copies_survivor: bool, allows_undetectable_copies: bool) {
     let mut settings = Settings::draw_swarm();
     settings.replica_count = settings.replica_count.max(3);
     settings.node_count = settings.node_count.max(3);
@@ -260,6 +260,7 @@ pub(super) async fn run_forced_recovery(copies_survivor: bool) {
     settings.node.lifecycle = Default::default();
     settings.node.lifecycle.compaction_interval = draw_duration(200, 3000);
     let (cluster, history) = (Cluster::bootstrap(settings).await, Rc::new(History::default()));
+    cluster.allows_undetectable_copies.set(allows_undetectable_copies);
     for _ in 0..draw_range(2..6) {
         cluster.spawn_client(run_client(Client::new(&cluster), history.clone()));
     }

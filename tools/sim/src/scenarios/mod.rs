@@ -52,8 +52,18 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario { name: "forks", run: || forks::run_forks().boxed_local() },
     Scenario { name: "retention", run: || lifecycle::run_retention().boxed_local() },
     Scenario { name: "restore", run: || lifecycle::run_restore().boxed_local() },
-    Scenario { name: "forced-recovery", run: || forced_recovery::run_forced_recovery(false).boxed_local() },
-    Scenario { name: "survivor-copy", run: || forced_recovery::run_forced_recovery(true).boxed_local() },
+    Scenario {
+        name: "forced-recovery",
+        run: || forced_recovery::run_forced_recovery(false, false).boxed_local(),
+    },
+    Scenario {
+        name: "survivor-copy",
+        run: || forced_recovery::run_forced_recovery(true, false).boxed_local(),
+    },
+    Scenario {
+        name: "undetectable-copy",
+        run: || forced_recovery::run_forced_recovery(true, true).boxed_local(),
+    },
     Scenario { name: "slow-nodes", run: || slow_nodes::run_slow_nodes().boxed_local() },
     Scenario { name: "fan-out", run: || fan_out::run_fan_out().boxed_local() },
 ];
