@@ -139,7 +139,12 @@ impl DiskTrust {
             return Err(causes.join(", and "));
         }
         let mut members = BTreeMap::<usize, Vec<_>>::new();
-        for (group, member) in evidence.generations {
+        for (group, mut member) in evidence.generations {
+            // A generation that was started for a run of this directory shows only an interrupted rejoin.
+            if member.rejoining_run_id.is_some_and(|run_id| !is_foreign(&WalPosition { run_id, sequence: 0 }))
+            {
+                member.current = member.confirmed;
+            }
             members.entry(self.node.workers.get_owner(group)).or_default().push((group, member));
         }
         for worker in 0..self.node.config.worker_count {

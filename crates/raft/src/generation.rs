@@ -74,15 +74,19 @@ impl Replica {
         Generations { members }
     }
 
-    /// Appends the entry that starts a new generation of each of `nodes`.
-    pub(crate) fn start_generations(&mut self, nodes: &[NodeId]) {
+    /// Appends the entry that starts a new generation of each node in `runs`.
+    pub(crate) fn start_generations(&mut self, runs: impl IntoIterator<Item = (NodeId, RunId)>) {
         let (mut generations, current) = (self.copy_generations(), self.log.get_last().index + 1);
-        for &node in nodes {
+        for (node, run_id) in runs {
+            let rejoining_run_id = Some(run_id);
             match generations.members.iter_mut().find(|member| member.node == node) {
-                Some(member) => member.current = current,
-                None => {
-                    generations.members.push(MemberGeneration { node, current, confirmed: Generation::ZERO })
-                }
+                Some(member) => (member.current, member.rejoining_run_id) = (current, rejoining_run_id),
+                None => generations.members.push(MemberGeneration {
+                    node,
+                    current,
+                    confirmed: Generation::ZERO,
+                    rejoining_run_id,
+                }),
             }
         }
         self.append_payload(Payload::Generations(Box::new(generations)));
@@ -102,7 +106,7 @@ impl Replica {
             let saved_generation =
                 leader.get_follower(member.node).map_or(own_generation, |follower| follower.generation);
             if saved_generation == Some(member.current) && member.confirmed < member.current {
-                (member.confirmed, is_changed) = (member.current, true);
+                (member.confirmed, member.rejoining_run_id, is_changed) = (member.current, None, true);
             }
         }
         if let Role::Leader(leader) = &mut self.role {

@@ -2,8 +2,7 @@
 
 use smallvec::SmallVec;
 use tailwater_types::{
-    BorrowedAppend, Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, NodeList, Payload, RaftBody,
-    Rejoin,
+    BorrowedAppend, Bytes, Entry, Generation, LogIndex, LogPosition, NodeId, Payload, RaftBody, Rejoin,
 };
 
 use crate::log::get_entry_bytes;
@@ -97,8 +96,7 @@ impl Replica {
         });
         self.update_followers();
         if !unverified_voters.is_empty() {
-            let nodes: NodeList = unverified_voters.iter().map(|(node, _)| *node).collect();
-            self.start_generations(&nodes);
+            self.start_generations(unverified_voters.iter().map(|(node, rejoin)| (*node, rejoin.run_id)));
         } else {
             self.append_payload(Payload::Empty);
         }

@@ -118,7 +118,7 @@ impl Replica {
         {
             (verification.index, verification.condition) = (self.log.get_last().index + 1, Condition::Commit);
             follower.generation = None;
-            self.start_generations(&[node]);
+            self.start_generations([(node, run_id)]);
         }
         true
     }

@@ -48,6 +48,7 @@ mod successor;
 mod target;
 mod tick;
 mod version_1;
+mod version_2;
 mod wal;
 mod wall_clocks;
 mod warm_up;

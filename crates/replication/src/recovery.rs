@@ -9,8 +9,8 @@ use tailwater_streams::GroupHeader;
 use tailwater_types::codec::{self, DecodeError};
 use tailwater_types::{Bytes, Entry, GroupId, LogPosition, NodeId, Trust};
 
-use crate::version_1;
 use crate::wal::{FORMAT_VERSION, WalRecord};
+use crate::{version_1, version_2};
 
 /// A WAL batch or a saved Raft state cannot be read.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -39,7 +39,8 @@ impl RaftState {
     pub(crate) fn decode(mut input: &[u8]) -> Result<Self, FormatError> {
         match codec::decode_next(&mut input)? {
             1 => Ok(codec::decode::<version_1::RaftState>(input)?.into()),
-            2..=FORMAT_VERSION => Ok(codec::decode(input)?),
+            2 => Ok(codec::decode::<version_2::RaftState>(input)?.into()),
+            FORMAT_VERSION => Ok(codec::decode(input)?),
             version => Err(FormatError::UnknownVersion(version)),
         }
     }
@@ -132,24 +133,25 @@ impl Recovery {
     /// Replays one WAL batch. Batches must come in order.
     pub fn replay_batch(&mut self, sequence: u64, mut batch: &[u8]) -> Result<(), FormatError> {
         match codec::decode_next(&mut batch)? {
-            1 => self.replay_records::<version_1::HardState>(sequence, batch),
-            2..=FORMAT_VERSION => self.replay_records::<HardState>(sequence, batch),
+            1 => self.replay_records::<version_2::Entry, version_1::HardState>(sequence, batch),
+            2 => self.replay_records::<version_2::Entry, HardState>(sequence, batch),
+            FORMAT_VERSION => self.replay_records::<Entry, HardState>(sequence, batch),
             version => Err(FormatError::UnknownVersion(version)),
         }
     }
 
-    fn replay_records<H: DeserializeOwned + Into<HardState>>(
+    fn replay_records<E: DeserializeOwned + Into<Entry>, H: DeserializeOwned + Into<HardState>>(
         &mut self,
         sequence: u64,
         mut input: &[u8],
     ) -> Result<(), FormatError> {
         while !input.is_empty() {
-            match codec::decode_next::<WalRecord<Entry, H>>(&mut input)? {
+            match codec::decode_next::<WalRecord<E, H>>(&mut input)? {
                 WalRecord::Entry { group, index, entry } => {
                     let mut has_gap = false;
                     self.update_replica(group, sequence, |replica| {
                         has_gap = replica.has_gap_before(index);
-                        replica.replay_entries(index, vec![entry])
+                        replica.replay_entries(index, vec![entry.into()])
                     });
                     self.has_checkpoint_mismatch |= has_gap;
                 }
@@ -215,6 +217,23 @@ mod tests {
     #[test]
     fn refuse_unknown_version_of_wal_batch() {
         assert_eq!(Recovery::default().replay_batch(1, &[4]), Err(FormatError::UnknownVersion(4)));
+    }
+
+    #[test]
+    fn read_generations_of_version_2() {
+        let SavedReplica { hard_state, applied, membership, .. } = SavedReplica::create_empty();
+        let (members, variant_index) = (vec![(2_u32, 7_u64, 5_u64)], 3_u8);
+        let entry = (1_u64, variant_index, &members);
+        let state = codec::encode(&(2_u8, 0_u64, hard_state, applied, membership, &members, vec![entry]));
+        let mut recovery = Recovery::default();
+        recovery.add_group(GroupId(0), &state, None).unwrap();
+        // An entry record of group 0 at index 2.
+        recovery.replay_batch(1, &codec::encode(&(2_u8, 0_u8, 0_u32, 2_u64, entry))).unwrap();
+        let SavedReplica { generations, entries, .. } = recovery.finish().next().unwrap().state.replica;
+        let member = generations.members[0];
+        assert_eq!((member.node, member.current.0, member.confirmed.0), (NodeId(2), 7, 5));
+        let payloads: Vec<_> = entries.into_iter().map(|entry| entry.payload).collect();
+        assert_eq!(payloads, vec![tailwater_types::Payload::Generations(generations.into()); 2]);
     }
 
     #[test]

@@ -42,6 +42,8 @@ pub struct MemberGeneration {
     pub current: Generation,
     /// The last generation that a disk is known to have saved. A disk of an earlier one is outdated.
     pub confirmed: Generation,
+    /// The run for which `current` was started, until it is confirmed.
+    pub rejoining_run_id: Option<RunId>,
 }
 
 /// The generations of a group's members. They take effect when their entry is appended.
@@ -58,6 +60,7 @@ impl Generations {
             node,
             current: Generation::ZERO,
             confirmed: Generation::ZERO,
+            rejoining_run_id: None,
         });
         self.members.iter().copied().find(|member| member.node == node).or(initial)
     }

@@ -1,7 +1,10 @@
 //! Processes that end while they record or claim a clean stop.
 
+use std::time::Duration;
+
 use tailwater_storage::{Disk, DiskOperation};
 use tailwater_types::{NodeId, Trust};
+use tokio::time::sleep;
 
 use crate::cluster::{Launcher, Machine, run_test};
 use crate::identity::{copy_to_new_machine, get_startup_trust};
@@ -69,4 +72,24 @@ fn verify_interrupted_stop_with_its_marker() {
             assert_ne!(get_startup_trust(&mut launcher, &copy).await, Trust::Verified, "{sync_count}");
         });
     }
+}
+
+/// The leaders start new generations, whose entries never reach the disk of node 2.
+#[test]
+fn trust_disk_after_its_own_interrupted_rejoin() {
+    run_test(async |mut launcher| {
+        let (machines, mut processes) = launcher.create_cluster().await;
+        crate::create_streams(&processes[0], 0..20).await;
+        sleep(Duration::from_secs(5)).await;
+        launcher.add_faults(|faults| faults.hung_wal_nodes.extend([2]));
+        for running_ids in [&[1, 3][..], &[1]] {
+            processes.retain(|process| running_ids.contains(&process.node.get_config().node_id.0));
+            machines[1].marker.clear_position();
+            processes.push(launcher.start_node(2, &machines[1]).unwrap());
+            sleep(Duration::from_secs(3)).await;
+        }
+        launcher.clear_faults();
+        assert_eq!(processes[0].node.trust_disk(NodeId(2), false).await.unwrap(), 9);
+        crate::check_streams(&processes[0], 20).await;
+    });
 }
