@@ -17,6 +17,9 @@ const TOLERATED_FACTOR: f64 = 1.2;
 const TOLERATED_DELAY: Duration = Duration::from_millis(1);
 /// The rate also falls above this delay of the follower, which would soon miss heartbeats and drop entries.
 const MAX_FOLLOWER_DELAY: Duration = Duration::from_millis(100);
+/// The node's rate is at least this multiple of the writes to one lagging group, so that each of its snapshots is
+/// much smaller than the one before.
+const MIN_WRITE_RATE_FACTOR: f64 = 4.0;
 const BASELINE_TIME_CONSTANT: Duration = Duration::from_secs(3);
 
 #[derive(Debug)]
@@ -65,7 +68,9 @@ impl CatchUpController {
                 (self.bytes_per_second * factor).min(2.0 * used_rate)
             }
         };
-        self.bytes_per_second = rate.clamp(RATE_RANGE.0, RATE_RANGE.1);
+        let write_rate = shards.iter().map(|shard| shard.lagging_write_rate).max().unwrap_or(0);
+        let min_rate = MIN_WRITE_RATE_FACTOR * write_rate as f64 / shards.len().max(1) as f64;
+        self.bytes_per_second = rate.max(min_rate).clamp(RATE_RANGE.0, RATE_RANGE.1);
     }
 }
 
@@ -104,6 +109,16 @@ mod tests {
     fn keep_lowest_rate_for_congested_follower() {
         let shard = ShardHealth { catch_up_delay: 2 * MAX_FOLLOWER_DELAY, ..Default::default() };
         assert_eq!(list_rates(shard, |_| CommitWindow::create(8.0, 2)), [1; 300]);
+    }
+
+    #[test]
+    fn exceed_writes_to_lagging_group_despite_delay() {
+        let shard = ShardHealth {
+            catch_up_delay: 2 * MAX_FOLLOWER_DELAY,
+            lagging_write_rate: 7 << 20,
+            ..Default::default()
+        };
+        assert_eq!(list_rates(shard, |_| CommitWindow::create(8.0, 2))[299], 28);
     }
 
     #[test]

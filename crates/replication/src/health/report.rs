@@ -23,6 +23,8 @@ pub struct ShardHealth {
     pub catch_up_delay: Duration,
     /// Whether a group cannot commit until a replica has caught up.
     pub is_catch_up_urgent: bool,
+    /// The bytes a second that are written to the busiest led group with a follower that needs a snapshot.
+    pub lagging_write_rate: u64,
     /// The nodes that share a group with this shard.
     pub peer_count: usize,
     /// Those with which messages pass in both directions.
@@ -83,6 +85,9 @@ impl Shard {
         for group in self.iter_stream_groups().filter(|group| !group.is_removed()) {
             let membership = group.replica.get_log().get_membership();
             health.is_catch_up_urgent |= group.is_catch_up_urgent(context);
+            let write_rate =
+                group.leader.catch_up.as_ref().map_or(0, |catch_up| catch_up.get_write_rate(context.now));
+            health.lagging_write_rate = health.lagging_write_rate.max(write_rate);
             if is_voter(membership, own_node) {
                 let is_isolated =
                     health.reachable_peer_count < health.peer_count && !has_quorum(membership, is_reachable);
